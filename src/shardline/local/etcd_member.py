@@ -1,0 +1,253 @@
+"""Become an etcd member, safely whatever has happened to its directory. `etcd_rules` says when and why."""
+
+import json
+import logging
+import os
+import select
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any, NoReturn, Self
+
+from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
+from shardline.errors import InvalidInputError, UnavailableError
+from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
+from shardline.local.etcd_wal import Position, read_position
+
+POLL_SECONDS = 0.05
+
+LEADER_PROBE_SECONDS = 0.25
+"""Short, because an etcd that has had no quorum since it started never answers clients."""
+
+ETCD_OPTIONS = (
+    "--pre-vote=true",
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=1h",
+    "--snapshot-count=10000",  # bounds the log that a new member replays
+    "--strict-reconfig-check=false",  # it bars new members for 5 s after a start; we prove a quorum
+    "--logger=zap",
+)
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Member:
+    name: str
+    client_url: str
+    peer_url: str
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        name, *urls = text.split(",")
+        if len(urls) != 2 or any(split_url(url)[0] != "http" for url in urls):
+            raise InvalidInputError(
+                f"{text!r} is not of the form NAME,http://IP:CLIENT_PORT,http://IP:PEER_PORT."
+            )
+        return cls(name, *urls)
+
+
+def find_etcd(configured: Path | None = None) -> Path:
+    """Return a safe etcd: the one configured, SHARDLINE_ETCD, the one on PATH, or the one beside Python."""
+    search_path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
+    wanted = configured or os.environ.get("SHARDLINE_ETCD") or "etcd"
+    found = shutil.which(wanted, path=search_path)
+    if not found:
+        raise InvalidInputError(f"Cannot find {wanted}. Put etcd on PATH, or name it in SHARDLINE_ETCD.")
+    banner = subprocess.run([found, "--version"], capture_output=True, text=True, check=True).stdout
+    require_safe_version(banner.splitlines()[0].split()[-1])
+    return Path(found).absolute()
+
+
+def is_serving(client_url: str) -> bool:
+    """Whether the member answers a linearizable read, which takes a vote of its own and a quorum."""
+    with suppress(UnavailableError), Gateway(client_url) as gateway:
+        gateway.call("kv/range", {"key": encode(b"shardline-members")})
+        return True
+    return False
+
+
+def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Member]) -> NoReturn:
+    """Wait until it is safe, then replace this process with etcd, so that signals to our pid reach it."""
+    others = [member for member in members if member.name != name]
+    if len({member.name for member in members}) != len(members) or len(others) == len(members):
+        raise InvalidInputError(f"The members must have distinct names, and {name!r} must be one of them.")
+    me = next(member for member in members if member.name == name)
+
+    data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    data_dir.chmod(0o700)  # etcd insists
+    _fork_promoter(me, others)
+    verdict, cluster = _await_turn(data_dir, me, others)
+    argv = [
+        str(binary),
+        f"--name={name}",
+        f"--data-dir={data_dir}",
+        f"--listen-client-urls={me.client_url}",
+        f"--advertise-client-urls={me.client_url}",
+        f"--listen-peer-urls={me.peer_url}",
+        f"--initial-advertise-peer-urls={me.peer_url}",
+        f"--initial-cluster={','.join(f'{member.name}={member.peer_url}' for member in cluster)}",
+        f"--initial-cluster-state={'new' if verdict is Verdict.FOUND else 'existing'}",
+        *ETCD_OPTIONS,
+    ]
+    os.execv(binary, argv)
+
+
+def _await_turn(data_dir: Path, me: Member, others: Sequence[Member]) -> tuple[Verdict, list[Member]]:
+    """Return how to start, and the members of the cluster to start in."""
+    everyone = [me, *others]
+    said = ""
+    with _beacon(me, read_position(data_dir)) as beacon:
+        while True:
+            verdict = decide(
+                me.name, beacon.position, {other.name: _sight(other, everyone) for other in others}
+            )
+            if verdict.value != said:
+                log.info("%s, at %s: %s", me.name, beacon.position, said := verdict.value)
+            if verdict in (Verdict.FOUND, Verdict.RESUME):
+                return verdict, everyone
+            if verdict is Verdict.REJOIN:
+                for other in others:
+                    with suppress(UnavailableError), Gateway(other.client_url) as gateway:
+                        _resign(gateway, me)
+                        _discard(data_dir)
+                        beacon.position = read_position(data_dir)
+                        peer_urls = _enrol_as_learner(gateway, me, others)
+                        return verdict, [member for member in everyone if member.peer_url in peer_urls]
+            time.sleep(POLL_SECONDS)
+
+
+def _sight(member: Member, everyone: Sequence[Member]) -> Sighting:
+    try:
+        with Gateway(member.peer_url) as gateway:
+            reply = gateway.get("/members")
+    except UnavailableError:
+        return None
+    if isinstance(reply, dict):
+        return Position(**reply)
+    voter_urls = {entry["peerURLs"][0] for entry in reply or () if not entry.get("isLearner")}
+    return Running(
+        voters=frozenset(voter.name for voter in everyone if voter.peer_url in voter_urls),
+        # A member publishes its client URLs through Raft before it opens to clients.
+        has_served=any(entry.get("clientURLs") for entry in reply or ()),
+        leads=_leads(member),
+    )
+
+
+def _leads(member: Member) -> bool:
+    with suppress(UnavailableError), Gateway(member.client_url, LEADER_PROBE_SECONDS) as gateway:
+        status = gateway.call("maintenance/status", {})
+        return bool(status.get("leader") == status["header"]["member_id"])
+    return False
+
+
+def _resign(gateway: Gateway, me: Member) -> None:
+    """Give up the member ID under which we may have acknowledged more than we now hold."""
+    # A write that commits without us proves that a majority has all we ever had, and leaves their logs
+    # fresher than ours: if we are interrupted below, our directory will not be the one to start.
+    gateway.call("kv/put", {"key": encode(b"shardline-members"), "value": encode(me.name.encode())})
+    for entry in gateway.call("cluster/member/list", {})["members"]:
+        if me.peer_url in entry["peerURLs"]:
+            gateway.call("cluster/member/remove", {"ID": entry["ID"]})
+
+
+def _discard(data_dir: Path) -> None:
+    """Remove etcd's files in one step: half of them must never pass for a member."""
+    discarded = data_dir / "discarded"
+    shutil.rmtree(discarded, ignore_errors=True)
+    with suppress(FileNotFoundError):
+        (data_dir / "member").rename(discarded)
+        shutil.rmtree(discarded)
+
+
+def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member]) -> set[str]:
+    """Return the peer URLs of the cluster that now expects us."""
+    reply = gateway.call("cluster/member/add", {"peerURLs": [me.peer_url], "isLearner": True})
+    # etcd will ask any one of them for its new ID. A linearizable read makes each apply the change first.
+    for other in others:
+        is_serving(other.client_url)
+    return {entry["peerURLs"][0] for entry in reply["members"]}
+
+
+def _fork_promoter(me: Member, others: Sequence[Member]) -> None:
+    """Leave a process behind to get etcd its vote. It ends when etcd has one, or with our pid."""
+    lifeline, held_by_etcd = os.pipe()
+    if child := os.fork():
+        os.waitpid(child, 0)
+        os.close(lifeline)
+        os.set_inheritable(held_by_etcd, True)
+        return
+    try:
+        os.close(held_by_etcd)
+        if os.fork() == 0:  # a grandchild, since etcd would never reap a child
+            while not select.select([lifeline], [], [], POLL_SECONDS)[0] and not _try_promotion(me, others):
+                pass
+    finally:
+        os._exit(0)
+
+
+def _try_promotion(me: Member, others: Sequence[Member]) -> bool:
+    """Return whether we have a vote, and ask for one if we have caught up."""
+    try:
+        # etcd answers clients only once it has applied the log up to its own arrival.
+        with Gateway(me.client_url) as gateway:
+            status = gateway.call("maintenance/status", {})
+    except UnavailableError:
+        return False
+    if not status.get("isLearner"):
+        return True
+    for other in others:
+        with suppress(UnavailableError), Gateway(other.client_url) as gateway:
+            gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
+            log.info("%s has caught up, and now votes", me.name)
+            return True
+    return False
+
+
+class _Beacon(ThreadingHTTPServer):
+    """Stands in for etcd on its peer port, and tells the other members how far our log goes."""
+
+    position: Position
+
+    def handle_error(self, *_: Any) -> None:
+        """Say nothing of a peer that hung up."""
+
+
+class _BeaconHandler(BaseHTTPRequestHandler):
+    server: _Beacon
+
+    def do_GET(self) -> None:
+        if self.path != "/members":
+            self.send_error(503)
+            return
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(self.server.position._asdict()).encode())
+
+    def log_message(self, *_: Any) -> None:
+        """Say nothing of each request."""
+
+
+@contextmanager
+def _beacon(me: Member, position: Position) -> Iterator[_Beacon]:
+    host, _, port = split_url(me.peer_url)[1].rpartition(":")
+    try:
+        beacon = _Beacon((host, int(port)), _BeaconHandler)
+    except OSError as error:
+        raise UnavailableError(
+            f"Cannot listen on {me.peer_url}: {error}. Is {me.name} still running?"
+        ) from error
+    beacon.position = position
+    threading.Thread(target=beacon.serve_forever, args=(POLL_SECONDS,), daemon=True).start()
+    with beacon:
+        try:
+            yield beacon
+        finally:
+            beacon.shutdown()
