@@ -70,13 +70,13 @@ def list_members(peer_url: str) -> object:
 
 
 def leave_a_write_on_a_alone(cluster: EtcdCluster, disk: Disk) -> Entry:
-    """Commit through A and B, stop everything, and take the write from B's disk."""
+    """Commit through A and B with C dead, then kill B and take the write from B's disk."""
     write(cluster, b"old")
     assert read(cluster, B) == read(cluster, C)
     back_up(cluster, B)
     cluster.kill(C)
     acknowledged = write(cluster, b"acknowledged")
-    cluster.kill(A, B)
+    cluster.kill(B)
     swap_disk(cluster, B, disk)
     return acknowledged
 
@@ -103,6 +103,7 @@ def test_bare_etcd_loses_the_write_that_only_a_dead_member_holds(cluster: EtcdCl
     """The control for the next test: the same faults, with etcd restarted directly."""
     bare = {name: running_argv(cluster, name) for name in (B, C)}
     leave_a_write_on_a_alone(cluster, disk)
+    cluster.kill(A)
     # etcd's own advice for a member with no data. It fetches the member list from C, so C goes first.
     bare[B].append("--initial-cluster-state=existing")
     cluster.children.start(replace(cluster.members[C], argv=bare[C]))
@@ -118,6 +119,7 @@ def test_bare_etcd_loses_the_write_that_only_a_dead_member_holds(cluster: EtcdCl
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_members_wait_for_the_one_that_may_hold_the_last_write(cluster: EtcdCluster, disk: Disk) -> None:
     acknowledged = leave_a_write_on_a_alone(cluster, disk)
+    cluster.kill(A)
     earlier = {name: len(cluster.log(name)) for name in (B, C)}
     cluster.start(B, C)
     wait_for(lambda: all(Verdict.AWAIT_SILENT.value in cluster.log(n)[earlier[n] :] for n in (B, C)))
@@ -138,11 +140,21 @@ def test_the_cluster_survives_full_stops(cluster: EtcdCluster) -> None:
         assert [read(cluster, name) for name in EVERYONE] == [latest] * 3
 
 
-def test_two_members_return_to_a_lone_survivor(cluster: EtcdCluster) -> None:
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_two_stale_members_do_not_outvote_a_lone_survivor(cluster: EtcdCluster, disk: Disk) -> None:
+    acknowledged = leave_a_write_on_a_alone(cluster, disk)
+    cluster.start(B, C)
+    cluster.await_serving(*EVERYONE)
+    assert [read(cluster, name) for name in EVERYONE] == [acknowledged] * 3
+
+
+def test_a_full_stop_in_the_middle_of_a_rejoin_is_survived(cluster: EtcdCluster) -> None:
     latest = write(cluster, b"latest")
-    cluster.kill(A, B)
-    swap_disk(cluster, B, "empty")
-    cluster.start(A, B)
+    cluster.kill(B)
+    cluster.start(B)
+    wait_for(lambda: (cluster.members[B].dir / "learner/member/wal").exists() or runs_etcd(cluster, B))
+    cluster.kill(B, A, C)
+    cluster.start(*EVERYONE)
     cluster.await_serving(*EVERYONE)
     assert [read(cluster, name) for name in EVERYONE] == [latest] * 3
 
@@ -165,8 +177,8 @@ def test_the_position_is_that_of_the_last_entry_written(tmp_path: Path) -> None:
     assert read_position(cluster.members[A].dir) == (int(status["raftTerm"]), int(status["raftIndex"]))
 
 
-def running(*, voters: str = "abc", has_served: bool = True, leads: bool = False) -> Running:
-    return Running(frozenset(voters), has_served, leads)
+def running(*, has_served: bool = True, leads: bool = False) -> Running:
+    return Running(has_served, leads)
 
 
 OLD, NEW = Position(term=2, entry=90), Position(term=3, entry=50)
@@ -178,7 +190,7 @@ OLD, NEW = Position(term=2, entry=90), Position(term=3, entry=50)
         (EMPTY, EMPTY, EMPTY, Verdict.FOUND),
         (EMPTY, running(has_served=False), EMPTY, Verdict.FOUND),
         (EMPTY, EMPTY, None, Verdict.AWAIT_SILENT),
-        (EMPTY, running(), EMPTY, Verdict.AWAIT_OPERATOR),
+        (EMPTY, running(), EMPTY, Verdict.AWAIT_DATA),
         (EMPTY, running(), running(), Verdict.REJOIN),
         (NEW, running(), running(), Verdict.REJOIN),
         (NEW, running(), None, Verdict.AWAIT_SILENT),
@@ -187,8 +199,7 @@ OLD, NEW = Position(term=2, entry=90), Position(term=3, entry=50)
         (OLD, running(), EMPTY, Verdict.RESUME),
         (OLD, running(), OLD, Verdict.AWAIT_FRESHER),
         (OLD, running(leads=True), EMPTY, Verdict.AWAIT_ABDICATION),
-        # c was caught rejoining, so b can make a majority only with us.
-        (OLD, running(voters="ab"), running(), Verdict.RESUME),
+        (OLD, running(), running(has_served=False), Verdict.REJOIN),
     ],
 )
 def test_what_member_a_does(a: Position, b: Sighting, c: Sighting, verdict: Verdict) -> None:

@@ -33,7 +33,7 @@ class SqliteCatalog:
             _make_durable_directory(path.parent)
             self._db = sqlite3.connect(path, LOCK_WAIT_SECONDS, isolation_level=None, check_same_thread=False)
             self._db.executescript(SCHEMA)
-            _sync_directory(path.parent)
+            sync_directory(path.parent)
 
     def get(self, key: str) -> Entry | None:
         with self._access():
@@ -94,10 +94,10 @@ def _make_durable_directory(path: Path) -> None:
     if not path.parent.exists():
         _make_durable_directory(path.parent)
     path.mkdir(exist_ok=True)
-    _sync_directory(path.parent)
+    sync_directory(path.parent)
 
 
-def _sync_directory(path: Path) -> None:
+def sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

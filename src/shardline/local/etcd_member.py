@@ -1,10 +1,11 @@
 """Become an etcd member, safely whatever has happened to its directory. `etcd_rules` says when and why."""
 
+import ctypes
 import json
 import logging
 import os
-import select
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -17,13 +18,16 @@ from pathlib import Path
 from typing import Any, NoReturn, Self
 
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
+from shardline.catalog.sqlite import sync_directory
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
 from shardline.local.etcd_wal import Position, read_position
 
 POLL_SECONDS = 0.05
+CATCH_UP_SECONDS = 300.0
+PR_SET_PDEATHSIG = 1
 
-LEADER_PROBE_SECONDS = 0.25
+STATUS_SECONDS = 0.25
 """Short, because an etcd that has had no quorum since it started never answers clients."""
 
 ETCD_OPTIONS = (
@@ -83,32 +87,34 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Mem
 
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     data_dir.chmod(0o700)  # etcd insists
-    _fork_promoter(me, others)
-    verdict, cluster = _await_turn(data_dir, me, others)
-    argv = [
+    while True:
+        verdict, cluster = _await_turn(data_dir, me, others)
+        argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND)
+        if verdict is not Verdict.REJOIN or _earn_vote(argv, data_dir, me, others):
+            os.execv(binary, [*argv, f"--data-dir={data_dir}"])
+
+
+def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding: bool) -> list[str]:
+    return [
         str(binary),
-        f"--name={name}",
-        f"--data-dir={data_dir}",
+        f"--name={me.name}",
         f"--listen-client-urls={me.client_url}",
         f"--advertise-client-urls={me.client_url}",
         f"--listen-peer-urls={me.peer_url}",
         f"--initial-advertise-peer-urls={me.peer_url}",
         f"--initial-cluster={','.join(f'{member.name}={member.peer_url}' for member in cluster)}",
-        f"--initial-cluster-state={'new' if verdict is Verdict.FOUND else 'existing'}",
+        f"--initial-cluster-state={'new' if founding else 'existing'}",
         *ETCD_OPTIONS,
     ]
-    os.execv(binary, argv)
 
 
 def _await_turn(data_dir: Path, me: Member, others: Sequence[Member]) -> tuple[Verdict, list[Member]]:
-    """Return how to start, and the members of the cluster to start in."""
+    """Return how to start and with whom. To rejoin, we are by then enrolled as a learner with no data."""
     everyone = [me, *others]
     said = ""
     with _beacon(me, read_position(data_dir)) as beacon:
         while True:
-            verdict = decide(
-                me.name, beacon.position, {other.name: _sight(other, everyone) for other in others}
-            )
+            verdict = decide(me.name, beacon.position, {other.name: _sight(other) for other in others})
             if verdict.value != said:
                 log.info("%s, at %s: %s", me.name, beacon.position, said := verdict.value)
             if verdict in (Verdict.FOUND, Verdict.RESUME):
@@ -124,7 +130,7 @@ def _await_turn(data_dir: Path, me: Member, others: Sequence[Member]) -> tuple[V
             time.sleep(POLL_SECONDS)
 
 
-def _sight(member: Member, everyone: Sequence[Member]) -> Sighting:
+def _sight(member: Member) -> Sighting:
     try:
         with Gateway(member.peer_url) as gateway:
             reply = gateway.get("/members")
@@ -132,20 +138,18 @@ def _sight(member: Member, everyone: Sequence[Member]) -> Sighting:
         return None
     if isinstance(reply, dict):
         return Position(**reply)
-    voter_urls = {entry["peerURLs"][0] for entry in reply or () if not entry.get("isLearner")}
+    status = _status(member)
     return Running(
-        voters=frozenset(voter.name for voter in everyone if voter.peer_url in voter_urls),
         # A member publishes its client URLs through Raft before it opens to clients.
         has_served=any(entry.get("clientURLs") for entry in reply or ()),
-        leads=_leads(member),
+        leads=status is not None and status.get("leader") == status["header"]["member_id"],
     )
 
 
-def _leads(member: Member) -> bool:
-    with suppress(UnavailableError), Gateway(member.client_url, LEADER_PROBE_SECONDS) as gateway:
-        status = gateway.call("maintenance/status", {})
-        return bool(status.get("leader") == status["header"]["member_id"])
-    return False
+def _status(member: Member) -> Any | None:
+    with suppress(UnavailableError), Gateway(member.client_url, STATUS_SECONDS) as gateway:
+        return gateway.call("maintenance/status", {})
+    return None
 
 
 def _resign(gateway: Gateway, me: Member) -> None:
@@ -159,12 +163,11 @@ def _resign(gateway: Gateway, me: Member) -> None:
 
 
 def _discard(data_dir: Path) -> None:
-    """Remove etcd's files in one step: half of them must never pass for a member."""
-    discarded = data_dir / "discarded"
-    shutil.rmtree(discarded, ignore_errors=True)
+    scratch = data_dir / "learner"
+    shutil.rmtree(scratch, ignore_errors=True)
     with suppress(FileNotFoundError):
-        (data_dir / "member").rename(discarded)
-        shutil.rmtree(discarded)
+        (data_dir / "member").rename(scratch)  # in one step: half of the files must never pass for a member
+        shutil.rmtree(scratch)
 
 
 def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member]) -> set[str]:
@@ -176,39 +179,44 @@ def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member]) ->
     return {entry["peerURLs"][0] for entry in reply["members"]}
 
 
-def _fork_promoter(me: Member, others: Sequence[Member]) -> None:
-    """Leave a process behind to get etcd its vote. It ends when etcd has one, or with our pid."""
-    lifeline, held_by_etcd = os.pipe()
-    if child := os.fork():
-        os.waitpid(child, 0)
-        os.close(lifeline)
-        os.set_inheritable(held_by_etcd, True)
-        return
-    try:
-        os.close(held_by_etcd)
-        if os.fork() == 0:  # a grandchild, since etcd would never reap a child
-            while not select.select([lifeline], [], [], POLL_SECONDS)[0] and not _try_promotion(me, others):
-                pass
-    finally:
-        os._exit(0)
-
-
-def _try_promotion(me: Member, others: Sequence[Member]) -> bool:
-    """Return whether we have a vote, and ask for one if we have caught up."""
-    try:
+def _earn_vote(argv: Sequence[str], data_dir: Path, me: Member, others: Sequence[Member]) -> bool:
+    """Catch up as a learner and get promoted. Until both are done, our directory counts as empty."""
+    scratch = data_dir / "learner"
+    with _child([*argv, f"--data-dir={scratch}"]) as learner:
+        deadline = time.monotonic() + CATCH_UP_SECONDS
         # etcd answers clients only once it has applied the log up to its own arrival.
-        with Gateway(me.client_url) as gateway:
-            status = gateway.call("maintenance/status", {})
-    except UnavailableError:
-        return False
-    if not status.get("isLearner"):
-        return True
+        while not (status := _status(me)):
+            # Without a quorum we must step aside, or the others would count on a vote that we do not have.
+            has_quorum = any(is_serving(other.client_url) for other in others)
+            if not has_quorum or learner.poll() is not None or time.monotonic() > deadline:
+                return False
+            time.sleep(POLL_SECONDS)
     for other in others:
         with suppress(UnavailableError), Gateway(other.client_url) as gateway:
             gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
+            (scratch / "member").rename(data_dir / "member")
+            scratch.rmdir()
+            sync_directory(data_dir)
             log.info("%s has caught up, and now votes", me.name)
             return True
     return False
+
+
+@contextmanager
+def _child(argv: Sequence[str]) -> Iterator[subprocess.Popen[bytes]]:
+    """Run a process that is killed on leaving the block, or when we are."""
+    prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
+
+    def die_with_parent() -> None:
+        prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        if os.getppid() != parent:
+            os._exit(1)
+
+    with subprocess.Popen(argv, preexec_fn=die_with_parent) as child:
+        try:
+            yield child
+        finally:
+            child.kill()
 
 
 class _Beacon(ThreadingHTTPServer):

@@ -20,8 +20,6 @@ from shardline.local.etcd_wal import EMPTY, Position
 class Running:
     """A member whose etcd is up, with or without a quorum."""
 
-    voters: frozenset[str]
-    """The members that it believes to have a vote."""
     has_served: bool
     """Whether its cluster ever got far enough to take a client's write."""
     leads: bool
@@ -38,28 +36,24 @@ class Verdict(Enum):
     AWAIT_SILENT = "waiting: the others are no majority, and a silent one may hold writes that we lack"
     AWAIT_FRESHER = "waiting: a member with a fresher log goes first"
     AWAIT_ABDICATION = "waiting: a leader without a majority has yet to step down"
-    AWAIT_OPERATOR = "waiting: most members have lost their data; empty all their directories, then recover"
+    AWAIT_DATA = "waiting: the members that have any data are too few for a majority"
 
 
 def decide(name: str, position: Position, others: Mapping[str, Sighting]) -> Verdict:
-    running = {other: seen for other, seen in others.items() if isinstance(seen, Running)}
+    running = [seen for seen in others.values() if isinstance(seen, Running)]
     waiting = {other: seen for other, seen in others.items() if isinstance(seen, Position)} | {name: position}
-    voting = [other for other in running if all(other in seen.voters for seen in running.values())]
-    has_served = any(seen.has_served for seen in running.values())
-    has_majority = 2 * len(voting) > len(others) + 1
-    all_empty = max(waiting.values()) == EMPTY
 
-    if has_majority and has_served:
+    # Whatever runs is counted. Counting too many costs a wait; counting too few would start one member more
+    # than a bare majority, and the stale ones could then outvote the freshest.
+    if 2 * len(running) > len(others) + 1:
         return Verdict.REJOIN
     if None in others.values():
         return Verdict.AWAIT_SILENT
-    if all_empty:
-        return Verdict.AWAIT_OPERATOR if has_served else Verdict.FOUND
-    if has_majority:
-        return Verdict.REJOIN
+    if max(waiting.values()) == EMPTY:
+        return Verdict.AWAIT_DATA if any(seen.has_served for seen in running) else Verdict.FOUND
     if name != max(waiting, key=lambda member: (waiting[member], member)):
         return Verdict.AWAIT_FRESHER
     # That leader remembers what we acknowledged, and etcd panics on being told of entries that it lacks.
-    if any(seen.leads for seen in running.values()):
+    if any(seen.leads for seen in running):
         return Verdict.AWAIT_ABDICATION
     return Verdict.RESUME

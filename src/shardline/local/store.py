@@ -10,6 +10,7 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any, Self
 
+from shardline.catalog.sqlite import sync_directory
 from shardline.errors import CatalogLostError, InvalidInputError, UnavailableError
 from shardline.local.etcd_member import find_etcd, is_serving
 from shardline.local.layout import Layout
@@ -153,8 +154,4 @@ def _write_secret(path: Path, content: dict[str, Any]) -> None:
         print(json.dumps(content, indent=2, default=str), file=file, flush=True)
         os.fsync(file.fileno())
     draft.replace(path)
-    directory = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
+    sync_directory(path.parent)

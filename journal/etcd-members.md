@@ -1,0 +1,70 @@
+# Starting an etcd member on a disk that may be empty or old
+
+## The problem
+
+Raft assumes that a member never forgets what it acknowledged. Kill C, commit through A and B, kill both, empty or
+roll back B's directory, and start B and C: they elect a leader and serve the old value. We reproduce this with both
+kinds of disk on etcd 3.4.23 (`test_bare_etcd_loses_the_write_that_only_a_dead_member_holds`). An old directory looks
+like any other, and `shardline etcd-member` has to be one command for every kind of start.
+
+## The design
+
+No member trusts its directory. Until it may start, the command listens on the member's peer port and tells the
+others the last (term, index) in its write-ahead log. The rules are in `local/etcd_rules.py`.
+
+| The others | What the member does |
+|---|---|
+| run as a majority | Commits a write through them, removes its old ID, and catches up as a learner in a scratch directory. Then it stops the learner, is promoted, moves the files into place and starts. |
+| no majority, and one is silent | Waits, and logs why. |
+| no majority, and all are heard | The freshest waiting log starts, then the next, until a bare majority runs. The rest take the first row. |
+| all empty | Founds the cluster. |
+
+The command ends in `exec`, so its pid is etcd's. The learner is a child that dies with it.
+
+Not built: a record of each member's index kept on other hosts, which would spare an intact member the rejoin. It
+misses a copy that is newer than the last record, and a rejoin takes only about a second.
+
+## What failed
+
+The first version `exec`ed the learner and left a helper process to promote it. A learner could then be running when
+the voters died, so the rules had to tell learners from voters, and did so from each running member's `/members`.
+All its tests passed. A random run did not: while writing, it killed one to three members, emptied or rolled back one
+of them, and often killed more during the recovery. One seed in six ended with a member that could never rejoin, and
+the logs showed worse. With A alive at index 1191, B (rolled back, 1182) started, and 0.4 s later so did C (1163). B and
+C elected B, and **entries that A had committed were overwritten**.
+
+The rules let C start only if it did not count B as a voter. A restarting etcd serves `/members` while it replays old
+membership changes, and B was doing that at the time. Now no rule reads who votes: whatever runs is counted, and a
+learner runs only while the others have a quorum. The same run on the same six seeds and two more (186 rounds,
+587 kills) recovered every time, and each member had all 13,839 acknowledged writes of its cluster at their revisions.
+
+## Times
+
+etcd 3.4.23, three members on loopback, 500 keys of 1 KiB, on 32 cores shared with other work (load up to 16). From
+running the command until the member answers a linearizable read; five trials each.
+
+| Start | Least | Median | Most |
+|---|---|---|---|
+| A follower, intact directory | 0.69 s | 0.78 s | 1.17 s |
+| A follower, empty directory | 0.86 s | 0.96 s | 1.05 s |
+| A follower, old directory | 0.75 s | 0.95 s | 1.01 s |
+| The leader, just after SIGKILL | 2.03 s | 2.06 s | 3.16 s |
+| All three, after SIGKILL of all | 2.40 s | 2.77 s | 3.07 s |
+
+A first start of three took 0.9 to 2.8 s. In the same run a catalog transaction took 5.2 ms at the median and a read
+3.8 ms (SQLite: 0.6 ms and under 0.1 ms). That includes a new connection and a version check for every call, which
+finds a dead or paused member before a write is sent to it.
+
+## Limits
+
+- **One doubtful disk at a time.** A member that is rejoining counts as one. If a second loses its disk then, the
+  members wait for ever or come up with an older catalog. Empty all their directories, and recover the catalog from
+  the storage nodes.
+- **With two of three down, both must return** (one of them may be empty) before the catalog serves again.
+  One that returns alone cannot show that it was not rolled back. Bare etcd would serve here, rightly or not.
+- After a loss of quorum, the second member to start does vote before it has caught up. The freshest log is then in
+  every majority, so that vote cannot elect a leader that lacks a committed write.
+- Every restart beside a live majority copies the whole catalog and changes the member's ID.
+- The member list is fixed, the URLs are plain `http://IP:PORT`, and etcd's ports do not check the store's token:
+  keep them on a private network.
+- Run only with one and three members, on one machine, on 3.4.23.
