@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PIP := $(BIN)/pip install --quiet --disable-pip-version-check
+PIP := $(BIN)/pip install -qq --disable-pip-version-check
 SOURCES := pyproject.toml $(wildcard src/shardline/native/*.[ch])
 
 # Most tests run a store of a dozen processes, so each gets about three cores.
