@@ -24,9 +24,7 @@ class Gateway:
     def __init__(self, url: str, timeout: float = ATTEMPT_SECONDS) -> None:
         scheme, address = split_url(url)
         self._url = url
-        self._connection = (HTTPSConnection if scheme == "https" else HTTPConnection)(
-            address, timeout=timeout
-        )
+        self._connection = (HTTPSConnection if scheme == "https" else HTTPConnection)(address, timeout=timeout)
 
     def __enter__(self) -> Self:
         return self
@@ -71,6 +69,4 @@ def require_safe_version(version: str) -> None:
     """Refuse the releases in which a crash can lose an acknowledged write or make members diverge."""
     number = tuple(int(part) for part in re.findall(r"\d+", version)[:3])
     if number < (3, 4, 22) or (3, 5, 0) <= number <= (3, 5, 5):
-        raise VersionError(
-            f"etcd {version} can lose acknowledged writes. Use 3.4.22+, 3.5.6+ or a later series."
-        )
+        raise VersionError(f"etcd {version} can lose acknowledged writes. Use 3.4.22+, 3.5.6+ or a later series.")

@@ -85,9 +85,7 @@ class SqliteCatalog:
         """Return the number of rows changed."""
         if value is None:
             return self._db.execute("DELETE FROM entries WHERE key = ?", (key.encode(),)).rowcount
-        return self._db.execute(
-            "REPLACE INTO entries VALUES (?, ?, ?)", (key.encode(), value, revision)
-        ).rowcount
+        return self._db.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key.encode(), value, revision)).rowcount
 
 
 def _make_durable_directory(path: Path) -> None:

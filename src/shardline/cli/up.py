@@ -39,9 +39,7 @@ def _report_deaths(local: LocalStore) -> NoReturn:
             if name not in reported:
                 reported.add(name)
                 with suppress(OSError):  # a closed stdout is no reason to stop the store
-                    typer.echo(
-                        f"{name} ended with status {status}. Its argv in cluster.json starts it again."
-                    )
+                    typer.echo(f"{name} ended with status {status}. Its argv in cluster.json starts it again.")
 
 
 def _interrupt(_number: int, _frame: FrameType | None) -> NoReturn:

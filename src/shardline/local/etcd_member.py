@@ -52,9 +52,7 @@ class Member:
     def parse(cls, text: str) -> Self:
         name, *urls = text.split(",")
         if len(urls) != 2 or any(split_url(url)[0] != "http" for url in urls):
-            raise InvalidInputError(
-                f"{text!r} is not of the form NAME,http://IP:CLIENT_PORT,http://IP:PEER_PORT."
-            )
+            raise InvalidInputError(f"{text!r} is not of the form NAME,http://IP:CLIENT_PORT,http://IP:PEER_PORT.")
         return cls(name, *urls)
 
 
@@ -249,9 +247,7 @@ def _beacon(me: Member, position: Position) -> Iterator[_Beacon]:
     try:
         beacon = _Beacon((host, int(port)), _BeaconHandler)
     except OSError as error:
-        raise UnavailableError(
-            f"Cannot listen on {me.peer_url}: {error}. Is {me.name} still running?"
-        ) from error
+        raise UnavailableError(f"Cannot listen on {me.peer_url}: {error}. Is {me.name} still running?") from error
     beacon.position = position
     threading.Thread(target=beacon.serve_forever, args=(POLL_SECONDS,), daemon=True).start()
     with beacon:

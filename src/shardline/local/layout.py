@@ -39,9 +39,7 @@ class Layout:
         for name in self._members:
             options += ["--member", f"{name},{self._url(name)},{self._url(f'{name}-peer')}"]
         return [
-            Process(
-                "etcd", name, self._argv("etcd-member", name, "--name", name, *options), *self._place(name)
-            )
+            Process("etcd", name, self._argv("etcd-member", name, "--name", name, *options), *self._place(name))
             for name in self._members
         ]
 
@@ -56,9 +54,7 @@ class Layout:
     def node_processes(self, extra: Sequence[str]) -> list[Process]:
         options = ["--store", self.store, *extra]
         return [
-            Process(
-                "node", name, self._server_argv("node", name, "--name", name, *options), *self._place(name)
-            )
+            Process("node", name, self._server_argv("node", name, "--name", name, *options), *self._place(name))
             for name in self._nodes
         ]
 

@@ -72,15 +72,11 @@ class Children:
         while True:
             done = ready()
             for name, status in self.reap().items():
-                raise UnavailableError(
-                    f"{name} ended with status {status} while starting. {self._tail(name)}"
-                )
+                raise UnavailableError(f"{name} ended with status {status} while starting. {self._tail(name)}")
             if done:
                 return
             if time.monotonic() > deadline:
-                raise UnavailableError(
-                    f"Waited {START_SECONDS:.0f} s for {what}. See the logs in {self._logs}."
-                )
+                raise UnavailableError(f"Waited {START_SECONDS:.0f} s for {what}. See the logs in {self._logs}.")
             time.sleep(POLL_SECONDS)
 
     def stop(self) -> None:

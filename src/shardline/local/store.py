@@ -109,9 +109,7 @@ class LocalStore:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InvalidInputError(
-                f"{self.dir} is in use by a running store. Stop that one first."
-            ) from None
+            raise InvalidInputError(f"{self.dir} is in use by a running store. Stop that one first.") from None
 
     def _settle_identity(self, undo: ExitStack) -> tuple[Layout, str]:
         """Take the ports and token that this directory had before, or choose them and write them down."""
@@ -120,9 +118,7 @@ class LocalStore:
         if path.exists():
             known = json.loads(path.read_text())
         if self._etcd != known["etcd"] or self._nodes < known["nodes"]:
-            raise InvalidInputError(
-                f"{self.dir} needs --nodes {known['nodes']} (or more) and --etcd {known['etcd']}."
-            )
+            raise InvalidInputError(f"{self.dir} needs --nodes {known['nodes']} (or more) and --etcd {known['etcd']}.")
         ports = Ports()
         undo.callback(ports.release)
         for name, port in known["ports"].items():
