@@ -132,9 +132,7 @@ def test_sqlite_refuses_a_write_that_does_not_fit_and_carries_on(tmp_path: Path)
 def test_etcd_is_used_through_another_member_when_the_leader_fails(tmp_path: Path, fault: int) -> None:
     with etcd_cluster(tmp_path, 3) as cluster:
         leader = cluster.status("etcd-0")["leader"]
-        names = sorted(
-            cluster.members, key=lambda name: cluster.status(name)["header"]["member_id"] != leader
-        )
+        names = sorted(cluster.members, key=lambda name: cluster.status(name)["header"]["member_id"] != leader)
         catalog = cluster.catalog(*names)
         before = patiently(lambda: commit(catalog, {}, {"key": b"1"}))
         cluster.children.signal(names[0], fault)

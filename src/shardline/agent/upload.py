@@ -68,8 +68,7 @@ class Uploader:
     async def upload(self, upload: Upload, packing: Packing, stagings: list[Staging]) -> Report:
         share = await self._share(GetShare(self._launch, upload.plan_digest, packing.digest))
         uploads = np.unpackbits(np.frombuffer(share.uploads, np.uint8), count=len(packing)).astype(np.bool_)
-        arenas = [staging.arena for staging in stagings]
-        segments = packing.segments([each.view for each in arenas], [each.pointer for each in arenas], uploads)
+        segments = packing.segments([staging.arena for staging in stagings], uploads)
         save = SaveId(self._launch.run, upload.serial)
         writer = SegmentWriter(self._services.client, self._services.coding_buffers, save, self._nodes)
         writes = (writer.write(spans, number) for number, spans in enumerate(segments, share.first_segment))

@@ -23,6 +23,7 @@ def coordinator(
 ) -> None:
     """Run a coordinator. Of several on one etcd, one leads and the others stand by."""
     token, listener = token_from_environment(), server.listen(listen)
+    dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog: Catalog = EtcdCatalog(etcd.split(",")) if etcd else SqliteCatalog(dir / "catalog.sqlite")
     settings = Settings(advertised(listen, advertise), nodes, pin_seconds)
     run_server(Coordinator(catalog, settings).run(listener, token))

@@ -68,7 +68,8 @@ class Mandate:
             with contextlib.suppress(UnavailableError):
                 await self.confirm()
                 confirmed = time.monotonic()
-                if is_fit() and await in_thread(self.catalog.get, _CHALLENGE):
+                challenge = await in_thread(self.catalog.get, _CHALLENGE)
+                if challenge and is_fit():
                     await in_thread(self.catalog.transact, {_LEADER: self._revision}, {_CHALLENGE: None})
             await asyncio.sleep(0 if self._ended.is_set() else _LOOK_SECONDS)
         self._ended.set()

@@ -10,7 +10,7 @@ from shardline.native.library import kernels
 
 Ints = NDArray[np.int64]
 
-_TABLE = [c_void_p, c_int64, c_int]
+_TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
 kernels.copy_from_range.argtypes = [*_TABLE, c_int64, c_int64, c_int64]
 kernels.sample_boxes.argtypes = [*_TABLE, c_void_p]

@@ -143,7 +143,8 @@ def _choose_uploaders(layout: Layout, rows: Ints, new_box: Mask) -> Ints:
     position = (starts_of(sizes) + sizes / 2) / max(sizes.sum(), 1)
     position[sizes < PIECE_BYTES_MIN // 64] = 0
     starts[contested] += (position * candidates[contested]).astype(np.int64)
-    return rows[starts]
+    chosen: Ints = rows[starts]
+    return chosen
 
 
 def _describe_absent_replica(layout: Layout, copies: Holdings) -> str:
@@ -163,8 +164,8 @@ def _check_tiling(layout: Layout, shapes: Ints, distinct_rows: Ints) -> None:
     if flaw is None:
         return
     tensor = layout.tensors[flaw.tensor]
-    covering = (boxes.tensor == flaw.tensor) & ((boxes.lo <= flaw.index) & (flaw.index < boxes.hi)).all(axis=1)
-    item = f"index {flaw.index[: len(tensor.shape)]} of {tensor.shape}"
+    covering = (boxes.tensor == flaw.tensor) & ((boxes.lo <= flaw.position) & (flaw.position < boxes.hi)).all(axis=1)
+    item = f"index {flaw.position[: len(tensor.shape)]} of {tensor.shape}"
     if covering.any():
         holders = name_ranks(boxes.rank[covering])
         raise InvalidInputError(f"Boxes of {tensor.name!r} overlap: {item} is in several, held by {holders}.")

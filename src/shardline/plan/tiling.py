@@ -11,7 +11,7 @@ class Flaw(NamedTuple):
     """An item that is not in exactly one box."""
 
     tensor: int
-    index: tuple[int, ...]
+    position: tuple[int, ...]
 
 
 class ItemNumbers:

@@ -195,7 +195,8 @@ class Checkpointer:
                 case api.Fill():
                     filling.copy(content)
                 case api.Filled():
-                    return filling.finish()
+                    break
+        filling.finish()
 
     def _ask(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float | None = None) -> C:
         answers = self._link.ask(make, timeout or self._timeout)

@@ -91,7 +91,7 @@ class Stager:
                 data = pack_value(slot.value.value if is_per_rank else slot.value)
             except (TypeError, ValueError, RecursionError) as error:
                 raise InvalidInputError(f"{slot.name!r} cannot be saved, since nothing is pickled: {error}.") from None
-            place = ((self._world_size,), (self._rank,), (1,)) if is_per_rank else ((), (), ())
-            flat.boxes.append(Box(slot.name, slot.kind, *place, len(data)))
-            flat.arrays.append(np.frombuffer(data, f"V{len(data)}").reshape(place[2]))
+            whole, offset, shape = ((self._world_size,), (self._rank,), (1,)) if is_per_rank else ((), (), ())
+            flat.boxes.append(Box(slot.name, slot.kind, whole, offset, shape, len(data)))
+            flat.arrays.append(np.frombuffer(data, f"V{len(data)}").reshape(shape))
         return flat

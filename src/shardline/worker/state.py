@@ -94,7 +94,7 @@ class Flat:
             elif isinstance(value, list | tuple) and value and all(isinstance(each, Shard) for each in value):
                 for shard in value:
                     self._add(name, shard)
-            elif isinstance(value, Mapping) or _holds_leaves(value):
+            elif isinstance(value, Mapping) or (isinstance(value, list | tuple) and _holds_leaves(value)):
                 self._descend(f"{name}.", value)
                 continue
             else:
