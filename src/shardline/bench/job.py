@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -18,10 +17,7 @@ from shardline.bench.machines import Machines
 from shardline.bench.rank import Launch, Rank
 from shardline.bench.workload import Layout, Workload
 from shardline.local import LocalStore
-from shardline.wire.config import token_from_environment
-from shardline.wire.local import agent_address, agent_pid, stop_agent, unix_socket
-
-AGENT_START_SECONDS_MAX = 30
+from shardline.wire.local import agent_pid, stop_agent
 
 
 @dataclass(frozen=True)
@@ -152,22 +148,10 @@ class Job:
         kept = {i for i in range(writer_hosts) if int((i + 1) * surviving) > int(i * surviving)}
         lost = [host for index, host in self._hosts.items() if index not in kept]
         with ThreadPoolExecutor(32) as threads:
-            stops = [threads.submit(_stop_even_if_starting, self._store, host) for host in lost]
+            stops = [threads.submit(stop_agent, self._store, host) for host in lost]
         for stop in stops:
             stop.result()
         self._hosts = {index: host for index, host in self._hosts.items() if index in kept}
-
-
-def _stop_even_if_starting(store: str, host: str) -> None:
-    """An agent has its socket some time before `stop_agent` can tell which process it is."""
-    deadline = time.monotonic() + AGENT_START_SECONDS_MAX
-    while time.monotonic() < deadline:
-        stop_agent(store, host)
-        with unix_socket() as probe:
-            probe.setblocking(False)
-            if probe.connect_ex(agent_address(store, host, token_from_environment())) != 0:
-                return
-        time.sleep(0.05)
 
 
 @contextmanager

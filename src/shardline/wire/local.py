@@ -8,13 +8,15 @@ import select
 import signal
 import socket
 import struct
+import time
 from collections import deque
+from pathlib import Path
 from typing import Generic, TypeVar
 
 import msgspec
 
 from shardline.errors import AuthenticationError
-from shardline.limits import KIB
+from shardline.limits import KIB, RETRY_SECONDS
 from shardline.native.library import pointer_to
 from shardline.wire import PROTOCOL_VERSION
 from shardline.wire.config import token_from_environment
@@ -28,6 +30,7 @@ LISTENER_VARIABLE = "SHARDLINE_AGENT_LISTENER"
 _PACKET_BYTES_MAX = 48 * KIB
 _SPILLED = b"\xc1"  # the one byte that msgpack never starts with
 _OUTBOX_MAX = 4096
+_AGENT_START_SECONDS = 30.0
 
 
 class SharedMemory:
@@ -115,17 +118,19 @@ def unix_socket() -> socket.socket:
 
 
 def agent_pid(store: str, host: str, token: str | None = None) -> int | None:
-    """Return the process that listens as this host's agent, if one does."""
-    with unix_socket() as sock:
-        sock.setblocking(False)
-        try:
-            sock.connect(agent_address(store, host, token or token_from_environment()))
-        except OSError:
-            return None
-        pid = _credentials(sock)[0]
-    # Until a new agent has taken the socket over, the kernel names the worker that made it.
-    with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline", "rb") as command:
-        return pid if b"\0agent\0--store\0" in command.read() else None
+    """Return this host's agent, if it has one."""
+    deadline = time.monotonic() + _AGENT_START_SECONDS
+    while time.monotonic() < deadline:
+        with unix_socket() as sock:
+            sock.setblocking(False)
+            if sock.connect_ex(agent_address(store, host, token or token_from_environment())):
+                return None
+            pid = _credentials(sock)[0]
+        # Until a new agent has taken the socket over, the kernel names the worker that made it.
+        with contextlib.suppress(OSError):
+            if b"\0agent\0" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                return pid
+        time.sleep(RETRY_SECONDS)
     return None
 
 
