@@ -8,7 +8,7 @@ import typer
 
 from shardline.errors import InvalidInputError, ShardlineError
 
-_VERBS = ("up", "ls", "node", "coordinator", "agent", "etcd-member", "bench", "demo")
+_VERBS = ("up", "ls", "recover", "node", "coordinator", "agent", "etcd-member", "bench", "demo")
 
 
 def main() -> None:

@@ -20,4 +20,4 @@ def node(
 ) -> None:
     """Run a storage node. It joins the store by itself."""
     token, address = token_from_environment(), advertised(listen, advertise)
-    run_server(Node(name or address, dir.absolute()).run(server.listen(listen), address, store, token))
+    run_server(Node(name or address, dir.absolute(), token).run(server.listen(listen), address, store))

@@ -8,7 +8,8 @@ import asyncio
 import logging
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
+from statistics import multimode
 from typing import TypeVar
 
 import msgspec
@@ -17,7 +18,7 @@ from shardline.catalog import ABSENT
 from shardline.coordinator import rules
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet, NodeState
-from shardline.errors import VersionError
+from shardline.errors import UnavailableError, VersionError
 from shardline.format import FORMAT_VERSION
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Store
 from shardline.format.seals import seal, unseal
@@ -33,6 +34,12 @@ _PREFIX = "records/"
 _TERM_SHIFT = 32
 """A version is the leader's term above a count, so that no two leaders can issue the same one."""
 _LAST_WITNESS_SECONDS = 0.5
+
+
+def meets_every_witness(store: Store, heard: Collection[NodeState]) -> bool:
+    """Emptied nodes know nothing, so they do not count. But if all have answered, waiting can teach no more."""
+    vouched = {node.name for node in heard if STORE_KEY in node.note_versions}
+    return len(store.nodes.keys() - vouched) < WITNESSES_MIN or store.nodes.keys() <= {node.name for node in heard}
 
 
 class Ledger:
@@ -68,9 +75,7 @@ class Ledger:
         heard = [node for node in self._fleet.nodes.values() if node.inventory]
         if self.is_blank:
             return len(heard) >= nodes_expected
-        members = self.store.nodes.keys()
-        vouched = {node.name for node in heard if STORE_KEY in node.note_versions}
-        return len(members - vouched) < WITNESSES_MIN or members <= {node.name for node in heard}
+        return meets_every_witness(self.store, heard)
 
     async def begin_term(self) -> None:
         self._term = max((note.version >> _TERM_SHIFT for note in self._notes.values()), default=0) + 1
@@ -97,12 +102,25 @@ class Ledger:
                 await self._record(note, is_commit=run.checkpoints != before.checkpoints)
             return result
 
-    async def adopt(self, notes: Iterable[Note]) -> None:
-        """Put the nodes' notes in the catalog where they are newer. The store's own goes last."""
-        for note in sorted(notes, key=lambda note: (note.key == STORE_KEY, -note.version)):
-            if note.key not in self._notes or self._notes[note.key].version < note.version:
-                await self._write(note)
-                self._show(note)
+    async def recover(self, notes: Collection[Note], heard: Collection[NodeState], force: bool) -> list[str]:
+        """Put the nodes' notes in the catalog where they are newer, and return the runs that this changed."""
+        store_id = self._fleet.store_id or next(iter(multimode(note.store_id for note in notes)), None)
+        ours = [note for note in (*notes, *self._notes.values()) if note.store_id == store_id]
+        newest = {note.key: note for note in sorted(ours, key=lambda note: note.version)}
+        store = msgspec.msgpack.decode(newest[STORE_KEY].body, type=Store) if STORE_KEY in newest else None
+        if not (store and meets_every_witness(store, heard)) and not force:
+            silent = ", ".join(sorted(store.nodes.keys() - {node.name for node in heard})) if store else "most nodes"
+            raise UnavailableError(
+                f"no word from {silent}, so the last commits may be unknown. Start them, or give them up with --force"
+            )
+        newer = [note for note in newest.values() if note != self._notes.get(note.key)]
+        for note in newer:
+            await self._write(note)
+            self._show(note)
+        if force:
+            self.store = Store({node.name: node.address for node in heard})
+            await self.begin_term()
+        return sorted(note.key.removeprefix(RUN_KEY_PREFIX) for note in newer if note.key != STORE_KEY)
 
     def _next_note(self, key: str, body: bytes, next_serial: int = 0, live: tuple[int, ...] = ()) -> Note:
         assert self._fleet.store_id

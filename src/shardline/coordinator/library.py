@@ -22,7 +22,7 @@ _MANIFESTS_CACHED = 16
 
 class Library:
     def __init__(self, client: Client, ledger: Ledger, fleet: Fleet) -> None:
-        self.reader = SegmentReader(client)
+        self._reader = SegmentReader(client)
         self._client = client
         self._ledger = ledger
         self._fleet = fleet
@@ -54,7 +54,7 @@ class Library:
                 data = bytearray(sum(segment.size for segment in checkpoint.manifest))
                 for number, segment in enumerate(checkpoint.manifest):
                     out = memoryview(data)[number * SEGMENT_BYTES :]
-                    await self.reader.read_whole(save, self._fleet.placement(save, segment), out)
+                    await self._reader.read_whole(save, self._fleet.placement(save, segment), out)
                 self._remember(save, unpack_manifest(data))
             self._manifests.move_to_end(save)
             return self._manifests[save]

@@ -3,19 +3,22 @@
 import asyncio
 import logging
 import time
+from collections.abc import Coroutine
 from dataclasses import dataclass
+from typing import Any
 
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
+from shardline.coordinator.repair import Repair
 from shardline.coordinator.session import Session
 from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.records import check_run_name
 from shardline.wire import coordinator_api as api
 from shardline.wire.client import Client
 from shardline.wire.messages import Done, Message
-from shardline.wire.node_api import Traffic
+from shardline.wire.node_api import GetNotes, Notes, Traffic
 from shardline.wire.tasks import Background
 
 log = logging.getLogger(__name__)
@@ -31,6 +34,7 @@ Request = (
     | api.IsLeading
     | api.ListCheckpoints
     | api.GetStatus
+    | api.Recover
 )
 
 _CUT_OFF_SECONDS = 5.0
@@ -59,12 +63,13 @@ class Reign:
         self._sessions: dict[api.LaunchId, Session] = {}
         self._began = time.monotonic()
         self._is_loaded = self._is_serving = self._is_lost = False
+        self._starting = asyncio.Lock()
         self._ended = asyncio.Event()
 
     async def run(self) -> None:
         """Return when this coordinator must stand for election again."""
-        for job in (self._govern(), self._mandate.defend(self._is_fit)):
-            self._background.spawn(job).add_done_callback(lambda _: self._ended.set())
+        self._spawn_vital(self._govern())
+        self._spawn_vital(self._mandate.defend(self._is_fit))
         try:
             await self._ended.wait()
         finally:
@@ -80,6 +85,8 @@ class Reign:
                 return Done()
             case api.IsLeading() if self._is_fit():
                 return Done()
+            case api.Recover(force):
+                return await self._recover(force)
         if self._is_lost:
             await self._mandate.confirm()  # a deposed leader also finds the nodes ahead of it
             raise CatalogLostError(
@@ -119,8 +126,9 @@ class Reign:
         self._is_loaded = True
         await fleet.changed.until(lambda: len(fleet.up()) == len(fleet.nodes), _FIRST_SURVEYS_SECONDS)
         await fleet.changed.until(lambda: self._is_behind() or self._may_begin(), None)
-        if not self._is_behind():
-            await self._begin()
+        async with self._starting:
+            if not self._is_behind():
+                await self._begin()
         while not self._is_behind():
             if newcomers := [node for node in fleet.up() if ledger.store.nodes.get(node.name) != node.address]:
                 await ledger.enrol(newcomers)
@@ -136,8 +144,25 @@ class Reign:
             for launch in run.launches:
                 if launch.open or launch.pins:  # these must end in time even if no host ever asks again
                     self._session(api.LaunchId(run.name, launch.token))
+        self._spawn_vital(Repair(self._client, self._ledger, self._fleet, self._library).run())
         self._is_serving = True
         log.info("Leading, with %d of %d nodes up", len(self._fleet.up()), len(self._fleet.nodes))
+
+    async def _recover(self, force: bool) -> api.Recovered:
+        await asyncio.sleep(self._began + 2 * _FIRST_SURVEYS_SECONDS - time.monotonic())  # for all nodes to announce
+        async with self._starting:
+            await self._mandate.confirm()
+            if self._is_serving:
+                return api.Recovered([])
+            heard = self._fleet.up()
+            replies = [await self._client.call(node.address, GetNotes(), Notes) for node in heard]
+            runs = await self._ledger.recover([note for reply in replies for note in reply.notes], heard, force)
+            log.warning("Recovered the catalog, with news of %d runs", len(runs))
+            self._ended.set()  # the next reign checks the result against the nodes like any other
+            return api.Recovered(runs)
+
+    def _spawn_vital(self, job: Coroutine[Any, Any, None]) -> None:
+        self._background.spawn(job).add_done_callback(lambda _: self._ended.set())
 
     def _may_begin(self) -> bool:
         return self._ledger.has_heard_enough(self._settings.nodes)

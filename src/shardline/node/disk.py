@@ -60,12 +60,28 @@ class Disk:
         return next((note.store_id for note in list(self.notes.values())), None)
 
     def free_bytes(self) -> int:
-        return shutil.disk_usage(self._root).free
+        try:
+            return shutil.disk_usage(self._root).free
+        except FileNotFoundError:  # removed under us; the next write makes it again
+            return shutil.disk_usage(self._root.parent).free
+
+    def note_versions(self) -> dict[str, int]:
+        """Notes whose files have gone are forgotten, so that the leader sends them again."""
+        notes = dict(self.notes)
+        for key in notes.keys() - set(_entries(self._root / "notes")):
+            del notes[key]
+            self.notes.pop(key, None)
+        return {key: note.version for key, note in notes.items()}
+
+    def is_live(self, save: SaveId) -> bool:
+        note = self.notes.get(RUN_KEY_PREFIX + save.run)
+        return note is None or not note.declares_dead(save.serial)
 
     def put(self, fragment: Fragment, data: memoryview) -> None:
         if not check(fragment.segment, fragment.index, fragment.segment.blocks, data).all():
             raise DataLossError("A fragment was damaged on its way to the node.")
-        self._refuse_if_dead(fragment.save)
+        if not self.is_live(fragment.save):
+            raise NotFoundError("The save has been aborted or retired.")
         with _disk_errors():
             if self.free_bytes() < len(data) + _RESERVED_BYTES:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
@@ -107,22 +123,13 @@ class Disk:
         if not is_whole or not check(segment, fragment.index, segment.blocks, buffer[:size]).all():
             self._mark_damaged(fragment)
 
-    def saves(self) -> Iterator[SaveId]:
-        for run in _entries(self._root / "saves"):
-            for serial in _entries(self._root / "saves" / run):
-                with contextlib.suppress(ValueError):
-                    yield SaveId(run, int(serial))
-
-    def fragments(self, save: SaveId) -> Iterator[Fragment]:
-        for name in _entries(self._folder(save)):
-            if match := _FILE_NAME.fullmatch(name):
-                size, k, m, index = map(int, match.groups()[1:])
-                yield Fragment(save, Segment(int(match[1], 16), size, k, m), index)
+    def all_fragments(self) -> list[Fragment]:
+        return [fragment for save in self._saves() for fragment in self._fragments(save)]
 
     def shelves(self, known_stamps: Collection[str]) -> list[Shelf]:
         """List what is really on the disk, which need not be what was put there."""
         shelves = []
-        for save in self.saves():
+        for save in self._saves():
             with contextlib.suppress(FileNotFoundError):
                 changed = self._folder(save).stat().st_mtime_ns
                 stamp = f"{save.run}/{save.serial}/{self._changes.get(save, self._boot)}/{changed}"
@@ -148,7 +155,7 @@ class Disk:
     def sweep(self) -> None:
         """Catch what a put that was under way added to a save after it had died."""
         with self._notes_lock:
-            for note in self.notes.values():
+            for note in list(self.notes.values()):
                 self._discard_dead(note)
         self.empty_trash()
 
@@ -156,20 +163,27 @@ class Disk:
         for name in _entries(self._root / "trash"):
             shutil.rmtree(self._root / "trash" / name, ignore_errors=True)
 
+    def _saves(self) -> Iterator[SaveId]:
+        for run in _entries(self._root / "saves"):
+            for serial in _entries(self._root / "saves" / run):
+                with contextlib.suppress(ValueError):
+                    yield SaveId(run, int(serial))
+
+    def _fragments(self, save: SaveId) -> Iterator[Fragment]:
+        for name in _entries(self._folder(save)):
+            if match := _FILE_NAME.fullmatch(name):
+                size, k, m, index = map(int, match.groups()[1:])
+                yield Fragment(save, Segment(int(match[1], 16), size, k, m), index)
+
     def _list(self, save: SaveId, stamp: str) -> Shelf:
         intact: list[tuple[int, int]] = []
         damaged: list[tuple[int, int]] = []
-        for fragment in self.fragments(save):
+        for fragment in self._fragments(save):
             if fragment not in self._unsynced:
                 is_whole = self._path(fragment).stat().st_size == fragment.segment.fragment_size
                 listing = intact if is_whole and fragment not in self._damaged else damaged
                 listing.append((fragment.segment.id, fragment.index))
         return Shelf(save, stamp, intact, damaged)
-
-    def _refuse_if_dead(self, save: SaveId) -> None:
-        note = self.notes.get(RUN_KEY_PREFIX + save.run)
-        if note and note.declares_dead(save.serial):
-            raise NotFoundError("The save has been aborted or retired.")
 
     def _discard_dead(self, note: Note) -> None:
         run = note.key.removeprefix(RUN_KEY_PREFIX)

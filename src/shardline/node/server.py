@@ -3,41 +3,50 @@
 import asyncio
 import contextlib
 import os
+import random
 import socket
 from pathlib import Path
 
 from shardline.errors import InvalidInputError, ShardlineError
-from shardline.format.segments import FRAGMENT_BYTES_MAX
+from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, encode, spans_of
+from shardline.limits import MIB, SEGMENT_BYTES
 from shardline.node.disk import Disk
-from shardline.storage.buffers import Buffers
+from shardline.storage.buffers import Buffers, carve
+from shardline.storage.reader import SegmentReader
 from shardline.wire import node_api as api
 from shardline.wire.client import Client
 from shardline.wire.config import parse_store
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Announce
+from shardline.wire.coordinator_api import Announce, Placement
 from shardline.wire.messages import Done, Message
 from shardline.wire.server import serve
 from shardline.wire.tasks import in_thread, wait_for_event
 
-Request = api.PutFragment | api.GetRecords | api.Inspect | api.KeepNotes | api.GetNotes | api.Survey
+Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
 
 _PUTS_AT_ONCE = 64
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
+_SCRUB_BYTES_PER_SECOND_IDLE, _SCRUB_BYTES_PER_SECOND_BUSY = 32 * MIB, 4 * MIB
+_SCRUB_PAUSE_SECONDS = 10.0
 
 
 class Node:
-    def __init__(self, name: str, folder: Path) -> None:
+    def __init__(self, name: str, folder: Path, token: str) -> None:
         self._name = name
+        self._token = token
+        self._client = Client(token)
+        self._reader = SegmentReader(self._client)
+        self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX)
         self._disk = Disk(folder)
         self._buffers = Buffers(_PUTS_AT_ONCE, FRAGMENT_BYTES_MAX)
         self._traffic = api.Traffic()
         self._has_trash = asyncio.Event()
 
-    async def run(self, listener: socket.socket, address: str, store: str, token: str) -> None:
-        client = Client(token)
-        announcements = (self._announce(client, coordinator, address) for coordinator in parse_store(store))
-        await asyncio.gather(serve(listener, token, Request, self._handle), self._sweep(), *announcements)
+    async def run(self, listener: socket.socket, address: str, store: str) -> None:
+        announcements = (self._announce(coordinator, address) for coordinator in parse_store(store))
+        serving = serve(listener, self._token, Request, self._handle)
+        await asyncio.gather(serving, self._sweep(), self._scrub(), *announcements)
 
     async def _handle(self, request: Request, connection: Connection) -> Message | None:
         match request:
@@ -47,8 +56,9 @@ class Node:
                 await self._get(fragment, range(first, stop), connection)
                 return None
             case api.Inspect(fragment):
-                async with self._buffers.borrow() as buffer:
-                    await in_thread(self._disk.inspect, fragment, buffer)
+                await self._inspect(fragment)
+            case api.Rebuild(fragment, holders):
+                await self._rebuild(fragment, Placement(fragment.segment, holders))
             case api.KeepNotes(notes):
                 for note in notes:
                     await in_thread(self._disk.keep, note)
@@ -80,17 +90,43 @@ class Node:
         finally:
             os.close(records.fd)
 
+    async def _inspect(self, fragment: api.Fragment) -> None:
+        async with self._buffers.borrow() as buffer:
+            await in_thread(self._disk.inspect, fragment, buffer)
+
+    async def _rebuild(self, fragment: api.Fragment, placement: Placement) -> None:
+        """Every block is checked against the checksum made where it was staged, so rot is never copied."""
+        segment = fragment.segment
+        async with self._rebuild_buffers.borrow() as buffer:
+            plain, coded = buffer[: segment.size], carve(buffer[SEGMENT_BYTES:], segment.width, segment.fragment_size)
+            await self._reader.read_whole(fragment.save, placement, plain)
+            await in_thread(encode, segment, spans_of(plain), coded)
+            await in_thread(self._disk.put, fragment, coded[fragment.index])
+
+    async def _scrub(self) -> None:
+        """Read everything, over and over, to find rot while the other fragments can still mend it."""
+        requests = 0
+        while True:
+            await asyncio.sleep(_SCRUB_PAUSE_SECONDS)
+            fragments = await in_thread(self._disk.all_fragments)
+            random.shuffle(fragments)  # so that a node that often restarts does not always check the same ones
+            for fragment in fragments:
+                is_busy, requests = requests != self._traffic.data_requests, self._traffic.data_requests
+                if self._disk.is_live(fragment.save):
+                    await self._inspect(fragment)
+                    rate = _SCRUB_BYTES_PER_SECOND_BUSY if is_busy else _SCRUB_BYTES_PER_SECOND_IDLE
+                    await asyncio.sleep(fragment.segment.fragment_size / rate)
+
     def _inventory(self, known_stamps: set[str]) -> api.Inventory:
         disk = self._disk
-        versions = {note.key: note.version for note in list(disk.notes.values())}
-        shelves = disk.shelves(known_stamps)
+        versions, shelves = disk.note_versions(), disk.shelves(known_stamps)
         return api.Inventory(self._name, disk.store_id, versions, shelves, self._traffic, disk.free_bytes())
 
-    async def _announce(self, client: Client, coordinator: str, address: str) -> None:
+    async def _announce(self, coordinator: str, address: str) -> None:
         """Over and over, since a coordinator that has lost its catalog knows of no nodes."""
         while True:
             with contextlib.suppress(ShardlineError):
-                await client.call(coordinator, Announce(self._name, address), Done)
+                await self._client.call(coordinator, Announce(self._name, address), Done)
             await asyncio.sleep(_ANNOUNCE_SECONDS)
 
     async def _sweep(self) -> None:

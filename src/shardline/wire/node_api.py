@@ -37,6 +37,13 @@ class Inspect(Message):
     fragment: Fragment
 
 
+class Rebuild(Message):
+    """Make this fragment from the others, which are at these pairs of index and address."""
+
+    fragment: Fragment
+    holders: list[tuple[int, str]]
+
+
 class KeepNotes(Message):
     """Keep these durably, in order, and delete the saves that they declare dead."""
 

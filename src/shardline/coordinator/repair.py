@@ -1,0 +1,142 @@
+"""Brings committed checkpoints back to full width. The nodes move the bytes; this decides which, and how fast."""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from shardline.coordinator.fleet import Fleet, NodeState, intact_holders
+from shardline.coordinator.ledger import Ledger
+from shardline.coordinator.library import Library
+from shardline.errors import ShardlineError
+from shardline.format.records import Checkpoint, SaveId
+from shardline.format.segments import Segment
+from shardline.limits import MIB, TRANSFER_SECONDS
+from shardline.wire.client import Client
+from shardline.wire.messages import Done
+from shardline.wire.node_api import Fragment, Rebuild
+
+log = logging.getLogger(__name__)
+
+_AWAY_SECONDS = 15.0
+"""A node that is down for less is probably restarting, and its fragments are not rebuilt unless all margin is gone."""
+_READ_BYTES_PER_SECOND_IDLE, _READ_BYTES_PER_SECOND_BUSY = 400 * MIB, 32 * MIB
+"""For each node that rebuilds. Never zero, or a job that saves back to back would never be repaired."""
+_ROUND_SECONDS = 5.0
+_PAUSE_SECONDS = 0.5
+_RETRY_SECONDS = 5.0
+
+
+class Job(NamedTuple):
+    margin: int
+    fragment: Fragment
+
+
+def assign(
+    segment: Segment, held: Mapping[int, str], damaged: Mapping[int, str], nodes: Sequence[str]
+) -> dict[int, str]:
+    """Find a node for each fragment that is not `held`: where a damaged copy is, else any that has none."""
+    first = segment.id % max(len(nodes), 1)
+    free = [node for node in (*nodes[first:], *nodes[:first]) if node not in held.values()]
+    assigned = {}
+    for index in sorted(set(range(segment.width)) - held.keys(), key=lambda index: (index not in damaged, index)):
+        if free:
+            assigned[index] = damaged[index] if damaged.get(index) in free else free[0]
+            free.remove(assigned[index])
+    return assigned
+
+
+class Repair:
+    def __init__(self, client: Client, ledger: Ledger, fleet: Fleet, library: Library) -> None:
+        self._client = client
+        self._ledger = ledger
+        self._fleet = fleet
+        self._library = library
+        self._settled: dict[SaveId, object] = {}
+        """How the nodes looked when a checkpoint last needed nothing. It is not examined again until that changes."""
+        self._retry_at: dict[tuple[int, str], float] = {}
+        self._working: dict[str, asyncio.Task[None]] = {}
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await asyncio.sleep(_PAUSE_SECONDS)
+                jobs = await self._find_jobs()
+                for node, queue in jobs.items():  # a stuck node holds up only its own queue
+                    if node not in self._working or self._working[node].done():
+                        self._working[node] = group.create_task(self._work(node, queue))
+
+    async def _find_jobs(self) -> dict[str, list[Job]]:
+        now, up = time.monotonic(), self._fleet.up()
+        expected = [*up, *(each for each in self._fleet.nodes.values() if not each.up and _may_return(each, now))]
+        self._retry_at = {key: when for key, when in self._retry_at.items() if when > now}
+        jobs: dict[str, list[Job]] = defaultdict(list)
+        settled = {}
+        for save, checkpoint in reversed(list(self._library.checkpoints())):
+            looks = [(each.address, each.up, save in each.holdings and each.holdings[save].stamp) for each in expected]
+            # A checkpoint is left alone for one round, while the surveys catch up with its commit.
+            if save not in self._settled or self._settled[save] == looks:
+                settled[save] = self._settled.get(save)
+                continue
+            segments, is_all = await self._segments_of(save, checkpoint)
+            needs = list(_needs(save, segments, up, expected))
+            settled[save] = looks if is_all and not needs else None
+            for node, job in needs:
+                if (job.fragment.segment.id, node) not in self._retry_at:
+                    jobs[node].append(job)
+        self._settled = settled
+        return jobs
+
+    async def _segments_of(self, save: SaveId, checkpoint: Checkpoint) -> tuple[list[Segment], bool]:
+        try:
+            return [*checkpoint.manifest, *await self._library.data_segments(save)], True
+        except ShardlineError:
+            return list(checkpoint.manifest), False
+
+    async def _work(self, node: str, jobs: list[Job]) -> None:
+        """Do the most urgent jobs, until it is time to look again."""
+        stop = time.monotonic() + _ROUND_SECONDS
+        for _, fragment in sorted(jobs, key=lambda job: job.margin):
+            started = time.monotonic()
+            if started > stop:
+                break
+            request = Rebuild(fragment, self._fleet.placement(fragment.save, fragment.segment).holders)
+            try:
+                await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
+            except ShardlineError as error:
+                log.warning("%s could not rebuild a fragment of run %r: %s", node, fragment.save.run, error)
+                self._retry_at[fragment.segment.id, node] = time.monotonic() + _RETRY_SECONDS
+            rate = _READ_BYTES_PER_SECOND_BUSY if self._is_store_busy() else _READ_BYTES_PER_SECOND_IDLE
+            await asyncio.sleep(started + fragment.segment.size / rate - time.monotonic())
+        for state in self._fleet.up():
+            if state.address == node:
+                await self._fleet.survey(state)
+
+    def _is_store_busy(self) -> bool:
+        return any(launch.open or launch.pins for run in self._ledger.runs.values() for launch in run.launches)
+
+
+def _may_return(node: NodeState, now: float) -> bool:
+    return now - node.last_seen < _AWAY_SECONDS
+
+
+def _needs(
+    save: SaveId, segments: Sequence[Segment], up: Sequence[NodeState], expected: Sequence[NodeState]
+) -> Iterator[tuple[str, Job]]:
+    reachable, hoped_for = intact_holders(up, save, segments), intact_holders(expected, save, segments)
+    addresses = [node.address for node in up]
+    for segment in segments:
+        margin = len(reachable[segment.id]) - segment.k
+        held = (hoped_for if margin > 0 else reachable)[segment.id]
+        if len(held) < segment.width:
+            damaged = {
+                index: node.address
+                for node in up
+                if save in node.holdings
+                for index in node.holdings[save].damaged.get(segment.id, ())
+            }
+            if len(reachable[segment.id].keys() | damaged.keys()) >= segment.k:
+                for index, node in assign(segment, held, damaged, addresses).items():
+                    yield node, Job(margin, Fragment(save, segment, index))

@@ -1,0 +1,122 @@
+"""A catalog that is lost or rolled back answers nothing and deletes nothing until it is recovered."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import PATIENCE, Cluster, eventually
+
+from shardline import CatalogLostError, UnavailableError
+from shardline.wire import operator
+
+
+def catalog_holders(cluster: Cluster) -> list[str]:
+    return [each.name for each in cluster.local.processes if each.role != "node"]
+
+
+def copy_catalog(cluster: Cluster, to: Path) -> None:
+    names = catalog_holders(cluster)
+    with cluster.frozen(*names):
+        for name in names:
+            shutil.copytree(cluster.folder(name), to / name)
+
+
+def replace_catalog(cluster: Cluster, copy: Path | None) -> None:
+    for name in catalog_holders(cluster):
+        cluster.local.kill(name)
+        shutil.rmtree(cluster.folder(name))
+        if copy:
+            shutil.copytree(copy / name, cluster.folder(name))
+    for name in catalog_holders(cluster):
+        cluster.local.start(name)
+
+
+def recover(cluster: Cluster, *options: str) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "shardline", "recover", "--store", cluster.store, *options]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def assert_stopped(cluster: Cluster) -> None:
+    with pytest.raises(CatalogLostError, match="shardline recover"):
+        cluster.listing("run")
+    with pytest.raises(CatalogLostError):
+        cluster.launch("run", 1)
+
+
+@pytest.mark.parametrize("etcd", [0, 3])
+@pytest.mark.parametrize("fault", ["lost", "rolled back"])
+def test_recovery_finds_every_commit_that_was_not_retired(tmp_path: Path, etcd: int, fault: str) -> None:
+    with Cluster(tmp_path / "store", etcd=etcd) as cluster:
+        with cluster.launch("run", 2, keep_last=2) as job, cluster.launch("other", 1) as other:
+            job.commit(1)
+            copy_catalog(cluster, tmp_path / "copy")
+            other.commit(7)
+            for step in (2, 3, 4):
+                job.commit(step)
+            eventually(lambda: len(cluster.stored_serials("run")) == 2)
+            cluster.local.kill("node-4")
+            stored = set(cluster.fragments("run"))
+
+            replace_catalog(cluster, tmp_path / "copy" if fault == "rolled back" else None)
+            assert_stopped(cluster)
+            assert set(cluster.fragments("run")) >= stored
+            assert "other, run" in recover(cluster, "--timeout", str(PATIENCE)).stdout
+
+            assert (cluster.steps("run"), cluster.steps("other")) == ([3, 4], [7])
+            cluster.assert_restores("run", 3, named=True)
+            job.commit(5)  # the launch lives on, and so does its epoch
+        cluster.assert_restores("run", 5)
+        cluster.assert_restores("other", 7)
+
+
+def test_a_rollback_does_not_unfence_an_old_launch(cluster: Cluster, tmp_path: Path) -> None:
+    with cluster.launch("run", 1) as old:
+        old.commit(1)
+        copy_catalog(cluster, tmp_path / "copy")
+        cluster.launch("run", 1).close()
+        replace_catalog(cluster, tmp_path / "copy")
+        assert_stopped(cluster)
+        assert recover(cluster).returncode == 0
+        assert old.save_tensor(2).status == "failed"
+
+
+def test_a_commit_that_only_two_nodes_witnessed_is_not_forgotten(cluster: Cluster, tmp_path: Path) -> None:
+    witnesses, others = ["node-0", "node-1"], [f"node-{number}" for number in range(2, 6)]
+    with cluster.launch("run", 1) as job:
+        job.commit(1)
+        copy_catalog(cluster, tmp_path / "copy")
+        for name in others:
+            cluster.local.kill(name)
+        job.commit(2)
+    for name in witnesses:
+        cluster.local.kill(name)
+    replace_catalog(cluster, tmp_path / "copy")
+    shutil.rmtree(cluster.folder("node-1"))
+    for name in ["node-1", *others]:
+        cluster.local.start(name)
+
+    with pytest.raises(UnavailableError):  # five nodes agree with the catalog, but one of them knows nothing
+        operator.checkpoints(cluster.store, cluster.token, timeout=8)
+    assert "no word from node-0" in recover(cluster, "--timeout", "12").stderr
+
+    cluster.local.start("node-0")
+    assert_stopped(cluster)
+    assert recover(cluster).returncode == 0
+    cluster.assert_restores("run", 2)
+
+
+def test_force_gives_up_on_nodes_that_are_gone_for_good(cluster: Cluster) -> None:
+    with cluster.launch("run", 1) as job:
+        job.commit(1)
+    eventually(lambda: cluster.listing("run")[0].tolerates == 2)
+    for name in ("node-0", "node-1", "coordinator-0"):
+        cluster.local.kill(name)
+    cluster.local.start("coordinator-0")
+    assert recover(cluster, "--force").returncode == 0
+    cluster.assert_restores("run", 1)
+
+
+def test_recovering_a_healthy_store_changes_nothing(healthy: Cluster) -> None:
+    assert recover(healthy).stdout == "Serving.\n"
