@@ -48,12 +48,12 @@ def main(
     for each in fault:
         with own_store() as store, Job(settings, store, Machines(), lambda _: None, count_traffic=False) as job:
             inflict(store, Fault.NONE, mbit)
-            healthy = job.save()[-1]
+            first, healthy = job.save()
             inflict(store, each, mbit)
             restore = job.restore(Layout(24))
             commit = job.save()[-1]
         figures = {
-            "stored_ratio": healthy["stored_bytes"] / healthy["unique_bytes"],
+            "stored_ratio": first["stored_bytes"] / first["unique_bytes"],
             "healthy_commit_seconds": healthy["commit_seconds"],
             "commit_seconds": commit["commit_seconds"],
             "restore_seconds": restore["restore_seconds"],

@@ -24,6 +24,7 @@ _SHUN_SECONDS = 10.0
 _OUTAGE_SECONDS = 5.0
 """How long too few nodes are borne with: enough for them to restart."""
 _LOOK_SECONDS = 0.25
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 def coding_buffers() -> Buffers:
@@ -69,7 +70,8 @@ class SegmentWriter:
         # Slow nodes are left out only while that does not narrow the stripe.
         total = self._nodes().total
         nodes = prompt if choose_code(total, len(prompt)) == choose_code(total, len(usable)) else usable
-        first = (number + self._save.serial) % max(len(nodes), 1)
+        # Steps of the golden ratio spread both all segments and any few in a row evenly, on any number of nodes.
+        first = int((number + self._save.serial) * _GOLDEN_RATIO % 1 * len(nodes))
         return nodes[first:] + nodes[:first]
 
     async def _spread(self, segment: Segment, fragments: list[memoryview], nodes: list[str]) -> bool:
