@@ -13,6 +13,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -29,6 +30,12 @@ _HEARTBEAT_SECONDS = 1.0
 _REFUSALS_REPEATED = 256
 
 
+class _Received(NamedTuple):
+    answer: api.Answer
+    memory: SharedMemory | None
+    channel: Channel[api.FromAgent] | None
+
+
 class AgentLink:
     def __init__(
         self, store: str, host: str, token: str, hello: api.Hello, on_verdict: Callable[[Verdict], None]
@@ -39,7 +46,7 @@ class AgentLink:
         self._lock = threading.RLock()
         self._closed = threading.Event()
         self._channel: Channel[api.FromAgent] | None = None
-        self._answers: queue.SimpleQueue[tuple[api.Answer, SharedMemory | None]] = queue.SimpleQueue()
+        self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
         self._calls = 0
         # What a new agent must be told.
         self._staged: tuple[api.Staged, SharedMemory] | None = None
@@ -80,7 +87,7 @@ class AgentLink:
         try:
             while True:
                 try:
-                    answer, memory = self._answers.get(timeout=min(max(deadline - time.monotonic(), 0), 1e6))
+                    answer, memory, channel = self._answers.get(timeout=min(max(deadline - time.monotonic(), 0), 1e6))
                 except queue.Empty:
                     raise why from None
                 match answer.content:
@@ -94,7 +101,7 @@ class AgentLink:
                         if not isinstance(content, api.Waiting):
                             yield content, memory
                         if isinstance(content, api.Fill):  # the caller is back for more, so it has copied this
-                            self.send(api.Copied(ask.call))
+                            self._confirm_copy(ask.call, channel)
                         why, deadline = silence, time.monotonic() + timeout
         finally:
             with self._lock:
@@ -106,6 +113,12 @@ class AgentLink:
             self._hang_up()
         self._thread.join()
         self._staged = None
+
+    def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
+        """Only to the agent that sent the fill. Its successor would take it as leave to overwrite one of its own."""
+        with self._lock:
+            if channel is self._channel:
+                self.send(api.Copied(call))
 
     def _hang_up(self) -> None:
         if self._channel:
@@ -154,7 +167,7 @@ class AgentLink:
 
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
         if isinstance(message, api.Answer):
-            self._answers.put((message, memory))
+            self._answers.put(_Received(message, memory, self._channel))
             return
         with self._lock:
             if self._staged and self._staged[0].attempt == message.verdict.attempt:
