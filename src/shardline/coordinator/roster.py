@@ -29,6 +29,8 @@ class Roster:
         self.members[member.rank] = member
         if member.left:
             self.departed.add(member.rank)
+        else:  # a worker that hangs up on a stuck agent looks gone until it has called again
+            self.departed.discard(member.rank)
         if not is_holder and len(self.members) == launch.world_size and not self.broken:
             self.digest = sum(each.nonce for each in self.members.values()) % (1 << 63)
         return ""
