@@ -82,6 +82,9 @@ class Ledger:
         self._fleet.store_id = self._fleet.store_id or secrets.token_hex(8)
         for note in self._notes.values():
             self._fleet.publish(note)
+        # The last leader may have died between a commit and its witnesses.
+        for note in list(self._notes.values()):
+            await self._fleet.until_witnessed(note, min(WITNESSES_MIN, len(self._fleet.up())), None)
         await self.enrol(node for node in self._fleet.nodes.values() if node.up)
 
     async def enrol(self, nodes: Iterable[NodeState]) -> None:
