@@ -20,6 +20,8 @@ from shardline.wire.tasks import cancel_all, in_thread
 
 SEGMENTS_AT_ONCE = 4
 _STRAGGLER_SECONDS_MIN = 1.0
+_CRAWLER_SECONDS_MIN = 5.0
+"""Longer, because doing without a node that the stripe needs means sending the segment again."""
 _SHUN_SECONDS = 10.0
 _OUTAGE_SECONDS = 5.0
 """How long too few nodes are borne with: enough for them to restart."""
@@ -84,23 +86,31 @@ class SegmentWriter:
             }
             nodes = nodes[len(puts) :]
             try:
-                await self._await_puts(puts, needed=len(missing) - segment.m + 1)
+                await self._await_puts(puts, segment, durable_before=segment.width - len(missing))
                 missing -= {put.result() for put in puts if put.done()}
             finally:
                 await cancel_all(puts)
         return len(missing) < segment.m
 
-    async def _await_puts(self, puts: dict[asyncio.Task[int | None], str], needed: int) -> None:
-        """Wait for all, but for those beyond the `needed` only about as long again."""
-        started, enough_at, pending = time.monotonic(), None, set(puts)
+    async def _await_puts(
+        self, puts: dict[asyncio.Task[int | None], str], segment: Segment, durable_before: int
+    ) -> None:
+        """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
+        started, half_at, enough_at, pending = time.monotonic(), None, None, set(puts)
         while pending:
             _, pending = await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
             pending = {put for put in pending if puts[put] in self._nodes().up}
             now = time.monotonic()
-            if sum(put.done() and put.result() is not None for put in puts) >= needed:
+            durable = durable_before + sum(put.done() and put.result() is not None for put in puts)
+            if durable > segment.k:
                 enough_at = enough_at or now
                 if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - started):
                     self._slow_until.update({puts[put]: now + _SHUN_SECONDS for put in pending})
+                    return
+            elif durable >= max(2, segment.width / 2):
+                half_at = half_at or now
+                if now - half_at > max(_CRAWLER_SECONDS_MIN, 4 * (half_at - started)):
+                    self._failed.update({puts[put]: f"{puts[put]} is too slow" for put in pending})
                     return
 
     async def _put(self, node: str, fragment: Fragment, data: memoryview) -> int | None:
