@@ -33,6 +33,7 @@ class Mandate:
         self.catalog = catalog
         self.writes = 0
         self._revision = revision
+        self._newest_write = revision, _LEADER
         self._ended = asyncio.Event()
 
     async def write(self, key: str, old_revision: int, value: bytes) -> int:
@@ -48,6 +49,7 @@ class Mandate:
                         break
                     revision = entry.revision
                 self.writes += 1
+                self._newest_write = max(self._newest_write, (revision, key))
                 return revision
             await asyncio.sleep(_LOOK_SECONDS / 5)
         self._ended.set()
@@ -55,8 +57,10 @@ class Mandate:
 
     async def confirm(self) -> None:
         """Raise unless what this leader knows is still the newest."""
+        revision, key = self._newest_write
         leader = await in_thread(self.catalog.get, _LEADER)
-        if leader is None or leader.revision != self._revision:
+        written = await in_thread(self.catalog.get, key)  # a rollback can undo this and leave the leader key as it is
+        if leader is None or leader.revision != self._revision or written is None or written.revision < revision:
             self._ended.set()
         if self._ended.is_set():
             raise UnavailableError("this coordinator no longer leads")
