@@ -1,0 +1,153 @@
+"""The commands. Each prints its figures and violations, and exits with 1 if there are any."""
+
+import itertools
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from history import isolation
+from history.check import Violation, check, figures, idleness
+from history.conductor import Conductor
+from history.faults import NEED_NAMESPACES, WEIGHTS, Faults
+from history.planted import BUGS, plant
+from history.record import Entry
+from history.roles import HOSTS, NODES, Roles, Supervisor, names
+
+app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
+
+Out = Annotated[Path, typer.Option(help="A new folder for the record and the logs.", resolve_path=True)]
+Plant = Annotated[str, typer.Option("--plant", help=f"A bug to plant: {', '.join(BUGS)}.")]
+Machines = Annotated[str, typer.Option(help="Ten IP addresses, with commas: the conductor, six servers, three hosts.")]
+
+_RECORD = "history.jsonl"
+
+
+@app.command()
+def run(
+    out: Out,
+    faults: Annotated[int, typer.Option(help="At least this many in all.")] = 1000,
+    catalogs: Annotated[str, typer.Option(help="A store for each, side by side.")] = "sqlite,etcd," * 2 + "sqlite,etcd",
+    seed: int = 1,
+    kinds: Annotated[str, typer.Option(help="The kinds of fault, with commas.")] = ",".join(WEIGHTS),
+    bug: Plant = "",
+    namespaces: Annotated[bool, typer.Option(help="Where possible. Partitions and full disks need them.")] = True,
+) -> None:
+    """Run stores on this machine under random faults. With a planted bug, stop once it is caught."""
+    out.mkdir(parents=True)
+    _prepare_environment(bug, out)
+    os.environ["SHARDLINE_TOKEN"] = secrets.token_hex(16)
+    isolated = namespaces and isolation.is_possible()
+    if not isolated:
+        print(f"No namespaces, so none of: {', '.join(sorted(NEED_NAMESPACES))}.")
+        kinds = ",".join(kind for kind in kinds.split(",") if kind not in NEED_NAMESPACES)
+    folders = [out / f"{n}-{catalog}" for n, catalog in enumerate(catalogs.split(","))]
+    command = [*(isolation.UNSHARE if isolated else ()), sys.executable, "-m", "history", "store"]
+    arguments = [str(-(-faults // len(folders))), kinds, str(isolated), BUGS[bug].breaks if bug else ""]
+    stores = [subprocess.Popen([*command, each, str(seed * 100 + n), *arguments]) for n, each in enumerate(folders)]
+    try:
+        if {store.wait() for store in stores} != {0}:
+            raise SystemExit("The checker itself has failed.")
+    finally:
+        for store in stores:
+            store.kill() if isolated else store.terminate()
+    judge([folder / _RECORD for folder in folders])
+
+
+@app.command(hidden=True)
+def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_at: str) -> None:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    everyone, disks = names(etcd=folder.name.endswith("etcd")), folder / "disks"
+    disks.mkdir(parents=True)
+    walls = isolation.Isolation(everyone, disks) if isolated else None
+    roles = Roles(walls.addresses if walls else isolation.loopback_addresses(everyone))
+    commands = {name: [*(walls.enter(name) if walls else ()), *roles.argv(name, disks / name)] for name in everyone}
+    conductor, supervisor = Conductor(roles, seed, folder / _RECORD), Supervisor(commands, folder / "logs")
+    faults = Faults(roles, conductor, supervisor, walls, disks)
+    with supervisor.running():
+        is_working, bursts = conductor.start(), itertools.count()
+        while is_working and faults.count < count:
+            is_working = faults.burst(f"{seed} {next(bursts)}", kinds.split(","))
+            if stop_at and any(each.promise == stop_at for each in check(conductor.history[:])):
+                return
+        if is_working:
+            conductor.finish()
+            conductor.expect("every damaged fragment to be rewritten or removed", faults.is_rot_gone)
+            with supervisor.down([NODES[seed % len(NODES)]]):
+                conductor.audit()
+    if supervisor.exits:
+        print(f"In {folder.name}, these ended by themselves and were started again: {supervisor.exits}")
+    shutil.rmtree(disks, ignore_errors=True)
+
+
+@app.command()
+def machine(
+    machines: Machines,
+    index: Annotated[int, typer.Option(min=1, max=9, help="Which of them this is.")],
+    disk: Annotated[Path, typer.Option(help="Where the data goes.")],
+    out: Out,
+    etcd: bool = True,
+    bug: Plant = "",
+) -> None:
+    """Run one machine's share of a store until killed. Run it again after each power cut. Needs SHARDLINE_TOKEN."""
+    _prepare_environment(bug, out)
+    roles = _spread(machines, etcd)
+    mine = [name for name in names(etcd) if roles.addresses[name] == machines.split(",")[index]]
+    with Supervisor({name: roles.argv(name, disk / name) for name in mine}, out).running():
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+        signal.pause()
+
+
+@app.command()
+def conduct(machines: Machines, out: Out, seconds: float = 300, etcd: bool = True, seed: int = 1) -> None:
+    """Put separate machines under load while faults come from outside. Those must be over after `seconds`."""
+    out.mkdir(parents=True)
+    conductor = Conductor(_spread(machines, etcd), seed, out / _RECORD)
+    if conductor.start():
+        time.sleep(seconds)
+        conductor.finish()
+    judge([out / _RECORD])
+
+
+@app.command()
+def judge(records: list[Path]) -> None:
+    """Check records again."""
+    histories = [msgspec.json.Decoder(Entry).decode_lines(path.read_bytes()) for path in records]
+    violations = [
+        Violation(promise, f"{path.parent.name}: {detail}")
+        for path, history in zip(records, histories, strict=True)
+        for promise, detail in [*check(history), *idleness(history)]
+    ]
+    for name, count in sorted(sum(map(figures, histories[1:]), figures(histories[0])).items()):
+        print(f"{count:7} {name}")
+    for promise, details in itertools.groupby(sorted(violations), lambda each: each.promise):
+        for violation in itertools.islice(details, 10):
+            print(f"VIOLATED {promise}: {violation.detail}")
+    print(f"{len(violations):7} violations")
+    raise typer.Exit(bool(violations))
+
+
+def _spread(machines: str, etcd: bool) -> Roles:
+    addresses = machines.split(",")
+    places = {name: n for n, name in enumerate(["conductor", *NODES, *HOSTS])}
+    places |= {"coordinator-0": 1, "coordinator-1": 2, "etcd-0": 4, "etcd-1": 5, "etcd-2": 6}
+    return Roles({name: addresses[places[name]] for name in ["conductor", *names(etcd)]})
+
+
+def _prepare_environment(bug: str, out: Path) -> None:
+    if bug:
+        plant(bug, out / "planted")
+    search_path = [out / "planted" if bug else "", Path(__file__).parent.parent, os.environ.get("PYTHONPATH", "")]
+    os.environ["PYTHONPATH"] = os.pathsep.join(map(str, filter(None, search_path)))
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+
+app()

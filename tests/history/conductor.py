@@ -1,0 +1,164 @@
+"""Keeps the record and starts launches. It injects no faults, and must itself be spared them."""
+
+import contextlib
+import random
+import socket
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from history import record
+from history.record import Entry, Launch
+from history.roles import Roles
+from history.workload import RUNS, draw_launch
+
+PATIENCE = 120.0
+_DECODER: msgspec.json.Decoder[Entry | record.Poll] = msgspec.json.Decoder(Entry | record.Poll)
+_OVERLAPPING_MAX = 4
+_SILENT_HOST_SECONDS = 2.0
+
+
+class Conductor:
+    def __init__(self, roles: Roles, seed: int, path: Path) -> None:
+        self.history: list[Entry] = []
+        self._roles, self._seed = roles, seed
+        self._file = path.open("wb", buffering=0)
+        self._lock = threading.RLock()
+        self._launches: list[Launch] = []
+        self._polled: dict[str, float] = {}
+        self._commits: defaultdict[str, list[int]] = defaultdict(list)
+        self._answers: Counter[int] = Counter()
+        self._joined: set[int] = set()
+        self._ended: set[int] = set()
+        """Launches of which a rank has gone."""
+        self._working: set[tuple[int, int]] = set()
+        self._stopping = threading.Event()
+        self._lanes = [
+            threading.Thread(target=self._keep_launching, args=(run, writes), daemon=True)
+            for run in RUNS
+            for writes in (True, False)
+        ]
+        listener = socket.create_server(roles.conductor, backlog=256)
+        threading.Thread(target=self._accept, args=(listener,), daemon=True).start()
+
+    def note(self, event: Entry) -> None:
+        with self._lock:
+            event.at = time.monotonic()
+            self.history.append(event)
+            self._file.write(msgspec.json.encode(event) + b"\n")
+            match event:
+                case record.Joined():
+                    self._joined.add(event.launch)
+                    self._working.add((event.launch, event.rank))
+                case record.Decided(status="committed"):
+                    self._commits[self._launches[event.launch].run].append(event.step)
+                case record.Restored():
+                    self._answers[event.launch] += 1
+
+    def expect(self, what: str, condition: Callable[[], object]) -> bool:
+        deadline = time.monotonic() + PATIENCE
+        while not condition():
+            if time.monotonic() > deadline:
+                self.note(record.Stuck(f"waited {PATIENCE:.0f} s in vain for {what}"))
+                return False
+            time.sleep(0.1)
+        return True
+
+    def start(self) -> bool:
+        if not self.expect("every host", lambda: len(self._polled) == len(self._roles.hosts)):
+            return False
+        for lane in self._lanes:
+            lane.start()
+        return self.expect("a commit in every run", lambda: all(self._commits[run] for run in RUNS))
+
+    def expect_progress(self) -> bool:
+        since = len(self.history)
+
+        def has_progressed() -> bool:
+            news = self.history[since:]
+            has_saved = any(isinstance(each, record.Decided) and each.status == "committed" for each in news)
+            return has_saved and any(isinstance(each, record.Restored) and each.stamps for each in news)
+
+        return self.expect("a commit and a restore after the faults", has_progressed)
+
+    def finish(self) -> None:
+        """Call when the faults are over: every call must return, and repair must complete."""
+        self.expect_progress()
+        self._stopping.set()
+        for lane in self._lanes:
+            lane.join()
+        self.expect("the last launch to begin", lambda: len(self._launches) - 1 in self._joined | self._ended)
+        if not self.expect("every worker to finish", lambda: not self._working):
+            self.note(record.Stuck(f"these launches and ranks hang: {sorted(self._working)}"))
+        self.expect("every checkpoint to tolerate two losses again", lambda: self._roles.tolerates() >= 2)
+        self.audit()
+
+    def audit(self) -> None:
+        """Restore the latest of each run, all that is listed, and what was last confirmed."""
+        listing = self._roles.listing() or []
+        for run, settings in RUNS.items():
+            steps = {each["step"] for each in listing if each["run"] == run} | set(self._commits[run][-1:])
+            with self._lock:
+                number, hosts = len(self._launches), self._roles.hosts
+                self._begin(Launch(number, run, hosts, settings.keep_last, [None, *steps], [], number, PATIENCE))
+            answers = len(hosts) * (1 + len(steps))
+            self.expect(f"launch {number} to restore all of run {run}", lambda: self._answers[number] == answers)  # noqa: B023
+
+    def _begin(self, launch: Launch) -> None:
+        self.note(launch)
+        self._launches.append(launch)
+
+    def _keep_launching(self, run: str, writes: bool) -> None:
+        draw = random.Random(f"{self._seed} {run} {writes}")
+        mine: list[int] = []
+        while not self._stopping.wait(0.1):
+            with self._lock:
+                hosts = sorted(
+                    host for host, at in self._polled.items() if time.monotonic() - at < _SILENT_HOST_SECONDS
+                )
+                if not hosts or len({number for number, _ in self._working}.intersection(mine)) >= _OVERLAPPING_MAX:
+                    continue
+                mine.append(number := len(self._launches))
+                self._begin(draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:]))
+            # The next launch often comes while this one is still at work, as after a false alarm.
+            self._linger(number, 20, self._joined)
+            self._linger(number, draw.uniform(1, 10), set())
+            if writes and self._commits[run]:
+                self._stopping.wait(RUNS[run].rest_seconds)
+
+    def _linger(self, launch: int, seconds: float, or_until_in: set[int]) -> None:
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline and launch not in self._ended and launch not in or_until_in:
+            if self._stopping.wait(0.05):
+                return
+
+    def _accept(self, listener: socket.socket) -> None:
+        while True:
+            threading.Thread(target=self._converse, args=(listener.accept()[0],), daemon=True).start()
+
+    def _converse(self, peer: socket.socket) -> None:
+        # A machine that loses power closes no connection.
+        peer.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            peer.setsockopt(socket.IPPROTO_TCP, option, 2)
+        event = None
+        with peer, contextlib.suppress(OSError), peer.makefile("rb") as lines:
+            for line in lines:
+                event = _DECODER.decode(line)
+                peer.sendall(msgspec.json.encode(self._hear(event)) + b"\n")
+        if isinstance(event, record.OfRank):
+            with self._lock:
+                self._ended.add(event.launch)
+                self._working.discard((event.launch, event.rank))
+
+    def _hear(self, event: Entry | record.Poll) -> tuple[int, list[Launch]] | None:
+        if not isinstance(event, record.Poll):
+            self.note(event)
+            return None
+        with self._lock:
+            self._polled[event.host] = time.monotonic()
+            return len(self._launches), [] if event.after is None else self._launches[event.after :]

@@ -1,0 +1,251 @@
+"""Seeded faults on one machine. They overlap freely, but for the rule that one disk at a time is in doubt."""
+
+import contextlib
+import itertools
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from history import record
+from history.conductor import Conductor
+from history.isolation import Isolation
+from history.roles import HOSTS, NODES, Roles, Supervisor, children, role_of, send
+from shardline.local.etcd_member import is_serving
+
+WEIGHTS = {
+    "kill": 10,
+    "pause": 10,
+    "kill all": 0.5,
+    "partition": 5,
+    "one-way partition": 5,
+    "full disk": 3,
+    "empty disk": 4,
+    "old disk": 4,
+    "flipped bits": 3,
+    "swapped fragments": 3,
+    "truncated fragments": 3,
+    "empty catalog": 1.5,
+    "old catalog": 1.5,
+}
+NEED_NAMESPACES = {"partition", "one-way partition", "full disk"}
+_AT_ONCE = 3
+_NOTICED_SECONDS = 3.0
+"""`tolerates` is promised to be true 2 s after a node has come back."""
+
+
+class NotNowError(Exception):
+    """The target is taken, or the fault would be more than the store promises to survive."""
+
+
+class Faults:
+    def __init__(
+        self, roles: Roles, conductor: Conductor, supervisor: Supervisor, isolation: Isolation | None, disks: Path
+    ) -> None:
+        self.count = 0
+        self._roles, self._conductor, self._supervisor = roles, conductor, supervisor
+        self._isolation, self._disks = isolation, disks
+        self._servers = roles.named("node", "coordinator", "etcd")
+        self._lock = threading.Lock()
+        self._taken: set[str] = set()
+        self._doubtful: str | None = None
+        self._doubtful_since = 0.0
+        self._rotten: dict[Path, bytes] = {}
+        self._catalog_is_lost = False
+
+    def burst(self, seed: str, kinds: Collection[str]) -> bool:
+        """Inject a few faults at once, and lift them. Say whether the store then works again."""
+
+        def inject(lane: int) -> None:
+            draw = random.Random(f"{seed} {lane}")
+            for _ in range(3):
+                time.sleep(draw.uniform(0, 0.7))
+                for kind in draw.choices(list(kinds), [WEIGHTS[kind] for kind in kinds], k=5):
+                    with contextlib.suppress(NotNowError):
+                        self._inject(kind, random.Random(draw.random()))
+                        break
+
+        with ThreadPoolExecutor(_AT_ONCE) as threads:
+            list(threads.map(inject, range(_AT_ONCE)))
+        if self._catalog_is_lost and not self._conductor.expect("`recover` to succeed", self._recover):
+            return False
+        return self._conductor.expect_progress()
+
+    def _inject(self, kind: str, draw: random.Random) -> None:
+        seconds = draw.uniform(3, 8) if draw.random() < 0.2 else draw.uniform(0.1, 2)
+        match kind:
+            case "kill" | "pause":
+                self._strike(kind, draw, seconds)
+            case "kill all":
+                everyone = [*self._servers, *HOSTS]
+                with self._fault(kind, "all", everyone), self._supervisor.down(everyone):
+                    pass
+            case "partition" | "one-way partition":
+                self._partition(kind, draw, seconds)
+            case "full disk":
+                assert self._isolation
+                name = self._pick(draw, self._servers)
+                with self._fault(kind, name, [name]), self._isolation.full(name):
+                    time.sleep(seconds)
+            case "empty disk" | "old disk":
+                name = self._pick(draw, [*NODES, *self._roles.named("etcd")])
+                with self._doubting(name), self._fault(kind, name, [name]):
+                    self._replace_disks([name], seconds if kind == "old disk" else None)
+            case "empty catalog" | "old catalog":
+                holders = self._roles.named("etcd") or self._roles.named("coordinator")
+                with self._doubting("catalog"), self._fault(kind, "catalog", holders):
+                    self._catalog_is_lost = True
+                    self._replace_disks(holders, seconds if kind == "old catalog" else None)
+                    time.sleep(seconds)
+                    self._recover()
+            case _:
+                name = self._doubtful if self._doubtful in NODES and draw.random() < 0.5 else draw.choice(NODES)
+                with self._doubting(name), self._fault(kind, name, [name]):
+                    self._rot(kind, name, draw)
+
+    def _strike(self, kind: str, draw: random.Random, seconds: float) -> None:
+        role = draw.choice(["worker", "agent", "host", "node", "node", "coordinator", *self._roles.named("etcd")[:1]])
+        if role in ("worker", "agent"):
+            name = draw.choice(HOSTS)
+            found = self._offspring(name, lambda argv: (b"\0agent\0" in argv) == (role == "agent"))
+            if not found:
+                raise NotNowError
+            with self._fault(kind, f"{role}-of-{name}", []):
+                if kind == "kill":
+                    send([draw.choice(found)], signal.SIGKILL)
+                else:
+                    _pause([draw.choice(found)], seconds)
+            return
+        name = draw.choice(self._roles.named(role_of(role)))
+        with self._fault(kind, name, [name]):
+            if kind == "pause":
+                _pause([*self._supervisor.pids([name]), *self._offspring(name, lambda _: True)], seconds)
+            else:
+                with self._supervisor.down([name]):
+                    time.sleep(seconds)
+
+    def _partition(self, kind: str, draw: random.Random, seconds: float) -> None:
+        assert self._isolation
+        everyone = [*self._servers, *HOSTS]
+        name = self._pick(draw, everyone)
+        side = {name, *draw.sample(everyone, draw.choice([0, 0, 1, 5]))}
+        others = [each for each in everyone if each not in side]
+        if draw.random() < 0.3:  # only from one role, so that third parties disagree about who is there
+            role = role_of(self._pick(draw, others))
+            others = [each for each in others if role_of(each) == role]
+        ways = [list(itertools.product(side, others)), list(itertools.product(others, side))]
+        links = draw.choice(ways) if kind == "one-way partition" else ways[0] + ways[1]
+        with self._fault(kind, f"{name} {sorted(side)} | {others}", []), self._isolation.cut(links):
+            time.sleep(seconds)
+
+    def _replace_disks(self, names: Sequence[str], age: float | None) -> None:
+        """With what they held `age` seconds before, or with nothing."""
+        disks, pids = [self._disks / name for name in names], self._supervisor.pids(names)
+        if age is not None:
+            send(pids, signal.SIGSTOP)
+            for disk in disks:  # not checked: a thread may still be finishing a rename
+                subprocess.run(["cp", "-aT", "--sparse=always", disk, f"{disk}.old"], capture_output=True)
+            send(pids, signal.SIGCONT)
+            time.sleep(age)
+        with self._supervisor.down(names):
+            for disk in disks:
+                for entry in disk.iterdir():
+                    shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+                if age is not None:
+                    subprocess.run(["cp", "-aT", f"{disk}.old", disk], check=True)
+                    shutil.rmtree(f"{disk}.old")
+
+    def _rot(self, kind: str, node: str, draw: random.Random) -> None:
+        """Damage most of a running node's fragments in place."""
+        contents = {}
+        for path in _files(self._disks / node / "saves"):
+            if content := _read(path):
+                contents[path] = content
+        for path, content in contents.items():
+            damaged = bytearray(content)
+            if kind == "flipped bits":
+                for _ in range(draw.choice([1, 20])):
+                    damaged[draw.randrange(len(damaged))] ^= 1 << draw.randrange(8)
+            elif kind == "truncated fragments":
+                del damaged[draw.randrange(len(damaged)) :]
+            else:  # with one of the same size if there is any, since that is the hardest to notice
+                others = [each for each in contents.values() if each != content] or [content[::-1]]
+                damaged[:] = min(others, key=lambda other: abs(len(other) - len(content)))
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                file.write(damaged)
+                file.truncate()
+                self._rotten[path] = bytes(damaged)
+
+    def is_rot_gone(self) -> bool:
+        return not any(_read(path) == content for path, content in self._rotten.items())
+
+    @contextlib.contextmanager
+    def _doubting(self, name: str) -> Iterator[None]:
+        """Go on to another disk only once the store says that it can lose one."""
+        with self._taking(["a disk"]):
+            if name != self._doubtful or name not in NODES:
+                is_noticed = time.monotonic() - self._doubtful_since > _NOTICED_SECONDS
+                if self._catalog_is_lost or not is_noticed or not self.is_rot_gone():
+                    raise NotNowError
+                if not all(map(is_serving, self._roles.etcd_urls)) or self._roles.tolerates() < 1:
+                    raise NotNowError
+                self._rotten.clear()
+            yield
+            self._doubtful, self._doubtful_since = name, time.monotonic()
+
+    def _recover(self) -> bool:
+        self._catalog_is_lost = self._roles.command("recover") is None
+        return not self._catalog_is_lost
+
+    @contextlib.contextmanager
+    def _fault(self, kind: str, target: str, taking: Collection[str]) -> Iterator[None]:
+        with self._taking(taking):
+            self._conductor.note(record.Fault(kind, target))
+            yield
+            self._conductor.note(record.Lifted(kind, target))
+            with self._lock:
+                self.count += 1
+
+    @contextlib.contextmanager
+    def _taking(self, names: Collection[str]) -> Iterator[None]:
+        with self._lock:
+            if self._taken.intersection(names):
+                raise NotNowError
+            self._taken.update(names)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._taken.difference_update(names)
+
+    def _offspring(self, name: str, wanted: Callable[[bytes], bool]) -> list[int]:
+        return [*itertools.chain(*map(partial(children, wanted=wanted), self._supervisor.pids([name])))]
+
+    @staticmethod
+    def _pick(draw: random.Random, names: Sequence[str]) -> str:
+        """Each role is as likely as another."""
+        role = draw.choice(sorted(set(map(role_of, names))))
+        return draw.choice([name for name in names if role_of(name) == role])
+
+
+def _pause(pids: Sequence[int], seconds: float) -> None:
+    send(pids, signal.SIGSTOP)
+    time.sleep(seconds)
+    send(pids, signal.SIGCONT)
+
+
+def _files(folder: Path) -> list[Path]:
+    return sorted(Path(parent, name) for parent, _, names in os.walk(folder) for name in names)
+
+
+def _read(path: Path) -> bytes | None:
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+    return None

@@ -1,0 +1,145 @@
+"""A training host. Each rank is a process that uses the public interface, and reports every call and answer."""
+
+import contextlib
+import ctypes
+import os
+import random
+import sys
+import threading
+import time
+import traceback
+
+from history import record
+from history.content import State
+from history.record import SAVE_DEADLINE, STALL_LIMIT, Launch, Line
+from history.workload import RUNS
+from shardline import Checkpointer, NotFoundError, Save
+
+_PR_SET_CHILD_SUBREAPER = 36
+_TICK_SECONDS = 0.05
+_FAILURES_BORNE = 3
+
+
+def serve(host: str, store: str, conductor: tuple[str, int]) -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)  # so the detached agent is our child, and can be found
+    line, newest = Line(conductor), None
+    while True:
+        newest, launches = line.send(record.Poll(host, newest), tuple[int, list[Launch]])
+        for launch in launches:
+            for rank in (rank for rank, name in enumerate(launch.hosts) if name == host):
+                if os.fork() == 0:
+                    try:
+                        Rank(launch, rank, Line(conductor)).work(store)
+                    finally:
+                        os._exit(0)
+        with contextlib.suppress(ChildProcessError):
+            while os.waitpid(-1, os.WNOHANG)[0]:
+                pass
+        time.sleep(2 * _TICK_SECONDS)
+
+
+class Stopwatch:
+    """Stands still while the process is paused or starved, which is not the store's doing."""
+
+    def __init__(self) -> None:
+        self.seconds = 0.0
+        threading.Thread(target=self._tick, daemon=True).start()
+
+    def _tick(self) -> None:
+        while True:
+            time.sleep(_TICK_SECONDS)
+            self.seconds += _TICK_SECONDS
+
+
+class Rank:
+    def __init__(self, launch: Launch, rank: int, line: Line) -> None:
+        self._launch, self._rank, self._note = launch, rank, line.send
+        self._me = launch.number, rank
+        self._together, self._alone = random.Random(launch.seed), random.Random(launch.seed + rank + 1)
+        self._stopwatch = Stopwatch()
+
+    def work(self, store: str) -> None:
+        launch = self._launch
+        try:
+            with Checkpointer(
+                store,
+                launch.run,
+                rank=self._rank,
+                world_size=len(launch.hosts),
+                launch=f"launch-{launch.number}",
+                host=launch.hosts[self._rank],
+                read_only=not launch.saves,
+                keep_last=launch.keep_last,
+                stall_limit=STALL_LIMIT,
+                save_deadline=SAVE_DEADLINE,
+                timeout=launch.timeout,
+            ) as ckpt:
+                self._note(record.Joined(*self._me))
+                for number, step in enumerate(launch.restores):
+                    self._restore(ckpt, number, step)
+                self._train(ckpt)
+        except Exception as error:
+            self._raised(None, error)
+        self._note(record.Left(*self._me))
+
+    def _new_state(self) -> State:
+        rows = RUNS[self._launch.run].rows
+        return State(self._together.getrandbits(32), rows, self._rank, len(self._launch.hosts))
+
+    def _restore(self, ckpt: Checkpointer, number: int, step: int | None) -> None:
+        state = self._new_state()
+        if self._together.random() < 0.5 and not self._launch.saves:  # commits and retention land between the ranks
+            time.sleep(self._alone.uniform(0, 1.5))
+        self._note(record.Restoring(*self._me, number))
+        try:
+            found = ckpt.restore(state.tree, step)
+        except NotFoundError as error:
+            if step is None:
+                return self._raised(number, error)
+            found = None
+        except Exception as error:
+            return self._raised(number, error)
+        self._note(record.Restored(*self._me, number, found, [] if found is None else state.stamps()))
+        return None
+
+    def _train(self, ckpt: Checkpointer) -> None:
+        state, failures = self._new_state(), 0
+        unheard: list[Save] = []
+        for step in self._launch.saves:
+            if self._together.random() < 0.1:
+                state = self._new_state()
+            unheard.append(self._save(ckpt, step, state, unheard))
+            if self._together.random() < 0.15 and step != self._launch.saves[-1]:
+                continue  # the next save may find this one in flight
+            for save in unheard:
+                outcome = save.wait()
+                self._note(record.Decided(*self._me, save.step, outcome.status, outcome.reason))
+                failures = 0 if outcome.status == "committed" else failures + (outcome.status == "failed")
+            unheard.clear()
+            if failures >= _FAILURES_BORNE:
+                return
+            time.sleep(self._together.uniform(0, 0.3))
+
+    def _save(self, ckpt: Checkpointer, step: int, state: State, earlier: list[Save]) -> Save:
+        state.write(self._launch.stamp(step))
+        self._note(record.Saving(*self._me, step, busy=not all(map(_status, earlier))))
+        began = self._stopwatch.seconds
+        save = ckpt.save(step, state.tree)
+        seconds, busy = self._stopwatch.seconds - began, not all(map(_status, earlier))
+        state.erase()  # training goes on, and must not reach into the save
+        self._note(record.Returned(*self._me, step, seconds, busy, _status(save)))
+        return save
+
+    def _raised(self, restore: int | None, error: Exception) -> None:
+        traceback.print_exception(error)
+        self._note(record.Raised(*self._me, restore, type(error).__name__, str(error)))
+
+
+def _status(save: Save) -> str | None:
+    with contextlib.suppress(TimeoutError):
+        return save.wait(0).status
+    return None
+
+
+if __name__ == "__main__":
+    serve(sys.argv[1], sys.argv[2], (sys.argv[3], int(sys.argv[4])))

@@ -1,0 +1,49 @@
+"""Bugs that the checker must catch, planted in a copy of the source."""
+
+import shutil
+from pathlib import Path
+from typing import NamedTuple
+
+import shardline
+
+
+class Bug(NamedTuple):
+    breaks: str
+    """The promise, as `check` names it."""
+    file: str
+    edits: dict[str, str]
+
+
+BUGS = {
+    "no-fencing": Bug(
+        "fence", "coordinator/rules.py", {"if not launch.read_only and launch.epoch < run.writer_epoch:": "if False:"}
+    ),
+    "no-pin": Bug("pin", "coordinator/rules.py", {"in (*run.checkpoints, *pinned)}": "in run.checkpoints}"}),
+    "no-checksum": Bug(
+        "bytes",
+        "format/segments.py",
+        {"*map(_at, decoded),\n    )\n": "*map(_at, decoded),\n    )\n    decoded.intact[:] = True\n"},
+    ),
+    "latest-alone": Bug(
+        "one step",
+        "worker/checkpointer.py",
+        {
+            "self.rank, self.world_size, bool(read_only)": "*((0, 1) if read_only else (rank, world_size)), read_only",
+            "LaunchId(run, launch)": "LaunchId(run, f'{launch}/{rank}' if read_only else launch)",
+        },
+    ),
+    # Only a real power cut shows this one.
+    "no-fsync": Bug("survives", "node/disk.py", {"os.fsync(": "int("}),
+}
+
+
+def plant(name: str, folder: Path) -> None:
+    """Make `folder` an entry for PYTHONPATH that has the bug."""
+    bug = BUGS[name]
+    path = shutil.copytree(Path(shardline.__file__).parent, folder / "shardline", dirs_exist_ok=True) / bug.file
+    source = path.read_text()
+    for old, new in bug.edits.items():
+        if old not in source:
+            raise LookupError(f"The bug {name} can no longer be planted: {bug.file} lacks {old!r}.")
+        source = source.replace(old, new)
+    path.write_text(source)

@@ -1,0 +1,144 @@
+"""The history checker: its judgement of histories made by hand, a short run, and the bugs that it must catch."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Self
+
+import numpy as np
+import pytest
+from history import record
+from history.check import check, idleness
+from history.content import State
+from history.planted import BUGS, plant
+from history.record import PIN_SECONDS, STALL_LIMIT, Entry, Launch
+
+RANKS = (0, 1)
+
+
+class Story:
+    """A history of launches with two ranks, a second between entries. Launch 0 has committed steps 1 and 2."""
+
+    def __init__(self) -> None:
+        self.history: list[Entry] = []
+        self.launches: list[Launch] = []
+        self.launch().save(0, 1).save(0, 2)
+
+    def add(self, *events: Entry, after: float = 1) -> Self:
+        for event in events:
+            event.at = self.history[-1].at + after if self.history else 0
+            self.history.append(event)
+        return self
+
+    def launch(self, writes: bool = True, asks: int | None = None, run: str = "run") -> Self:
+        number = len(self.launches)
+        self.launches.append(Launch(number, run, ["a", "b"], 2, [asks], [*range(9)] if writes else []))
+        return self.add(self.launches[-1], *(record.Joined(number, rank) for rank in RANKS))
+
+    def save(self, launch: int, step: int, statuses: tuple[str, ...] = ("committed",) * 2, ranks: int = 2) -> Self:
+        self.add(*(record.Saving(launch, rank, step, busy=False) for rank in range(ranks)))
+        return self.add(*(record.Decided(launch, rank, step, status) for rank, status in enumerate(statuses)))
+
+    def ask(self, step: int | None = None) -> Self:
+        self.launch(writes=False, asks=step)
+        return self.add(*(record.Restoring(len(self.launches) - 1, rank, 0) for rank in RANKS))
+
+    def get(self, step: int | None, launch: int = 0, ranks: tuple[int, ...] = RANKS, also: int | None = None) -> Self:
+        stamps = [] if step is None else [self.launches[launch].stamp(step), *([] if also is None else [also])]
+        return self.add(*(record.Restored(len(self.launches) - 1, rank, 0, step, stamps) for rank in ranks))
+
+    def fail(self, error: str, after: float = 1) -> Self:
+        return self.add(record.Raised(len(self.launches) - 1, 0, 0, error), after=after)
+
+
+STORIES = {
+    "the latest": ("", Story().ask().get(2)),
+    "a named step": ("", Story().ask(1).get(1)),
+    "a commit during the restore": ("", Story().ask().save(0, 3).get(2)),
+    "a save whose outcome nobody heard": ("", Story().save(0, 3, ()).ask().get(2).ask().get(3)),
+    "a rollback": ("", Story().launch().save(1, 1).ask().get(1, launch=1)),
+    "a retired step": ("", Story().save(0, 3).ask(1).get(None)),
+    "a reader that fences nobody": ("", Story().ask().get(2).save(0, 3)),
+    "a silent store": ("", Story().ask().fail("UnavailableError")),
+    "a pin that ran out": ("", Story().ask().fail("PinExpiredError", after=PIN_SECONDS)),
+    "a lost catalog": ("", Story().add(record.Fault("old catalog", "catalog")).ask().fail("CatalogLostError")),
+    "garbage": ("bytes", Story().ask().get(2, also=-1)),
+    "a mix": ("bytes", Story().ask().get(2, also=1)),
+    "another step than was named": ("bytes", Story().ask(1).get(2)),
+    "another run's bytes": ("bytes", Story().launch(run="other").save(1, 2).ask().get(2, launch=1)),
+    "ranks that differ": ("one step", Story().ask().get(2, ranks=(0,)).save(0, 3).get(3, ranks=(1,))),
+    "a stale step": ("latest", Story().ask().get(1)),
+    "a step that is seen and then unseen": ("latest", Story().save(0, 3, ()).ask().get(3).ask().get(2)),
+    "the highest step after a rollback": ("latest", Story().launch().save(1, 1).ask().get(2)),
+    "a replaced step": ("latest", Story().launch().save(1, 2).ask(2).get(2)),
+    "nothing at all": ("kept", Story().ask().get(None)),
+    "a step retired early": ("kept", Story().save(0, 3, ("failed",)).ask(1).get(None)),
+    "a partial save": ("final", Story().save(0, 3, (), ranks=1).ask().get(3)),
+    "a partial commit": ("final", Story().save(0, 3, ("committed",), ranks=1)),
+    "a failed save that shows": ("final", Story().save(0, 3, ("failed",)).ask().get(3)),
+    "two outcomes": ("final", Story().save(0, 3, ("committed", "failed"))),
+    "an old launch that commits": ("fence", Story().launch().save(0, 3)),
+    "a long stall": ("stall", Story().add(record.Returned(0, 0, 2, STALL_LIMIT + 1, False, None))),
+    "a queued save": ("skip", Story().add(record.Returned(0, 0, 2, 0, True, None))),
+    "a skip with no cause": ("skip", Story().save(0, 3, ("skipped",))),
+    "a pin that went early": ("pin", Story().ask().fail("PinExpiredError")),
+    "lost data": ("survives", Story().ask().fail("DataLossError")),
+    "a false alarm": ("errors", Story().ask().fail("CatalogLostError")),
+    "a crash": ("errors", Story().ask().fail("KeyError")),
+    "a hang": ("heals", Story().add(record.Stuck("nothing commits"))),
+}
+
+
+@pytest.mark.parametrize("name", STORIES)
+def test_a_history_made_by_hand_is_judged_rightly(name: str) -> None:
+    broken, story = STORIES[name]
+    assert {violation.promise for violation in check(story.history)} == ({broken} if broken else set())
+
+
+def test_a_store_that_does_too_little_fails() -> None:
+    story = Story()
+    for step in range(3, 13):
+        assert idleness(story.history)
+        story.save(0, step).ask().get(step)
+    assert not idleness(story.history)
+    assert idleness(story.add(*(record.Fault("kill", "node-0") for _ in range(10))).history)
+
+
+def test_words_give_away_their_save_and_their_place() -> None:
+    state = State(seed=0, rows=8, rank=0, world_size=1)
+    data = state.tree["tensor0"].data
+    state.write(7)
+    word = data[3, 3]
+    state.write(8)
+    assert state.stamps() == [8]
+    data[3, 3] = word
+    assert state.stamps() == [7, 8]
+    state.write(8)
+    data[...] = np.roll(data, 1, axis=0)
+    assert state.stamps() == [-1, 8]
+
+
+def run_checker(folder: Path, *options: str) -> subprocess.CompletedProcess[str]:
+    argv = [sys.executable, "-m", "history", "run", "--out", str(folder / "run"), *options]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(Path(__file__).parent), *sys.path])}
+    return subprocess.run(argv, env=environment, stdout=subprocess.PIPE, text=True)
+
+
+@pytest.mark.parametrize("catalog", ["sqlite", "etcd"])
+def test_the_promises_hold_under_random_faults(tmp_path: Path, catalog: str) -> None:
+    result = run_checker(tmp_path, "--catalogs", catalog, "--faults", "25")
+    assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.parametrize("bug", ["no-fencing", "no-pin", "no-checksum", "latest-alone"])
+def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
+    kinds = "flipped bits" if bug == "no-checksum" else "kill,pause"
+    result = run_checker(tmp_path, "--catalogs", "sqlite", "--faults", "150", "--kinds", kinds, "--plant", bug)
+    assert result.returncode == 1
+    assert f"VIOLATED {BUGS[bug].breaks}:" in result.stdout, result.stdout
+
+
+def test_the_bug_that_needs_a_power_cut_can_still_be_planted(tmp_path: Path) -> None:
+    plant("no-fsync", tmp_path)
+    assert "fsync(" not in (tmp_path / "shardline" / BUGS["no-fsync"].file).read_text()
