@@ -7,6 +7,7 @@ from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
 
+from shardline.coordinator import rules
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.ledger import Ledger
@@ -99,8 +100,10 @@ class Reign:
 
     async def _serve(self, request: Request) -> Message:
         match request:
-            case api.Tell():
-                return await self._session(request.launch).tell(request)
+            case api.Tell(launch, epoch):
+                if epoch and not rules.find_launch(self._ledger.run(launch.run), launch.token):
+                    await self._mandate.confirm()  # it is fenced as forgotten, unless it began under a successor
+                return await self._session(launch).tell(request)
             case api.Watch():
                 return await self._session(request.launch).watch(request)
             case api.GetShare():
