@@ -7,21 +7,28 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, Protocol, Self, TypeVar
 from unittest import mock
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline import Checkpointer, Outcome, Shard
+from shardline import Checkpointer, Outcome, Save, Shard
 from shardline.local import LocalStore
+from shardline.local.processes import Process
 from shardline.wire import operator
 from shardline.wire.coordinator_api import CheckpointInfo
 from shardline.wire.local import agent_pid, stop_agent
 
+
+class Closable(Protocol):
+    def close(self) -> None: ...
+
+
 T = TypeVar("T")
+C = TypeVar("C", bound=Closable)
 State = dict[Any, Any]
 
 PATIENCE = 120.0
@@ -38,6 +45,20 @@ def eventually(condition: Callable[[], object], seconds: float = PATIENCE) -> No
 def on_every_rank(ranks: Sequence[int], action: Callable[[int], T]) -> list[T]:
     with ThreadPoolExecutor(len(ranks)) as threads:
         return list(threads.map(action, ranks))
+
+
+def in_background(action: Callable[[], T]) -> Future[T]:
+    threads = ThreadPoolExecutor(1)
+    try:
+        return threads.submit(action)
+    finally:
+        threads.shutdown(wait=False)
+
+
+def outcome_of(saves: Sequence[Save]) -> Outcome:
+    outcomes = [save.wait(PATIENCE) for save in saves]
+    assert len({outcome.status for outcome in outcomes}) == 1, outcomes
+    return outcomes[0]
 
 
 def tensor_of(seed: int, shape: tuple[int, ...] = (96, 1000)) -> NDArray[np.int32]:
@@ -61,9 +82,13 @@ class Job:
         return on_every_rank(range(self.size), lambda rank: action(self.ranks[rank]))
 
     def save(self, step: int, state_of: Callable[[int], State]) -> Outcome:
-        outcomes = self.each(lambda ckpt: ckpt.save(step, state_of(ckpt.rank)).wait(PATIENCE))
-        assert len({outcome.status for outcome in outcomes}) == 1, outcomes
-        return outcomes[0]
+        return outcome_of(self.each(lambda ckpt: ckpt.save(step, state_of(ckpt.rank))))
+
+    def begin(self, step: int, whole: NDArray[Any] | None = None, ranks: Sequence[int] | None = None) -> list[Save]:
+        """Call `save`, on all ranks or some, and do not wait."""
+        saved = tensor_of(step) if whole is None else whole
+        chosen = range(self.size) if ranks is None else ranks
+        return [self.ranks[rank].save(step, {"w": split(saved, rank, self.size)}) for rank in chosen]
 
     def save_tensor(self, step: int, whole: NDArray[Any] | None = None) -> Outcome:
         saved = tensor_of(step) if whole is None else whole
@@ -139,6 +164,27 @@ class Cluster:
 
     def steps(self, run: str) -> list[int]:
         return [each.step for each in self.listing(run)]
+
+    def closing(self, thing: C) -> C:
+        self._cleanup.callback(thing.close)
+        return thing
+
+    def processes(self, role: str) -> list[Process]:
+        return [each for each in self.local.processes if each.role == role]
+
+    def leader_and_standby(self) -> tuple[str, str]:
+        address = operator.status(self.store, self.token, PATIENCE).leader
+        leader, standby = sorted(self.processes("coordinator"), key=lambda each: not address.endswith(f":{each.port}"))
+        return leader.name, standby.name
+
+    def restart(self, name: str, emptied: bool = False) -> None:
+        self.local.kill(name)
+        if emptied:
+            shutil.rmtree(self.folder(name))
+        self.local.start(name)
+
+    def until_nodes_are_up(self) -> None:
+        eventually(lambda: all(node.up for node in operator.status(self.store, self.token, PATIENCE).nodes))
 
     def folder(self, name: str) -> Path:
         return Path(self.local.process(name).dir)
