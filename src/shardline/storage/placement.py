@@ -1,6 +1,5 @@
 """Which code a segment gets, and how safe its fragments make it."""
 
-import os
 from collections.abc import Iterable
 
 from shardline.format.segments import K_MAX
@@ -8,9 +7,6 @@ from shardline.format.segments import K_MAX
 
 def choose_code(total_nodes: int, usable_nodes: int) -> tuple[int, int]:
     """Return k and m. At least k + 1 fragments must find a node now; repair adds the rest later."""
-    if forced := os.environ.get("SHARDLINE_CODE"):  # such as "1+1", to compare codes
-        k, m = map(int, forced.split("+"))
-        return min(k, usable_nodes - 1), m
     m = 2 if total_nodes >= 5 else 1
     return min(K_MAX, total_nodes - m, usable_nodes - 1), m
 
