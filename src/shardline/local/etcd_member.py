@@ -33,8 +33,9 @@ STATUS_SECONDS = 0.25
 ETCD_OPTIONS = (
     "--pre-vote=true",
     "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=1h",
-    "--snapshot-count=10000",  # bounds the log that a new member replays
+    "--auto-compaction-retention=1m",  # nothing reads history, and each change keeps a whole record in it
+    "--snapshot-count=1000",  # bounds the log that a member holds in memory, and that a new one replays
+    "--max-wals=2",
     "--strict-reconfig-check=false",  # it bars new members for 5 s after a start; we prove a quorum
     "--logger=zap",
 )
