@@ -1,0 +1,273 @@
+"""Saves in a row, a third of them disturbed. Fails unless memory, descriptors, disks and the catalog level off.
+
+    python benchmarks/soak.py [--etcd 3] [--saves 1000]
+
+A restart would hide a leak, so what is measured is never killed: the workers, the coordinators, and the first
+agent, node and etcd member. These are only paused, and their fellows take the kills.
+"""
+
+import argparse
+import contextlib
+import itertools
+import logging
+import os
+import random
+import secrets
+import signal
+import statistics
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+
+from shardline import Checkpointer, Shard
+from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
+from shardline.catalog.gateway import Gateway, encode
+from shardline.local import LocalStore
+from shardline.wire import operator
+from shardline.wire.local import agent_pid, stop_agent
+
+T = TypeVar("T")
+
+RUN, RANKS, HOSTS = "soak", 4, ("host-0", "host-1")
+ROWS, COLUMNS = 512, 1024  # for each rank
+DEADLINE_SECONDS, PAUSE_SECONDS, PATIENCE = 10.0, 0.3, 120.0
+SAVES_PER_SAMPLE = 4
+RECORD_BYTES = 6400  # what the run's record grows to
+GROWTH_ALLOWED = 0.05
+NOISE = {"memory, MB": 1.0, "descriptors": 4.0, "disk, MB": 0.5, "records, kB": 0.5}
+"""Allowed on top of that. Over 500 saves it still shows a leak of one descriptor in a hundred saves."""
+
+
+def on_every_rank(action: Callable[[int], T]) -> list[T]:
+    with ThreadPoolExecutor(RANKS) as threads:
+        return list(threads.map(action, range(RANKS)))
+
+
+def state_of(step: int, rank: int) -> dict[str, Shard]:
+    rows = np.full((ROWS, COLUMNS), step * RANKS + rank, np.int32)
+    return {"w": Shard(rows, (RANKS * ROWS, COLUMNS), (rank * ROWS, 0))}
+
+
+class Job:
+    """One run, and the ways to disturb a save of it. Each returns the save's status."""
+
+    def __init__(self, local: LocalStore, chance: random.Random) -> None:
+        self._local = local
+        self._chance = chance
+        self._ranks = self._launch()
+
+    def save(self, step: int, meanwhile: Callable[[], object] = lambda: None) -> str:
+        saves = [ckpt.save(step, state_of(step, ckpt.rank)) for ckpt in self._ranks]
+        meanwhile()
+        (status,) = {save.wait(PATIENCE).status for save in saves}
+        return status
+
+    def check_restore(self, step: int) -> None:
+        for reader in self._launch(read_only=True):
+            with reader:
+                state = state_of(-1, reader.rank)
+                found = reader.restore(state)
+                if found != step or not np.array_equal(state["w"].data, state_of(step, reader.rank)["w"].data):
+                    sys.exit(f"Step {step} was committed last, but step {found} or other bytes came back.")
+
+    def close(self) -> None:
+        for ckpt in self._ranks:
+            ckpt.close()
+
+    def disturbances(self, has_etcd: bool) -> list[Callable[[int], str]]:
+        """Those that wait out a timer come once for every four of the others."""
+        quick = [self.kill_server, self.pause_server, self.kill_agent, self.pause_agent, self.skip, self.lose_rank]
+        return [*quick * 4, self.miss_deadline, self.freeze_node, *([self.depose_leader] if has_etcd else [])]
+
+    def kill_server(self, step: int) -> str:
+        fellows = [each.name for each in self._local.processes if each.role != "coordinator" and each.name[-1] != "0"]
+        name = self._chance.choice(fellows)
+        status = self.save(step, lambda: self._local.kill(name))
+        self._local.start(name)
+        time.sleep(1)
+        return status
+
+    def pause_server(self, step: int) -> str:
+        return self.save(step, lambda: pause(self._chance.choice(self._local.processes).pid))
+
+    def freeze_node(self, step: int) -> str:
+        with frozen(self._local.process("node-0").pid):
+            return self.save(step)
+
+    def depose_leader(self, step: int) -> str:
+        leader = operator.status(self._local.store, self._local.env["SHARDLINE_TOKEN"], PATIENCE).leader
+        with frozen(next(each.pid for each in self._local.processes if leader.endswith(f":{each.port}"))):
+            return self.save(step)
+
+    def kill_agent(self, step: int) -> str:
+        return self.save(step, lambda: stop_agent(self._local.store, HOSTS[1]))
+
+    def pause_agent(self, step: int) -> str:
+        return self.save(step, lambda: pause(first_agent(self._local)))
+
+    def skip(self, step: int) -> str:
+        with frozen(first_agent(self._local)):
+            saves = [ckpt.save(step, state_of(step, ckpt.rank)) for ckpt in self._ranks]
+            for ckpt in self._ranks:
+                ckpt.save(-step, state_of(step, ckpt.rank))
+        (status,) = {save.wait(PATIENCE).status for save in saves}
+        return status
+
+    def miss_deadline(self, step: int) -> str:
+        saves = [ckpt.save(step, state_of(step, ckpt.rank)) for ckpt in self._ranks[1:]]
+        (status,) = {save.wait(PATIENCE).status for save in saves}
+        return status
+
+    def lose_rank(self, step: int) -> str:
+        self._ranks.pop().close()
+        status = self.save(step)
+        self.close()
+        self._ranks = self._launch()
+        return status
+
+    def _launch(self, read_only: bool = False) -> list[Checkpointer]:
+        token = secrets.token_hex(8)
+        return on_every_rank(
+            lambda rank: Checkpointer(
+                self._local.store,
+                RUN,
+                rank=rank,
+                world_size=RANKS,
+                launch=token,
+                host=HOSTS[rank * len(HOSTS) // RANKS],
+                read_only=read_only,
+                save_deadline=DEADLINE_SECONDS,
+                timeout=PATIENCE,
+            )
+        )
+
+
+@contextlib.contextmanager
+def frozen(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def pause(pid: int) -> None:
+    with frozen(pid):
+        time.sleep(PAUSE_SECONDS)
+
+
+def first_agent(local: LocalStore) -> int:
+    pid = agent_pid(local.store, HOSTS[0])
+    assert pid is not None
+    return pid
+
+
+def fill_log(member: str) -> None:
+    """etcd keeps its last 6,000 writes in memory and 128 MB of them on disk, whatever its clients do.
+
+    A thousand saves are too few to reach either bound. They start from there, so that any growth is news.
+    """
+    key = encode(b"filler")
+
+    def write(_: int) -> None:
+        with Gateway(member, PATIENCE) as gateway:
+            gateway.call("kv/put", {"key": key, "value": encode(os.urandom(RECORD_BYTES))})
+
+    with ThreadPoolExecutor(16) as threads, Gateway(member, PATIENCE) as gateway:
+        for _ in range(100):
+            list(threads.map(write, range(120)))
+            revision = gateway.call("kv/deleterange", {"key": key})["header"]["revision"]
+            gateway.call("kv/compaction", {"revision": revision, "physical": True})
+
+
+def measure(local: LocalStore, catalog: Catalog) -> dict[tuple[str, str], float]:
+    servers = [each for each in local.processes if each.role == "coordinator" or each.name[-1] == "0"]
+    pids = {"workers": os.getpid(), "agent": first_agent(local)} | {each.name: each.pid for each in servers}
+    sample = {("catalog", "records, kB"): sum(len(entry.value) for entry in catalog.scan("").values()) / 1e3}
+    for name, pid in pids.items():
+        resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+        sample[name, "memory, MB"] = resident_pages * os.sysconf("SC_PAGESIZE") / 1e6
+        sample[name, "descriptors"] = len(os.listdir(f"/proc/{pid}/fd"))
+    for member in (each for each in servers if each.role == "etcd"):  # its log would dwarf this
+        sample["catalog", "disk, MB"] = (member.dir / "member/snap/db").stat().st_size / 1e6
+    return sample | {(each.name, "disk, MB"): disk_bytes(each.dir) / 1e6 for each in local.processes}
+
+
+def disk_bytes(root: Path) -> int:
+    total = 0
+    for folder, _, names in os.walk(root):
+        for name in (".", *names):
+            with contextlib.suppress(FileNotFoundError):
+                total += Path(folder, name).stat().st_blocks * 512
+    return total
+
+
+def soak(local: LocalStore, catalog: Catalog, saves: int, has_etcd: bool) -> list[dict[tuple[str, str], float]]:
+    chance, samples, tally = random.Random(0), [], Counter[tuple[str, str]]()
+    with contextlib.closing(Job(local, chance)) as job:
+        kinds = job.disturbances(has_etcd)
+        disturbances = itertools.cycle(chance.sample(kinds, len(kinds)))
+        for step in range(1, saves + 1):
+            way: Callable[[int], str] = job.save if step % 3 else next(disturbances)
+            status = way(step)
+            tally[way.__name__, status] += 1
+            if status == "committed":
+                latest = step
+            elif way == job.save:
+                sys.exit(f"Step {step} was left in peace, and yet it {status}.")
+            if step % SAVES_PER_SAMPLE == 0:
+                job.check_restore(latest)
+                samples.append(measure(local, catalog))
+                print(f"step {step}", end="\r", file=sys.stderr)
+    for (name, status), count in sorted(tally.items()):
+        print(f"{name:16}{count:5} {status}")
+    return samples
+
+
+def report(samples: list[dict[tuple[str, str], float]]) -> bool:
+    """Print each quarter's median, and say whether the last is level with the second. The first is warm-up."""
+    print(f"\n{'':32}{'quarter 1':>10}{'2':>10}{'3':>10}{'4':>10}")
+    all_are_level = True
+    for name, what in sorted(samples[0]):
+        quarters = np.array_split([sample[name, what] for sample in samples], 4)
+        medians = [statistics.median(quarter) for quarter in quarters]
+        is_level = medians[3] <= medians[1] * (1 + GROWTH_ALLOWED) + NOISE[what]
+        print(f"{name:16}{what:16}", *(f"{each:9.1f}" for each in medians), "" if is_level else "GROWS")
+        all_are_level &= is_level
+    return all_are_level
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--saves", type=int, default=1000)
+    parser.add_argument("--etcd", type=int, default=0, help="how many members; without it, the catalog is SQLite")
+    options = parser.parse_args()
+    logging.getLogger("shardline").setLevel(logging.ERROR)
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="shardline-soak-")))
+        local = stack.enter_context(LocalStore(folder, etcd=options.etcd))
+        os.environ.update(local.env, SHARDLINE_LOG_DIR=str(folder / "logs"))
+        for host in HOSTS:
+            stack.callback(stop_agent, local.store, host)
+        members = [f"http://127.0.0.1:{each.port}" for each in local.processes if each.role == "etcd"]
+        embedded = local.process("coordinator-0").dir / "catalog.sqlite"
+        catalog: Catalog = EtcdCatalog(members) if members else SqliteCatalog(embedded)
+        stack.callback(catalog.close)
+        if members:
+            fill_log(members[0])
+        started = time.monotonic()
+        samples = soak(local, catalog, options.saves, bool(members))
+        print(f"{options.saves} saves in {time.monotonic() - started:.0f} s")
+    if not report(samples):
+        sys.exit("Something does not level off.")
+
+
+if __name__ == "__main__":
+    main()
