@@ -19,7 +19,7 @@ from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.worker.attempts import Attempts
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
-from shardline.worker.outcome import Save
+from shardline.worker.outcome import Save, log_trouble
 from shardline.worker.staging import Stager
 from shardline.worker.state import State
 
@@ -205,6 +205,7 @@ class Checkpointer:
     def _refuse(self, save: Save, attempt: Attempt, status: Status, reason: str) -> Save:
         verdict = Verdict(attempt, status, reason)
         self._link.refuse(verdict)
+        log_trouble(verdict)
         save._settle(verdict)
         return save
 
@@ -213,8 +214,10 @@ class Checkpointer:
             in_flight = self._in_flight
             if in_flight is None or in_flight.attempt != verdict.attempt:
                 return self._attempts.learn(verdict.attempt)
+        log_trouble(verdict)
+        with self._lock:  # as one step, so that a save is skipped exactly while the last has no outcome
             self._in_flight = None
-        return in_flight.save._settle(verdict)
+            return in_flight.save._settle(verdict)
 
     def _require_open(self) -> None:
         if self._is_closed:

@@ -34,13 +34,17 @@ class Save:
     def _settle(self, verdict: Verdict | None) -> None:
         """None means that this worker has closed, and will never know."""
         if verdict:
-            # Logged here, because a training loop seldom waits for its saves.
-            if verdict.status != "committed":
-                log.warning("The save of step %d %s: %s", self.step, _PAST[verdict.status], verdict.reason)
-            for warning in verdict.warnings:
-                log.warning("In the save of step %d, %s", self.step, warning)
             self._outcome = Outcome(verdict.status, verdict.reason, verdict.warnings)
         self._is_over.set()
+
+
+def log_trouble(verdict: Verdict) -> None:
+    """A training loop seldom waits for its saves, so this is how it hears."""
+    step = verdict.attempt.step
+    if verdict.status != "committed":
+        log.warning("The save of step %d %s: %s", step, _PAST[verdict.status], verdict.reason)
+    for warning in verdict.warnings:
+        log.warning("In the save of step %d, %s", step, warning)
 
 
 _PAST = {"skipped": "was skipped", "failed": "failed"}
