@@ -17,9 +17,9 @@ import typer
 from history import isolation
 from history.check import Violation, check, figures, idleness
 from history.conductor import Conductor
-from history.faults import NEED_NAMESPACES, WEIGHTS, Faults
+from history.faults import KINDS, NEED_NAMESPACES, Faults
 from history.planted import BUGS, plant
-from history.record import Entry
+from history.record import Entry, Stuck
 from history.roles import HOSTS, NODES, Roles, Supervisor, names
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -37,7 +37,7 @@ def run(
     faults: Annotated[int, typer.Option(help="At least this many in all.")] = 1000,
     catalogs: Annotated[str, typer.Option(help="A store for each, side by side.")] = "sqlite,etcd," * 2 + "sqlite,etcd",
     seed: int = 1,
-    kinds: Annotated[str, typer.Option(help="The kinds of fault, with commas.")] = ",".join(WEIGHTS),
+    kinds: Annotated[str, typer.Option(help="The kinds of fault, with commas.")] = ",".join(KINDS),
     bug: Plant = "",
     namespaces: Annotated[bool, typer.Option(help="Where possible. Partitions and full disks need them.")] = True,
 ) -> None:
@@ -83,7 +83,9 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
             conductor.expect("every damaged fragment to be rewritten or removed", faults.is_rot_gone)
             with supervisor.down([NODES[seed % len(NODES)]]):
                 conductor.audit()
-    if supervisor.exits:
+    if crashes := [each for each in supervisor.exits if each[1] < 0]:
+        conductor.note(Stuck(f"these died of a signal that nobody sent: {crashes}"))
+    if supervisor.exits:  # as etcd does on a full disk
         print(f"In {folder.name}, these ended by themselves and were started again: {supervisor.exits}")
     shutil.rmtree(disks, ignore_errors=True)
 
@@ -147,7 +149,7 @@ def _prepare_environment(bug: str, out: Path) -> None:
         plant(bug, out / "planted")
     search_path = [out / "planted" if bug else "", Path(__file__).parent.parent, os.environ.get("PYTHONPATH", "")]
     os.environ["PYTHONPATH"] = os.pathsep.join(map(str, filter(None, search_path)))
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    os.environ.update(OPENBLAS_NUM_THREADS="1", PYTHONFAULTHANDLER="1")
 
 
 app()

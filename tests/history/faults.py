@@ -11,30 +11,26 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 
 from history import record
+from history.check import CATALOG_FAULTS
 from history.conductor import Conductor
 from history.isolation import Isolation
 from history.roles import HOSTS, NODES, Roles, Supervisor, children, role_of, send
 from shardline.local.etcd_member import is_serving
 
-WEIGHTS = {
-    "kill": 10,
-    "pause": 10,
-    "kill all": 0.5,
-    "partition": 5,
-    "one-way partition": 5,
-    "full disk": 3,
-    "empty disk": 4,
-    "old disk": 4,
-    "flipped bits": 3,
-    "swapped fragments": 3,
-    "truncated fragments": 3,
-    "empty catalog": 1.5,
-    "old catalog": 1.5,
-}
+_PASSING = {"kill": 20, "pause": 20, "kill all": 1, "partition": 10, "one-way partition": 10, "full disk": 6}
+"""Faults that leave no damage, by weight."""
+KINDS = [
+    *_PASSING,
+    "empty disk",
+    "old disk",
+    "flipped bits",
+    "swapped fragments",
+    "truncated fragments",
+    *CATALOG_FAULTS,
+]
 NEED_NAMESPACES = {"partition", "one-way partition", "full disk"}
 _AT_ONCE = 3
 _NOTICED_SECONDS = 3.0
@@ -59,6 +55,7 @@ class Faults:
         self._doubtful_since = 0.0
         self._rotten: dict[Path, bytes] = {}
         self._catalog_is_lost = False
+        self._damage: list[str] = []
 
     def burst(self, seed: str, kinds: Collection[str]) -> bool:
         """Inject a few faults at once, and lift them. Say whether the store then works again."""
@@ -67,16 +64,31 @@ class Faults:
             draw = random.Random(f"{seed} {lane}")
             for _ in range(3):
                 time.sleep(draw.uniform(0, 0.7))
-                for kind in draw.choices(list(kinds), [WEIGHTS[kind] for kind in kinds], k=5):
-                    with contextlib.suppress(NotNowError):
-                        self._inject(kind, random.Random(draw.random()))
-                        break
+                choices = draw.choices(passing, [_PASSING[kind] for kind in passing], k=4) if passing else []
+                if not (lane == 0 and self._try_damage(draw)):
+                    any(self._try(kind, draw.random()) for kind in choices)
 
+        passing = [kind for kind in kinds if kind in _PASSING]
+        if len(self._damage) < 3:
+            damaging = [kind for kind in kinds if kind not in _PASSING]
+            self._damage += random.Random(seed).sample(damaging, len(damaging))
         with ThreadPoolExecutor(_AT_ONCE) as threads:
             list(threads.map(inject, range(_AT_ONCE)))
         if self._catalog_is_lost and not self._conductor.expect("`recover` to succeed", self._recover):
             return False
         return self._conductor.expect_progress()
+
+    def _try_damage(self, draw: random.Random) -> bool:
+        """Each kind waits for its turn. Drawn freely, those that need a store with no damage would hardly ever come."""
+        if done := bool(self._damage) and self._try(self._damage[0], draw.random()):
+            del self._damage[0]
+        return done
+
+    def _try(self, kind: str, seed: float) -> bool:
+        with contextlib.suppress(NotNowError):
+            self._inject(kind, random.Random(seed))
+            return True
+        return False
 
     def _inject(self, kind: str, draw: random.Random) -> None:
         seconds = draw.uniform(3, 8) if draw.random() < 0.2 else draw.uniform(0.1, 2)
@@ -189,16 +201,15 @@ class Faults:
     @contextlib.contextmanager
     def _doubting(self, name: str) -> Iterator[None]:
         """Go on to another disk only once the store says that it can lose one."""
-        with self._taking(["a disk"]):
-            if name != self._doubtful or name not in NODES:
-                is_noticed = time.monotonic() - self._doubtful_since > _NOTICED_SECONDS
-                if self._catalog_is_lost or not is_noticed or not self.is_rot_gone():
-                    raise NotNowError
-                if not all(map(is_serving, self._roles.etcd_urls)) or self._roles.tolerates() < 1:
-                    raise NotNowError
-                self._rotten.clear()
-            yield
-            self._doubtful, self._doubtful_since = name, time.monotonic()
+        if name != self._doubtful or name not in NODES:
+            is_noticed = time.monotonic() - self._doubtful_since > _NOTICED_SECONDS
+            if self._catalog_is_lost or not is_noticed or not self.is_rot_gone():
+                raise NotNowError
+            if not all(map(is_serving, self._roles.etcd_urls)) or self._roles.tolerates() < 1:
+                raise NotNowError
+            self._rotten.clear()
+        yield
+        self._doubtful, self._doubtful_since = name, time.monotonic()
 
     def _recover(self) -> bool:
         self._catalog_is_lost = self._roles.command("recover") is None
@@ -206,27 +217,18 @@ class Faults:
 
     @contextlib.contextmanager
     def _fault(self, kind: str, target: str, taking: Collection[str]) -> Iterator[None]:
-        with self._taking(taking):
-            self._conductor.note(record.Fault(kind, target))
-            yield
-            self._conductor.note(record.Lifted(kind, target))
-            with self._lock:
-                self.count += 1
-
-    @contextlib.contextmanager
-    def _taking(self, names: Collection[str]) -> Iterator[None]:
         with self._lock:
-            if self._taken.intersection(names):
+            if self._taken.intersection(taking):
                 raise NotNowError
-            self._taken.update(names)
-        try:
-            yield
-        finally:
-            with self._lock:
-                self._taken.difference_update(names)
+            self._taken.update(taking)
+            self.count += 1
+        self._conductor.note(record.Fault(kind, target))
+        yield
+        self._conductor.note(record.Lifted(kind, target))
+        self._taken.difference_update(taking)
 
     def _offspring(self, name: str, wanted: Callable[[bytes], bool]) -> list[int]:
-        return [*itertools.chain(*map(partial(children, wanted=wanted), self._supervisor.pids([name])))]
+        return [child for pid in self._supervisor.pids([name]) for child in children(pid, wanted)]
 
     @staticmethod
     def _pick(draw: random.Random, names: Sequence[str]) -> str:

@@ -100,7 +100,7 @@ class Lifted(Event):
 
 
 class Stuck(Event):
-    """Something did not happen, although no fault was in the way."""
+    """The store did not heal, although no fault was in the way."""
 
     what: str
 

@@ -78,8 +78,8 @@ class Supervisor:
     """Starts again whatever ends, as an init system would, unless it is being held down."""
 
     def __init__(self, commands: Mapping[str, Sequence[str]], logs: Path) -> None:
-        self.exits: list[str] = []
-        """Who ended without being killed."""
+        self.exits: list[tuple[str, int]] = []
+        """Who ended without being killed, and with what status."""
         self._commands, self._logs = commands, logs
         self._children: dict[str, subprocess.Popen[bytes]] = {}
         self._held: set[str] = set()
@@ -126,7 +126,7 @@ class Supervisor:
                 if child := self._children.get(name):
                     if child.poll() is None:
                         continue
-                    self.exits.append(name)
+                    self.exits.append((name, child.returncode))
                 with (self._logs / f"{name}.log").open("ab") as log:
                     environment = os.environ | {"SHARDLINE_LOG_DIR": str(self._logs)}
                     self._children[name] = subprocess.Popen(
