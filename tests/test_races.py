@@ -4,6 +4,7 @@ import contextlib
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -11,7 +12,7 @@ from harness import PATIENCE, Cluster, Job, eventually, in_background, on_every_
 from proxy import GET, PUT, before_nodes, holding
 from trainer import Trainer
 
-from shardline import LaunchError, Outcome, PinExpiredError
+from shardline import LaunchError, Outcome, PinExpiredError, UnavailableError
 
 COMMITTED = Outcome("committed")
 LARGER_THAN_THE_WINDOW = (4096, 5000)
@@ -118,6 +119,16 @@ def test_a_rank_that_comes_after_the_pin_has_expired_does_not_resolve_again(shor
             eventually(lambda: cluster.stored_serials("run") == {2})
         with pytest.raises(PinExpiredError, match="pin"):
             readers.ranks[1].restore({"w": np.zeros_like(tensor_of(1))})
+
+
+def test_a_restore_that_one_rank_gave_up_unheard_is_still_answered_for_another(cluster: Cluster) -> None:
+    with cluster.launch("run", 2) as job:
+        job.commit(1)
+        impatience = mock.patch.object(job.ranks[0], "_timeout", 0.5)
+        with cluster.frozen(cluster.agent("host-0")), impatience, pytest.raises(UnavailableError):
+            job.ranks[0].restore({})
+        assert job.ranks[0].restore({}) == 1
+        assert [job.ranks[1].restore({}), job.ranks[1].restore({})] == [1, 1]
 
 
 def test_a_reader_that_is_slow_but_alive_keeps_its_pin(tmp_path: Path) -> None:

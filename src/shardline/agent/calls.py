@@ -38,7 +38,8 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
 
 async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resolve) -> None:
     def is_answered() -> bool:
-        return launch.view is not None and launch.view.restores > request.number
+        view = launch.view
+        return view is not None and view.restores > request.number and request.number not in view.unasked
 
     if not is_answered():
         is_asked = any(other.restore and other.restore[0] == request.number for other in launch.present())

@@ -89,11 +89,13 @@ def verdicts(launch: Launch) -> list[Verdict]:
 def pin_restore(run: Run, token: str, number: int, step: int | None) -> None:
     """Answer a launch's n-th restore, once. A number is never answered again after its pin has gone."""
     launch = find_launch(run, token)
-    if launch is None or number < launch.restores:
+    if launch is None or (number < launch.restores and number not in launch.unasked):
         return
     found = next((each for each in reversed(run.checkpoints) if step in (None, each.step)), None)
     launch.pins = [*launch.pins, Pin(number, step, found)][-_PINS_MAX:]
-    launch.restores = number + 1
+    unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
+    launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
+    launch.restores = max(launch.restores, number + 1)
 
 
 def release_pins(run: Run, token: str, numbers: Collection[int]) -> None:

@@ -167,5 +167,6 @@ class Session:
             nodes=self._library.nodes(),
             verdicts=self.saves.verdicts(launch),
             restores=launch.restores,
+            unasked=launch.unasked,
             pins=launch.pins,
         )

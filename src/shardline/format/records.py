@@ -84,6 +84,8 @@ class Launch(msgspec.Struct, omit_defaults=True):
     last_commit: Verdict | None = None
     failures: list[Verdict] = []
     restores: int = 0
+    unasked: list[int] = []
+    """Restores below `restores` that some ranks gave up before the store heard of them. Others may still ask."""
     pins: list[Pin] = []
 
 

@@ -107,6 +107,7 @@ class View(msgspec.Struct):
     nodes: NodeSet
     verdicts: list[Verdict]
     restores: int
+    unasked: list[int]
     pins: list[Pin]
 
 
