@@ -175,10 +175,11 @@ class Faults:
                     shutil.rmtree(f"{disk}.old")
 
     def _rot(self, kind: str, node: str, draw: random.Random) -> None:
-        """Damage most of a running node's fragments in place."""
+        """Damage all of a running node's fragments in place."""
         contents = {}
         for path in _files(self._disks / node / "saves"):
-            if content := _read(path):
+            content = _read(path)
+            if content and content != self._rotten.get(path):  # a second swap could put the right bytes back
                 contents[path] = content
         for path, content in contents.items():
             damaged = bytearray(content)
