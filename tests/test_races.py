@@ -240,3 +240,16 @@ def test_two_runs_with_equal_steps_names_and_launches_do_not_meet(healthy: Clust
         eventually(lambda: healthy.stored_serials("twin") == {2})
         healthy.assert_restores("twin.1", 1, tensor_of(20))
         other.commit(2)
+
+
+def test_a_rank_that_makes_a_try_after_its_deadline_does_not_blend_into_the_next(healthy: Cluster) -> None:
+    def state_of(rank: int, attempt: int) -> dict[str, object]:
+        return {"w": split(tensor_of(attempt), rank, 2), "tokens seen": attempt}
+
+    with healthy.launch("blend", 2, hosts=1, save_deadline=5) as job:
+        assert job.ranks[0].save(1, state_of(0, 1)).wait(PATIENCE).status == "failed"
+        job.ranks[1].steps()  # its answer comes after the news of the abort
+        outcome = job.save(1, lambda rank: state_of(rank, 1 if rank else 2))
+        assert outcome.status == "failed"
+        assert "'tokens seen' differs" in outcome.reason
+        assert job.ranks[0].steps() == []

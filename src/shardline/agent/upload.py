@@ -53,7 +53,7 @@ class PendingSave:
         return self.packing
 
     def describe(self) -> HostSave:
-        late = all(staging.staged.late for staging in self.stagings.values())
+        late = sum(staging.staged.late for staging in self.stagings.values())
         digest = None if self.packing is None else self.packing.digest
         return HostSave(self.attempt, list(self.stagings), self.deadline - time.monotonic(), late, digest, self.report)
 

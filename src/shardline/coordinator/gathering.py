@@ -17,6 +17,7 @@ class Gathering:
         self.deadline = now + seconds_left
         self.upload: Upload | None = None
         self.refusal: Verdict | None = None
+        self.has_latecomers = False
         self._world_size = world_size
         self._late_until: float | None = now + _LATE_SECONDS
         self._staged: set[int] = set()
@@ -28,7 +29,8 @@ class Gathering:
     def add(self, save: HostSave, now: float) -> None:
         self.deadline = min(self.deadline, now + save.seconds_left)
         self._staged.update(save.ranks)
-        if not save.late:
+        self.has_latecomers |= save.latecomers > 0
+        if save.latecomers < len(save.ranks):
             self.expect_everyone()
         digest = save.layout_digest
         if digest is None:

@@ -1,6 +1,7 @@
 """Everything that a coordinator does while it leads. All of it is dropped when it stops leading."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Coroutine
@@ -183,8 +184,15 @@ class Reign:
             check_run_name(launch.run)
             parts = self._sessions, self._ledger, self._fleet, self._library
             self._sessions[launch] = session = Session(launch, *parts, self._settings.pin_seconds)
-            self._background.spawn(session.run()).add_done_callback(lambda _: self._sessions.pop(launch))
+            self._background.spawn(self._run_session(launch, session))
         return self._sessions[launch]
+
+    async def _run_session(self, launch: api.LaunchId, session: Session) -> None:
+        try:
+            with contextlib.suppress(UnavailableError):  # the mandate has ended, and the reign is about to
+                await session.run()
+        finally:
+            del self._sessions[launch]
 
     def _status(self) -> api.Status:
         nodes = []

@@ -14,7 +14,7 @@ from shardline.coordinator.gathering import Gathering
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.roster import Roster
-from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.errors import DataLossError, InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.manifest import Index, Manifest, build_index
 from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdict
 from shardline.format.segments import Segment
@@ -146,6 +146,9 @@ class Saves:
             raise DataLossError("A host uploaded something other than its share.")
         samples = np.frombuffer(b"".join(report.samples for report in reports), np.uint64)
         warnings = tuple(compare_copies(prepared.tensors, prepared.twins, samples))
+        if warnings and gathering.has_latecomers:
+            # A rank that missed the last try may in truth be making it only now, with the state of that time.
+            raise InvalidInputError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")
 
         save = SaveId(self._launch.run, upload.serial)
         segments = [segment for report in reports for segment in report.segments]

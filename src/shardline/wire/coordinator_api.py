@@ -51,8 +51,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     ranks: list[int]
     """Those that have staged it."""
     seconds_left: float
-    late: bool
-    """All of `ranks` missed the attempt before, so they may be alone in this one."""
+    latecomers: int
+    """How many of them missed the attempt before. They may be alone in this one."""
     layout_digest: bytes | None = None
     """Given once every worker on the host has staged."""
     report: Report | None = None

@@ -1,0 +1,22 @@
+# Bugs found by the fault tests
+
+All 204 tests of the baseline passed with these in it. The named tests force an order of events with a proxy that holds
+messages back; the history checker and the soak have their own entries, with what they found.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| **A restore returned wrong bytes, silently**, after its agent was killed. | The worker was still copying the dead agent's blocks and confirmed them to the new agent, which took that as leave to reuse a slot not yet copied. Checksums end at the window, so nothing noticed. | Confirm only on the channel that brought the block (44795cb). |
+| A deposed leader made hosts report `failed` for a save that could commit. | It called its successor's launch "forgotten". I had reasoned that every answer is guarded by a catalog write, but that one needs none. | Confirm the mandate first (fc028a4). |
+| A new leader showed a commit with one witness. | It gave inherited notes only 3 s to reach the nodes. | Wait for them (cd0f163). |
+| Two crawling nodes made a save miss its deadline. | Stragglers were left out only while k+1 others were done. | Narrow the stripe around them (bf3f116). |
+| After thousands of skips against a paused agent, every later save failed. | The worker had reconnected, and still counted as departed. | cf800c8 |
+
+## One that cannot be fixed whole
+
+Rank 0 tries step 1 with state A, and fails at the deadline since rank 1 is late. Rank 1 then calls with A, and rank 0 tries
+again with B. The store committed rank 0's B with rank 1's A.
+
+What the store sees is exactly what it sees when rank 1 *never* made the first call and both now try B, which must commit: else the rank
+stays one try behind for ever. Numbering tries by calls alone closes the first case and breaks the second. Failing the doubtful try only moves the
+doubt to the next. A trainer's state at one step of one launch does not change, so we keep the rule, state it in `docs/promises.md`, and
+use the evidence that there is: when a try has such a rank, copies that differ fail it, where they would otherwise give a warning.
