@@ -37,6 +37,15 @@ def assert_needs_no_more_than(cluster: Cluster, *lost: str, step: int = 1) -> No
     cluster.assert_restores("run", step, WHOLE)
 
 
+def test_a_rotten_spare_is_rewritten_too(cluster: Cluster) -> None:
+    """Repair leaves spares behind, when a node comes back whose fragments were rebuilt elsewhere."""
+    save_whole(cluster)
+    original = cluster.fragments("run", "node-0")[0]
+    spare = cluster.folder("node-5") / original.relative_to(cluster.folder("node-0"))
+    spare.write_bytes(b"rot")
+    eventually(lambda: spare.read_bytes() == original.read_bytes())
+
+
 def test_every_disk_can_be_emptied_in_turn(cluster: Cluster) -> None:
     save_whole(cluster)
     for number in range(6):

@@ -130,13 +130,14 @@ def _needs(
     for segment in segments:
         margin = len(reachable[segment.id]) - segment.k
         held = (hoped_for if margin > 0 else reachable)[segment.id]
-        if len(held) < segment.width:
-            damaged = {
-                index: node.address
-                for node in up
-                if save in node.holdings
-                for index in node.holdings[save].damaged.get(segment.id, ())
-            }
-            if len(reachable[segment.id].keys() | damaged.keys()) >= segment.k:
-                for index, node in assign(segment, held, damaged, addresses).items():
-                    yield node, Job(margin, Fragment(save, segment, index))
+        damaged = {
+            index: node.address
+            for node in up
+            if save in node.holdings
+            for index in node.holdings[save].damaged.get(segment.id, ())
+        }
+        if len(reachable[segment.id].keys() | damaged.keys()) >= segment.k:
+            # At full width, what is damaged is a spare. Readers would still be sent to it.
+            targets = assign(segment, held, damaged, addresses) if len(held) < segment.width else damaged
+            for index, node in targets.items():
+                yield node, Job(margin, Fragment(save, segment, index))
