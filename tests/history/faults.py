@@ -120,7 +120,7 @@ class Faults:
             case _:
                 name = self._doubtful if self._doubtful in NODES and draw.random() < 0.5 else draw.choice(NODES)
                 with self._doubting(name), self._fault(kind, name, [name]):
-                    self._rot(kind, name, draw)
+                    self._spoil(kind, name, draw)
 
     def _strike(self, kind: str, draw: random.Random, seconds: float) -> None:
         role = draw.choice(["worker", "agent", "host", "node", "node", "coordinator", *self._roles.named("etcd")[:1]])
@@ -174,7 +174,7 @@ class Faults:
                     subprocess.run(["cp", "-aT", f"{disk}.old", disk], check=True)
                     shutil.rmtree(f"{disk}.old")
 
-    def _rot(self, kind: str, node: str, draw: random.Random) -> None:
+    def _spoil(self, kind: str, node: str, draw: random.Random) -> None:
         """Damage all of a running node's fragments in place."""
         contents = {}
         for path in _files(self._disks / node / "saves"):
@@ -196,15 +196,16 @@ class Faults:
                 file.truncate()
                 self._rotten[path] = bytes(damaged)
 
-    def is_rot_gone(self) -> bool:
-        return not any(_read(path) == content for path, content in self._rotten.items())
+    def rot(self) -> list[str]:
+        """The files that are still as we damaged them."""
+        return [str(path) for path, content in self._rotten.items() if _read(path) == content]
 
     @contextlib.contextmanager
     def _doubting(self, name: str) -> Iterator[None]:
         """Go on to another disk only once the store says that it can lose one."""
         if name != self._doubtful or name not in NODES:
             is_noticed = time.monotonic() - self._doubtful_since > _NOTICED_SECONDS
-            if self._catalog_is_lost or not is_noticed or not self.is_rot_gone():
+            if self._catalog_is_lost or not is_noticed or self.rot():
                 raise NotNowError
             if not all(map(is_serving, self._roles.etcd_urls)) or self._roles.tolerates() < 1:
                 raise NotNowError
