@@ -80,8 +80,7 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
                 return
         if is_working:
             conductor.finish()
-            if not conductor.expect("every damaged fragment to be rewritten or removed", lambda: not faults.rot()):
-                conductor.note(Stuck(f"these stay damaged: {faults.rot()}"))
+            faults.prove_rot_harmless()
             with supervisor.down([NODES[seed % len(NODES)]]):
                 conductor.audit()
     if crashes := [each for each in supervisor.exits if each[1] < 0]:

@@ -22,6 +22,15 @@ _OVERLAPPING_MAX = 4
 _SILENT_HOST_SECONDS = 2.0
 
 
+def happens(condition: Callable[[], object]) -> bool:
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
+
+
 class Conductor:
     def __init__(self, roles: Roles, seed: int, path: Path) -> None:
         self.history: list[Entry] = []
@@ -60,13 +69,9 @@ class Conductor:
                     self._answers[event.launch] += 1
 
     def expect(self, what: str, condition: Callable[[], object]) -> bool:
-        deadline = time.monotonic() + PATIENCE
-        while not condition():
-            if time.monotonic() > deadline:
-                self.note(record.Stuck(f"waited {PATIENCE:.0f} s in vain for {what}"))
-                return False
-            time.sleep(0.1)
-        return True
+        if not (has_happened := happens(condition)):
+            self.note(record.Stuck(f"waited {PATIENCE:.0f} s in vain for {what}"))
+        return has_happened
 
     def start(self) -> bool:
         if not self.expect("every host", lambda: len(self._polled) == len(self._roles.hosts)):
