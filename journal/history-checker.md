@@ -1,0 +1,88 @@
+# The history checker
+
+Named tests force the orders that somebody thought of. `tests/history/` looks for the others. Its author did not write
+the store.
+
+```sh
+cd tests && ../.venv/bin/python -m history run --out /tmp/history    # 1,000 faults on six stores, 5 to 7 minutes
+../.venv/bin/python -m history judge /tmp/history/*/history.jsonl    # check the records again
+```
+
+## What is promised, and how the record shows a breach
+
+| Name | Promise | A violation is |
+|---|---|---|
+| bytes | A restore is byte-identical on any layout, and never a mix. | Any word that is not of the one save returned, or not in its place; another step than was named. |
+| one step | All ranks get the same answer. | Two answers to a launch's n-th restore. |
+| latest | The latest committed, or the last commit of a named step. | An older save, when a newer one was confirmed or restored before the call. |
+| final | Saved means committed. Never a partial save. Outcomes are final. | A save is confirmed or restored that some rank had not made, or was told had failed or been skipped. |
+| kept | Nothing confirmed is lost. Retention spares the newest. | "None", after a commit; a named step missing before `keep_last` others can have committed. |
+| pin | Retention spares what is being read. | `PinExpiredError` sooner than the pin can have run out. |
+| survives | Any one node can be lost. | Any `DataLossError`. |
+| fence | A new launch fences older ones. | A commit that began after a newer writer had joined. |
+| stall | A save blocks within its limit. | A call half a second over `stall_limit`, not counting time in which the process stood still. |
+| skip | Skipped, never queued. | A save not skipped with one in flight, or skipped with none. |
+| errors | Faults cost time, never a right answer. | Any error but silence, a refused join, or a lost catalog after one was lost. |
+| heals | Whatever comes back catches up. | No commit and restore within 120 s of a burst of faults. At the end: a call that hangs, `tolerates` below 2, a damaged segment that a checkpoint needs, a listed checkpoint that does not restore (also with a node down), a server that crashed. |
+| works | | Fewer commits or restores than half the faults; or, while a fault is in force, than a tenth. |
+
+## Choices
+
+- **One conductor orders the record.** A worker has each call written down before it and each answer after it, so no two
+  clocks are ever compared, and the same code runs on one machine and on ten.
+- **Every 64-bit word holds its save and its position**, scrambled reversibly. The store's checksums play no part.
+- **A network namespace for each process or host**, on a bridge. A partition gives the sender a wrong MAC address for the
+  peer: silent, one-way, and for every port. Disks are tmpfs, and are filled by shrinking them. This needs no root. Without
+  user namespaces or `ip`, the run goes on with no partitions or full disks, and says so.
+- **Three faults at a time, and one disk in doubt.** Another is damaged only when `tolerates` is at least 1, every etcd
+  member serves, `recover` has succeeded, and the files that we spoilt have been rewritten. The seed fixes what is drawn, but
+  not the timing.
+- **Kinds of damage take turns.** Drawn freely, a catalog was lost in 6 of 1,022 faults; in turns, in 34 of 1,026.
+
+## Bugs found
+
+| Run | What the record showed | Cause | |
+|---|---|---|---|
+| first, 99 faults | `recover` succeeded, and then the store refused everything for good. | etcd was rolled back under a running leader. Its key was unchanged, so it said "Serving" and recovered nothing. | Fixed: it also checks its newest write. |
+| long 1 | Twice, a save was staged while the one before had no outcome. | The worker forgot the save in flight, logged, and only then set the outcome. | Fixed: one step. |
+| long 2 | `PinExpiredError` after 8 s, with pins of 30 s. | Two ranks gave up restore n unheard and made n+1. The third then found n used up, though it was never answered. | Fixed: `Launch.unasked`. |
+| long 3 | Damaged files stayed in three stores. | Their logs show nodes with two fragments of one segment. At full width, repair ignored a rotten spare. | Fixed: it is rewritten. |
+| by reading, then reproduced | Half of one try at a step committed with half of the next. | A rank late for the first try looks like one that missed it. | A limit in docs/promises.md. |
+
+**Unexplained:** in long run 1 a coordinator ended once with nothing in its log. We did not keep exit statuses then. Now we
+do, and a death by a signal is a violation. It has not recurred. (etcd exits on a full disk, and is started again.)
+
+**Two mistakes of the checker's own.**
+- A second swap could put a node's fragments back, and it then waited for their repair. It now leaves damaged files alone. We
+  blamed long run 2's one damaged store on this; it may as well have been a spare.
+- Long run 4 failed on one damaged file, of a 4+2 segment that the upload had abandoned and written again as 3+2. No manifest
+  names such a segment, so nothing mends it, and it takes space until its save is retired. Now whatever stays damaged for 120 s
+  is destroyed on every node, and no checkpoint may miss it. A store whose nodes ignore rot still fails, under *heals* and
+  *survives*. Long run 5 left nothing damaged, so it did not need this.
+
+## Results
+
+**The long run**, the fifth, all on seed 1: three stores on SQLite and three on etcd, 4 min 44 s, about 9 cores.
+
+| Faults | Saves committed | Failed | Skipped | Restores | Violations |
+|---|---|---|---|---|---|
+| 1,026 | 2,887 (1,990 during a fault) | 645 | 612 | 2,290 (1,508 during a fault) | 0 |
+
+282 pauses, 246 kills, 8 kills of everything, 154 partitions, 144 one-way, 78 full disks, 17 empty and 17 old disks, 17 flips,
+18 swaps, 15 truncations, 15 empty and 15 old catalogs. A fault that spoils fragments spoils all of a node's.
+
+**Planted bugs** (`planted.py`) were each caught in the first burst of faults, in 6 to 14 s: no fencing as *fence*, no pin as
+*pin*, no checksum as *bytes*, each rank resolving alone as *one step*. They and 25 faults on each catalog are part of
+`make test`. The short run takes a minute; two at once, on two cores shared with the long run, took 209 s and passed.
+
+**On ten virtual machines** (`history machine` on nine, `history conduct` on the tenth; etcd; before the last two fixes), with
+faults from outside, in 225 s: power cut to all nine at once four times, each at most 0.14 s of record after a confirmed commit;
+to the six servers once; to single machines twice; two one-way partitions; four clock jumps of 2 hours to a day; and one machine
+destroyed, with its node and etcd member. 1,227 saves committed, 621 restores, no violation. After each cut to all, commits paused
+for under 4 s. With `fsync` removed from the nodes, one cut gave 73 `DataLossError`s.
+
+## Not covered
+
+- A launch never tries a step twice. No `PerRank` values or bare arrays. No save has more than one segment for each host.
+- Bits are flipped in fragments only, not in notes or catalog files. A catalog is never lost while a node's disk is in doubt.
+- On one machine `fsync` does nothing, as the disks are memory. Only separate machines test it.
