@@ -20,8 +20,9 @@ from shardline.format.tables import pack_table, unpack_layout
 from shardline.limits import MIB, SEGMENT_BYTES
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
-from shardline.plan.restore import Pieces, cover
+from shardline.plan.restore import Pieces
 from shardline.plan.save import compare_copies, plan_save
+from shardline.plan.sharing import no_lots, plan_trips, wants_of
 from shardline.plan.tiling import find_flaw
 from shardline.wire.agent_api import Fill, Plan
 from shardline.wire.local import SharedMemory
@@ -66,7 +67,7 @@ def test_any_layout_restores_any_other(case: Case) -> None:
     window = SharedMemory.create("test", SEGMENT_BYTES)
     for filling, pieces in zip(fillings, plans, strict=True):
         filling.begin(Plan(pack_table(pieces)), window)
-        extents = cover(pieces.address, pieces.ends())
+        extents = plan_trips(wants_of(pieces), no_lots(), np.random.default_rng(0))
         for start, stop in zip(extents.start.tolist(), extents.stop.tolist(), strict=True):
             number, offset = divmod(start, SEGMENT_BYTES)
             data = segments[number][offset : offset + stop - start]

@@ -13,6 +13,9 @@ PIECE_BYTES_MIN = 1 * MIB
 EXTENT_BYTES = 4 * MIB
 """The most that a restore fetches in one go."""
 
+BULK_BYTES = 512 * KIB
+"""From this size on, moving or checking bytes is worth a thread."""
+
 DIMENSIONS_MAX = 32
 WORLD_SIZE_MAX = 1 << 20
 MESSAGE_BYTES_MAX = 256 * MIB

@@ -11,12 +11,12 @@ from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, Sh
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.wire.agent_api import Admitted, Resolve, Resolved
-from shardline.wire.coordinator_api import ListSteps, Steps
+from shardline.wire.coordinator_api import ListSteps, RestoreId, Steps
 from shardline.wire.tasks import Background, Pulse
 
 _ABSENT_SECONDS_MAX = 5.0
 _LOOK_SECONDS = 0.25
-_BATCH_SECONDS = 0.5
+_BATCH_SECONDS, _BATCH_SECONDS_MAX = 0.5, 5.0
 
 
 async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -> None:
@@ -41,6 +41,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         view = launch.view
         return view is not None and view.restores > request.number and request.number not in view.unasked
 
+    worker.last_resolved = request.number
     if not is_answered():
         is_asked = any(other.restore and other.restore[0] == request.number for other in launch.present())
         worker.restore = request.number, request.step
@@ -84,26 +85,34 @@ def _passing_trouble(launch: HostLaunch) -> ShardlineError | None:
 
 
 class Batches:
-    """Groups the workers that read one checkpoint at about the same time, so that each block is fetched once."""
+    """Groups the workers that make one restore at about the same time, so that each block is fetched once."""
 
     def __init__(self, services: Services) -> None:
         self._services = services
-        self._forming: dict[tuple[HostLaunch, SaveId], list[Reader]] = {}
+        self._forming: dict[RestoreId, list[Reader]] = {}
         self._grown = Pulse()
         self._background = Background()
 
-    async def read(self, launch: HostLaunch, save: SaveId, reader: Reader) -> None:
+    async def read(self, launch: HostLaunch, restore: RestoreId, save: SaveId, reader: Reader) -> None:
         try:
             while not reader.is_finished:
-                if (launch, save) not in self._forming:
-                    self._background.spawn(self._deliver(launch, save))
-                self._forming.setdefault((launch, save), []).append(reader)
+                if restore not in self._forming:
+                    self._background.spawn(self._deliver(launch, restore, save))
+                self._forming.setdefault(restore, []).append(reader)
                 self._grown.fire()
                 await reader.until_finished_or_due_again()
         finally:
             reader.finish()
 
-    async def _deliver(self, launch: HostLaunch, save: SaveId) -> None:
-        readers = self._forming[launch, save]
+    async def _deliver(self, launch: HostLaunch, restore: RestoreId, save: SaveId) -> None:
+        def is_nobody_coming() -> bool:
+            return not any(worker.is_about_to_read(restore.number) for worker in launch.present())
+
+        readers = self._forming[restore]
         await self._grown.until(lambda: len(readers) >= len(launch.present()), _BATCH_SECONDS)
-        await Delivery(self._services, save, self._forming.pop((launch, save))).run()
+        # A worker that has its step is on its way, however long it takes to describe a large state.
+        give_up = time.monotonic() + _BATCH_SECONDS_MAX
+        while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and time.monotonic() < give_up:
+            for reader in readers:
+                reader.call.still_waiting(None)
+        await Delivery(self._services, restore, save, self._forming.pop(restore)).run()

@@ -35,6 +35,11 @@ class Worker:
     refusal: Failure | None = None
     restore: tuple[int, int | None] | None = None
     """The number and step of the restore that it waits to have resolved."""
+    last_resolved: int = -1
+    last_read: int = -1
+
+    def is_about_to_read(self, number: int) -> bool:
+        return self.last_read < number == self.last_resolved == self.member.restores_done
 
 
 class HostLaunch:

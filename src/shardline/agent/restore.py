@@ -6,22 +6,20 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-import numpy as np
-
 from shardline.agent.link import Call
 from shardline.agent.services import Services
+from shardline.agent.source import Source, look_up
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
-from shardline.format.lookup import Lookup
 from shardline.format.records import SaveId
-from shardline.format.tables import pack_table, unpack_layout
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SEGMENT_BYTES
-from shardline.plan.restore import PieceFinder, Pieces, cover
+from shardline.format.tables import pack_table
+from shardline.limits import EXTENT_BYTES
+from shardline.plan.restore import PieceFinder, Pieces
 from shardline.storage.reader import EXTENTS_AT_ONCE
 from shardline.wire.agent_api import Fill, Filled, Plan
-from shardline.wire.coordinator_api import GetPages, Locate, Pages, Placement, Placements
+from shardline.wire.coordinator_api import RestoreId
 from shardline.wire.local import SharedMemory
 from shardline.wire.messages import Failure
-from shardline.wire.tasks import Pulse, in_thread, run_all
+from shardline.wire.tasks import Pulse, run_all
 
 T = TypeVar("T")
 
@@ -34,8 +32,9 @@ _DATA_LOSS_TRIES = 5
 class Reader:
     """One worker's call to fill its arrays."""
 
-    def __init__(self, call: Call, layout: bytes) -> None:
+    def __init__(self, call: Call, rank: int, layout: bytes) -> None:
         self.call = call
+        self.rank = rank
         self.layout = layout
         self.is_finished = self.is_left_behind = False
         self.changed = Pulse()
@@ -69,14 +68,12 @@ class Reader:
 class Delivery:
     """A worker that stops copying is left behind, lest it hold up the others. It starts over when it wakes."""
 
-    def __init__(self, services: Services, save: SaveId, readers: list[Reader]) -> None:
+    def __init__(self, services: Services, restore: RestoreId, save: SaveId, readers: list[Reader]) -> None:
         self._services = services
+        self._restore = restore
         self._save = save
         self._readers = readers
         self._finders: dict[Reader, PieceFinder] = {}
-        self._segment_numbers: list[int] = []
-        self._placements: dict[int, Placement] = {}
-        self._located_at = 0.0
         self._progress_told_at = time.monotonic()
 
     async def run(self) -> None:
@@ -92,8 +89,26 @@ class Delivery:
 
     async def _deliver(self) -> None:
         window = SharedMemory.create("window", EXTENTS_AT_ONCE * EXTENT_BYTES)
-        wanted = []
-        for reader, pieces in zip(list(self._readers), await self._persist(self._plan), strict=True):
+        ranks, wanted = [reader.rank for reader in self._readers], await self._send_plans(window)
+        if not wanted:
+            return
+        source = Source(self._services, self._save, wanted)
+        trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
+        free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
+
+        async def deliver(start: int, stop: int, lot: int) -> None:
+            offset = free_offsets.popleft()
+            if not all(reader.is_finished for reader in self._readers):
+                await self._persist(lambda: source.fetch(start, stop, lot, window.view[offset:]))
+                await self._hand_over(Fill(start, stop, offset))
+            free_offsets.append(offset)
+
+        await run_all(map(deliver, trips.start.tolist(), trips.stop.tolist(), trips.lot.tolist()), EXTENTS_AT_ONCE)
+
+    async def _send_plans(self, window: SharedMemory) -> list[Pieces]:
+        layouts, wanted = [reader.layout for reader in self._readers], []
+        plans = await self._persist(lambda: look_up(self._services, self._save, layouts))
+        for reader, pieces in zip(self._readers, plans, strict=True):
             if isinstance(pieces, ShardlineError):
                 reader.call.answer(Failure.of(pieces))
                 reader.finish()
@@ -101,48 +116,7 @@ class Delivery:
                 reader.call.answer(Plan(pack_table(pieces)), window)
                 self._finders[reader] = PieceFinder(pieces)
                 wanted.append(pieces)
-        if not wanted:
-            return
-        everything = Pieces.concatenate(wanted)
-        extents = cover(everything.address, everything.ends())
-        self._segment_numbers = np.unique(extents.start // SEGMENT_BYTES).tolist()
-        await self._persist(self._locate)
-        free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
-
-        async def deliver(start: int, stop: int) -> None:
-            offset = free_offsets.popleft()
-            if self._readers_of(start, stop):
-                await self._persist(lambda: self._fetch(start, stop, window.view[offset:]))
-                await self._hand_over(Fill(start, stop, offset))
-            free_offsets.append(offset)
-
-        await run_all(map(deliver, extents.start.tolist(), extents.stop.tolist()), EXTENTS_AT_ONCE)
-
-    async def _plan(self) -> list[Pieces | ShardlineError]:
-        async def pages(numbers: list[int]) -> Pages:
-            return await self._services.leader.call(GetPages(self._save, numbers), Pages)
-
-        root = (await pages([])).root
-        assert root is not None
-        lookup = Lookup(root, [unpack_layout(reader.layout) for reader in self._readers])
-        numbers = lookup.tensor_pages()
-        numbers = await in_thread(lookup.chunk_pages, dict(zip(numbers, (await pages(numbers)).pages, strict=True)))
-        return await in_thread(lookup.pieces, (await pages(numbers)).pages)
-
-    async def _locate(self) -> None:
-        self._located_at = time.monotonic()
-        reply = await self._services.leader.call(Locate(self._save, self._segment_numbers), Placements)
-        self._placements = dict(zip(self._segment_numbers, reply.placements, strict=True))
-
-    async def _fetch(self, start: int, stop: int, out: memoryview) -> None:
-        number, offset = divmod(start, SEGMENT_BYTES)
-        blocks = range(offset // BLOCK_BYTES, (offset + stop - start) // BLOCK_BYTES)
-        try:
-            await self._services.reader.read(self._save, self._placements[number], blocks, out)
-        except ShardlineError:
-            if time.monotonic() - self._located_at > _RETRY_SECONDS / 2:
-                await self._locate()
-            raise
+        return wanted
 
     async def _hand_over(self, fill: Fill) -> None:
         readers = self._readers_of(fill.start, fill.stop)
@@ -150,6 +124,9 @@ class Delivery:
             if not kept_up and reader in self._readers:
                 self._readers.remove(reader)
                 reader.fall_behind()
+        self._tell_progress()
+
+    def _tell_progress(self) -> None:
         if time.monotonic() - self._progress_told_at > _RETRY_SECONDS:
             self._progress_told_at = time.monotonic()
             for reader in self._readers:

@@ -15,10 +15,11 @@ from shardline.agent.upload import Staging
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.wire import agent_api as api
-from shardline.wire.coordinator_api import LaunchId
+from shardline.wire.coordinator_api import LaunchId, RestoreId
 from shardline.wire.local import LISTENER_VARIABLE, SharedMemory, agent_address, unix_socket
 from shardline.wire.messages import Failure
-from shardline.wire.server import accept_forever
+from shardline.wire.peer_api import GetBlocks
+from shardline.wire.server import accept_forever, serve
 from shardline.wire.tasks import Background
 
 
@@ -36,8 +37,10 @@ def claim_host(store: str, host: str, token: str) -> socket.socket:
 
 
 class Agent:
-    def __init__(self, store: str, token: str) -> None:
-        self._services = Services(store, token)
+    def __init__(self, store: str, token: str, peer_listener: socket.socket | None) -> None:
+        self._token = token
+        self._peer_listener = peer_listener
+        self._services = Services(store, token, "{}:{}".format(*peer_listener.getsockname()) if peer_listener else "")
         self._batches = calls.Batches(self._services)
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = Background()
@@ -45,15 +48,21 @@ class Agent:
 
     async def run(self, listener: socket.socket, idle_seconds: float) -> None:
         self._background.spawn(accept_forever(listener, self._serve))
+        if self._peer_listener:
+            self._background.spawn(serve(self._peer_listener, self._token, GetBlocks, self._services.home.serve))
         while self._launches or time.monotonic() - self._last_busy < idle_seconds:
             await asyncio.sleep(1)
+            self._services.home.forget_idle()
+            self._services.client.close_unused()
         await self._background.close()
 
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(Link(sock)) as link:
             messages = link.messages()
             hello, _ = await anext(messages, (None, None))
-            if isinstance(hello, api.Hello):
+            if isinstance(hello, api.GetTraffic):
+                link.send(self._services.traffic)
+            elif isinstance(hello, api.Hello):
                 launch = self._launch(hello.launch)
                 conversation = Conversation(self._services, self._batches, launch, launch.add(hello.member, link))
                 with contextlib.closing(conversation):
@@ -120,8 +129,13 @@ class Conversation:
                 case api.Resolve():
                     await calls.resolve(launch, self._worker, call, ask)
                 case api.Read():
-                    self._reader = Reader(call, ask.layout)
-                    await self._batches.read(launch, SaveId(launch.id.run, ask.serial), self._reader)
+                    member, self._worker.last_read = self._worker.member, ask.number
+                    restore, save = (
+                        RestoreId(launch.id, ask.number, member.world_size),
+                        SaveId(launch.id.run, ask.serial),
+                    )
+                    self._reader = Reader(call, member.rank, ask.layout)
+                    await self._batches.read(launch, restore, save, self._reader)
                 case api.AskSteps():
                     await calls.list_steps(self._services, launch.id.run, call)
         except ShardlineError as error:

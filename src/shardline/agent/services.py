@@ -1,13 +1,47 @@
 """What all launches on a host share."""
 
+import contextlib
+import socket
+
+from shardline.agent.home import Home
+from shardline.errors import InvalidInputError, UnavailableError
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import coding_buffers
+from shardline.wire.agent_api import PeerTraffic
 from shardline.wire.client import Client, Leader
+from shardline.wire.config import parse_address, parse_store
+from shardline.wire.server import listen
 
 
 class Services:
-    def __init__(self, store: str, token: str) -> None:
+    def __init__(self, store: str, token: str, peer_address: str) -> None:
+        self.peer_address = peer_address
+        """Where the other hosts reach this one. Empty if it takes no part in sharing."""
         self.client = Client(token)
         self.leader = Leader(self.client, store)
         self.reader = SegmentReader(self.client)
+        self.traffic = PeerTraffic()
+        self.home = Home(self.reader, self.traffic)
         self.coding_buffers = coding_buffers()
+
+
+def listen_for_peers(store: str, ports: str) -> socket.socket:
+    """Listen on the interface that leads to the store, at the first free one of `ports`, such as "7200-7299"."""
+    first, _, last = ports.partition("-")
+    if not (first + last).isdecimal():
+        raise InvalidInputError(f"{ports!r} is not a range of ports. Write it as 7200-7299, as 0 for any, or as off.")
+    host = _own_address_towards(parse_store(store))
+    for port in range(int(first), int(last or first)):
+        with contextlib.suppress(UnavailableError):
+            return listen(f"{host}:{port}")
+    return listen(f"{host}:{last or first}")
+
+
+def _own_address_towards(addresses: list[str]) -> str:
+    for address in addresses:
+        host, port = parse_address(address)
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        with contextlib.suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as probe:
+            probe.connect((host, port))  # sends nothing, but picks the route
+            return str(probe.getsockname()[0])
+    raise UnavailableError("There is no route to the store.")

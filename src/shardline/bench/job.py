@@ -131,6 +131,8 @@ class Job:
         with ExitStack() as stack:
             if self._local and step is Rank.save:
                 stack.enter_context(meters.new_files(figures, self._local))
+            if step is Rank.restore:
+                stack.enter_context(meters.peer_bytes(figures, self._store, list(self._hosts.values())))
             if self._count_traffic:
                 stack.enter_context(meters.traffic(figures, self._store))
             if self._local:
@@ -140,7 +142,10 @@ class Job:
             with meters.cpu(figures, "agents", agents):
                 figures |= crew.take(step, number)
         figures["agent_peak_bytes"] = max(map(meters.peak_memory_bytes, agents), default=0)
-        return self._machines.combine(figures)
+        total = self._machines.combine(figures)
+        if total.get("peer_bytes"):
+            total["busiest_agent_ratio"] = total["busiest_agent_bytes"] * total["agents"] / total["peer_bytes"]
+        return total
 
     def _lose_hosts(self, *, surviving: float) -> None:
         """Stop agents, but for an evenly spread fraction of the writers'. A lost host returns renamed."""

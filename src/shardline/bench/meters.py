@@ -10,6 +10,7 @@ from statistics import mean
 from shardline.bench.figures import Figures
 from shardline.local import LocalStore
 from shardline.wire.config import token_from_environment
+from shardline.wire.local import peer_traffic
 from shardline.wire.operator import status
 
 STATUS_LAG_SECONDS = 0.7  # the coordinator polls the nodes every half second
@@ -39,6 +40,21 @@ def traffic(figures: Figures, store: str) -> Iterator[None]:
         figures[name] = sum(grown)
         if name == "node_bytes_out" and any(grown):
             figures["busiest_node_ratio"] = max(grown) / mean(grown)
+
+
+@contextmanager
+def peer_bytes(figures: Figures, store: str, hosts: Sequence[str]) -> Iterator[None]:
+    def served() -> dict[str, int]:
+        found = {}
+        for host in hosts:
+            with suppress(OSError, ValueError):  # killed on purpose, to measure a fault
+                found[host] = peer_traffic(store, host).bytes_out
+        return found
+
+    before = served()
+    yield
+    grown = [max(0, count - before.get(host, 0)) for host, count in served().items()]
+    figures.update(agents=len(grown), peer_bytes=sum(grown), busiest_agent_bytes=max(grown, default=0))
 
 
 @contextmanager

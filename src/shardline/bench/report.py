@@ -30,6 +30,8 @@ LABELS = {
     "node_bytes_in": "into nodes",
     "node_bytes_out": "out of nodes",
     "busiest_node_ratio": "  busiest / mean",
+    "peer_bytes": "between hosts",
+    "busiest_agent_ratio": "  busiest / mean",
     "catalog_writes": "catalog writes",
     "coordinator_cpu_seconds": "CPU: coordinator",
     "nodes_cpu_seconds": "CPU: nodes",

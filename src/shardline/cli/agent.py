@@ -6,7 +6,9 @@ from typing import Annotated
 import typer
 
 from shardline.agent.server import Agent, claim_host
+from shardline.agent.services import listen_for_peers
 from shardline.cli.options import Store, run_server
+from shardline.errors import UnavailableError
 from shardline.wire.config import token_from_environment
 
 
@@ -16,7 +18,20 @@ def agent(
     idle_seconds: Annotated[
         float, typer.Option(envvar="SHARDLINE_AGENT_IDLE_SECONDS", help="Exit after this long with no workers.")
     ] = 300,
+    peer_ports: Annotated[
+        str,
+        typer.Option(
+            envvar="SHARDLINE_PEER_PORTS",
+            help="Where to serve blocks to other hosts: a range such as 7200-7299, 0 for any port, or off.",
+        ),
+    ] = "0",
 ) -> None:
     """Run a host's agent. Workers start one by themselves if there is none."""
     token = token_from_environment()
-    run_server(Agent(store, token).run(claim_host(store, host, token), idle_seconds))
+    listener, peer_listener = claim_host(store, host, token), None
+    if peer_ports != "off":
+        try:
+            peer_listener = listen_for_peers(store, peer_ports)
+        except UnavailableError as error:  # sharing only ever saves time
+            typer.echo(f"This host will read everything from storage. {error}", err=True)
+    run_server(Agent(store, token, peer_listener).run(listener, idle_seconds))

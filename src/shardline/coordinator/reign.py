@@ -29,6 +29,7 @@ Request = (
     api.Tell
     | api.Watch
     | api.GetShare
+    | api.Want
     | api.GetPages
     | api.Locate
     | api.ListSteps
@@ -109,6 +110,8 @@ class Reign:
                 return await self._session(request.launch).watch(request)
             case api.GetShare():
                 return self._session(request.launch).saves.share(request)
+            case api.Want(restore):
+                return await self._session(restore.launch).want(request)
             case api.GetPages(save, numbers):
                 index = (await self._library.manifest(save)).index
                 return api.Pages([index.pages[number] for number in numbers], None if numbers else index.root)

@@ -10,6 +10,7 @@ from functools import partial
 import msgspec
 
 from shardline.coordinator import rules
+from shardline.coordinator.exchange import Exchange, linger_seconds
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
@@ -17,9 +18,9 @@ from shardline.coordinator.roster import Roster
 from shardline.coordinator.saves import Saves
 from shardline.errors import LaunchError
 from shardline.format.records import Launch
-from shardline.wire.coordinator_api import LaunchId, Tell, Told, View, Watch, Watched
+from shardline.wire.coordinator_api import Homes, LaunchId, Tell, Told, View, Want, Watch, Watched
 from shardline.wire.messages import Failure
-from shardline.wire.tasks import Pulse, wait_for_event
+from shardline.wire.tasks import Background, Pulse, wait_for_event
 
 _TICK_SECONDS = 0.1
 _IDLE_SECONDS = 60.0
@@ -46,6 +47,8 @@ class Session:
         self._pin_seconds = pin_seconds
         self._roster = Roster()
         self.saves = Saves(launch, self._roster, ledger, fleet, library)
+        self._exchanges: dict[int, Exchange] = {}
+        self._background = Background()
         self._asked_steps: dict[int, int | None] = {}
         self._agents_heard = self._workers_heard = time.monotonic()
         self._is_known_to_hosts = False
@@ -99,6 +102,16 @@ class Session:
         has_changed = await self._changed.until(differs, min(watch.hold_seconds, _HOLD_SECONDS_MAX))
         return Watched(self._view if has_changed else None)
 
+    async def want(self, want: Want) -> Homes:
+        launch, number = self._launch, want.restore.number
+        pin = next((pin for pin in launch.pins if pin.number == number), None) if launch else None
+        if not (launch and pin and pin.checkpoint):  # the pin has expired, so the other hosts have long finished
+            return Homes(is_ready=True)
+        if number not in self._exchanges:
+            linger = linger_seconds(launch.world_size, pin.checkpoint.size)
+            self._exchanges[number] = Exchange(launch.world_size, linger, self._background)
+        return await self._exchanges[number].ask(want)
+
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
         while not self._is_idle():
@@ -141,6 +154,7 @@ class Session:
         if launch := self._launch:
             are_gone = time.monotonic() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
+            self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
             if spent := [each for each in numbers if are_gone or self._roster.have_finished_restore(each, launch)]:
                 await self._ledger.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
 

@@ -109,6 +109,14 @@ def decode(segment: Segment, blocks: range, records: Mapping[int, memoryview], o
     return decoded
 
 
+def are_intact(segment: Segment, blocks: range, data: memoryview, checksums: bytes) -> bool:
+    """Check blocks that another host has decoded, against the checksums that came with their records."""
+    _require(len(data) == segment.plain_size(blocks) and blocks.stop <= len(segment.blocks))
+    if len(checksums) != 8 * len(blocks):
+        return False
+    return bool(kernels.blocks_are_intact(_header(segment), *_span(blocks), c_void_p(pointer_to(data)), checksums))
+
+
 def salvage(segment: Segment, blocks: range, records: Mapping[int, memoryview], out: memoryview) -> Decoded:
     """Like `decode`, but given more fragments, and using for each block those in which it is intact."""
     intact = {index: check(segment, index, blocks, records[index]) for index in sorted(records)}

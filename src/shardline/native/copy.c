@@ -87,30 +87,42 @@ int copy_boxes(const int64_t *table, int64_t rows, int dimensions, double deadli
 
 /* ---- The parts of boxes whose sources fall in a range of addresses. Sources are in C order. ---- */
 
+enum { TO_TARGETS, MEASURE, PACK, UNPACK };
+
 typedef struct {
-    int64_t start, stop, memory;
+    int64_t start, stop, memory; /* the addresses [start, stop) are at `memory` */
+    int64_t mode, packed;        /* `packed` advances over the bytes where they lie end to end */
 } Range;
 
-static void copy_clipped(const Box *box, int depth, int64_t source, int64_t target, const Range *range) {
-    if (depth == 0) {
-        int64_t first = source > range->start ? source : range->start;
-        int64_t size = smaller(source + box->run, range->stop) - first;
-        if (size > 0) move(target + first - source, range->memory + first - range->start, size);
-        return;
-    }
-    Axis axis = box->axes[depth - 1];
-    int64_t i = source < range->start ? (range->start - source) / axis.source_stride : 0;
-    for (; i < axis.count && source + i * axis.source_stride < range->stop; i++)
-        copy_clipped(box, depth - 1, source + i * axis.source_stride, target + i * axis.target_stride, range);
+static inline void visit_run(int64_t source, int64_t target, int64_t run, Range *range) {
+    int64_t first = source > range->start ? source : range->start;
+    int64_t size = smaller(source + run, range->stop) - first, place = range->memory + first - range->start;
+    if (size <= 0) return;
+    if (range->mode == TO_TARGETS) move(target + first - source, place, size);
+    if (range->mode == PACK) move(range->packed, place, size);
+    if (range->mode == UNPACK) move(place, range->packed, size);
+    range->packed += size;
 }
 
-void copy_from_range(const int64_t *table, int64_t rows, int dimensions, int64_t start, int64_t stop, int64_t memory) {
-    Range range = {start, stop, memory};
+static void visit_box(const Box *box, int depth, int64_t source, int64_t target, Range *range) {
+    if (depth == 0) return visit_run(source, target, box->run, range);
+    Axis axis = box->axes[depth - 1];
+    int64_t i = source < range->start ? (range->start - source) / axis.source_stride : 0;
+    source += i * axis.source_stride, target += i * axis.target_stride;
+    for (; i < axis.count && source < range->stop; i++, source += axis.source_stride, target += axis.target_stride)
+        depth == 1 ? visit_run(source, target, box->run, range) : visit_box(box, depth - 1, source, target, range);
+}
+
+/* Returns how many bytes were in the range. */
+int64_t visit_range(const int64_t *table, int64_t rows, int dimensions, int64_t start, int64_t stop, int64_t memory,
+                    int64_t mode, int64_t packed) {
+    Range range = {start, stop, memory, mode, packed};
     Box box;
     for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions) {
         read_box(table, dimensions, &box);
-        copy_clipped(&box, box.depth, box.source, box.target, &range);
+        visit_box(&box, box.depth, box.source, box.target, &range);
     }
+    return range.packed - packed;
 }
 
 /* ---- A hash of a few items of each box, the same ones whatever its strides ---- */

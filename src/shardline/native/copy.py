@@ -10,9 +10,10 @@ from shardline.native.library import kernels
 
 Ints = NDArray[np.int64]
 
+_TO_TARGETS, _MEASURE, _PACK, _UNPACK = range(4)
 _TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
-kernels.copy_from_range.argtypes = [*_TABLE, c_int64, c_int64, c_int64]
+kernels.visit_range.argtypes, kernels.visit_range.restype = [*_TABLE, *[c_int64] * 5], c_int64
 kernels.sample_boxes.argtypes = [*_TABLE, c_void_p]
 
 
@@ -38,7 +39,17 @@ class Copies:
 
     def run_from(self, start: int, stop: int, memory: int) -> None:
         """Copy only the bytes whose sources lie in [start, stop), a range that is now at `memory`."""
-        kernels.copy_from_range(*self._arguments, start, stop, memory)
+        kernels.visit_range(*self._arguments, start, stop, memory, _TO_TARGETS, 0)
+
+    def size_within(self, start: int, stop: int) -> int:
+        return int(kernels.visit_range(*self._arguments, start, stop, 0, _MEASURE, 0))
+
+    def pack(self, start: int, stop: int, memory: int, packed: int) -> None:
+        """Like `run_from`, but lay the bytes end to end at `packed`."""
+        kernels.visit_range(*self._arguments, start, stop, memory, _PACK, packed)
+
+    def unpack(self, start: int, stop: int, memory: int, packed: int) -> None:
+        kernels.visit_range(*self._arguments, start, stop, memory, _UNPACK, packed)
 
     def sample(self) -> NDArray[np.uint64]:
         """Hash a few evenly spread items of each source box."""

@@ -104,3 +104,9 @@ void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t
         intact[n] = checksum(segment, first + n, WHOLE_BLOCK, out, size) == checksums[n];
     }
 }
+
+int blocks_are_intact(const Segment *segment, int64_t first, int64_t count, const uint8_t *blocks, const uint8_t *checksums) {
+    for (int64_t n = 0; n < count; n++, blocks += BLOCK_BYTES, checksums += 8)
+        if (checksum(segment, first + n, WHOLE_BLOCK, blocks, block_bytes(segment, first + n)) != load(checksums)) return 0;
+    return 1;
+}

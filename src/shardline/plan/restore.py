@@ -6,7 +6,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotFoundError
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES
 from shardline.plan.boxes import EMPTY_LIST, VALUE, Boxes, Ints, Table, Tensor, c_strides, dot, expand, product
 from shardline.plan.index import Bucketing, Listings, bucket_keys, key_of
 from shardline.plan.layout import Layout
@@ -29,14 +28,6 @@ class Pieces(Table):
 
     def ends(self) -> Ints:
         return self.address + dot(self.counts - 1, self.strides) + self.itemsize
-
-
-@dataclass(frozen=True)
-class Extents(Table):
-    """Disjoint runs of whole blocks, in order. None crosses a multiple of `EXTENT_BYTES`."""
-
-    start: Ints
-    stop: Ints
 
 
 def match_tensors(wanted: Layout, saved: Mapping[str, Tensor]) -> Ints:
@@ -81,18 +72,6 @@ def unfilled_boxes(wanted: Boxes, pieces: Pieces) -> Ints:
     filled = np.zeros(len(wanted), np.int64)
     np.add.at(filled, pieces.box, product(pieces.counts))
     return np.flatnonzero(filled != wanted.volumes())
-
-
-def cover(starts: Ints, stops: Ints) -> Extents:
-    """Return the blocks that the given ranges of addresses touch."""
-    order = np.argsort(starts, kind="stable")
-    starts = starts[order] // BLOCK_BYTES * BLOCK_BYTES
-    stops = np.maximum.accumulate(-(-stops[order] // BLOCK_BYTES) * BLOCK_BYTES)
-    after_gap = np.ones(len(starts), np.bool_)
-    after_gap[1:] = starts[1:] > stops[:-1]
-    starts, stops = starts[after_gap], stops[np.roll(after_gap, -1)]
-    run, cell = expand(starts // EXTENT_BYTES, (stops - 1) // EXTENT_BYTES - starts // EXTENT_BYTES + 1)
-    return Extents(np.maximum(starts[run], cell * EXTENT_BYTES), np.minimum(stops[run], (cell + 1) * EXTENT_BYTES))
 
 
 class PieceFinder:

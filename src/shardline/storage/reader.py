@@ -16,7 +16,7 @@ from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Placement
 from shardline.wire.messages import Done
 from shardline.wire.node_api import Fragment, GetRecords, Inspect
-from shardline.wire.tasks import Background, cancel_all, in_thread
+from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
 
 EXTENTS_AT_ONCE = 8
 _BLOCKS_PER_EXTENT = EXTENT_BYTES // BLOCK_BYTES
@@ -52,7 +52,9 @@ class SegmentReader:
                         break
                     # Only when the usual way fails is it worth finding out which fragment is to blame.
                     decoder = decode if enough == segment.k else salvage
-                    decoded = await in_thread(decoder, segment, blocks, fetch.first(enough), out)
+                    decoded = await maybe_in_thread(
+                        len(blocks) * BLOCK_BYTES, decoder, segment, blocks, fetch.first(enough), out
+                    )
                     if decoded.intact.all():
                         return decoded.checksums
                     self._report_damage(fetch)

@@ -51,6 +51,7 @@ class Resolve(Ask):
 class Read(Ask):
     """Answered by `Plan`, any number of `Fill`s and `Filled`. A new `Plan` starts it all over."""
 
+    number: int
     serial: int
     layout: bytes
 
@@ -113,5 +114,14 @@ class Answer(Message):
     content: Content
 
 
-FromWorker = Hello | Staged | Refused | Alive | Join | Resolve | Read | AskSteps | Copied | RestoreDone
+class GetTraffic(Message):
+    """From a benchmark, in place of `Hello`."""
+
+
+class PeerTraffic(Message):
+    bytes_in: int = 0
+    bytes_out: int = 0
+
+
+FromWorker = GetTraffic | Hello | Staged | Refused | Alive | Join | Resolve | Read | AskSteps | Copied | RestoreDone
 FromAgent = Answer | Decided

@@ -74,6 +74,14 @@ class Client:
                 connection.close()
         self._idle.clear()
 
+    def close_unused(self) -> None:
+        """A restore leaves a connection to each of hundreds of peers."""
+        for address, idle in list(self._idle.items()):
+            while idle and time.monotonic() - idle[0][1] > IDLE_SECONDS / 2:
+                idle.pop(0)[0].close()
+            if not idle:
+                del self._idle[address]
+
     def _reuse(self, address: str) -> Connection | None:
         idle = self._idle.get(address)
         while idle:

@@ -15,14 +15,13 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from shardline.limits import KIB, MESSAGE_BYTES_MAX
+from shardline.limits import BULK_BYTES, MESSAGE_BYTES_MAX
 from shardline.wire.messages import Message
 from shardline.wire.tasks import in_thread
 
 M = TypeVar("M")
 
 _HEADER = struct.Struct("<IIQ")  # the message's size and CRC-32, the payload's size
-_BULK_BYTES = 256 * KIB
 _THREAD_PATIENCE_MS = 5
 
 
@@ -74,7 +73,7 @@ class Connection:
 
     async def discard_payload(self) -> None:
         while self.unread:
-            await self.receive_payload(memoryview(bytearray(min(self.unread, _BULK_BYTES))))
+            await self.receive_payload(memoryview(bytearray(min(self.unread, BULK_BYTES))))
 
     async def write(self, data: memoryview) -> None:
         await self._pump(lambda done: self._socket.send(data[done:]), len(data), select.POLLOUT)
@@ -94,7 +93,7 @@ class Connection:
     async def _read_into(self, into: memoryview) -> None:
         await self._pump(lambda done: self._socket.recv_into(into[done:]), len(into), select.POLLIN)
 
-    async def _pump(self, move: Callable[[int], int], size: int, event: int, bulk: int = _BULK_BYTES) -> None:
+    async def _pump(self, move: Callable[[int], int], size: int, event: int, bulk: int = BULK_BYTES) -> None:
         done = 0
         while done < size:
             if size - done >= bulk:

@@ -155,6 +155,35 @@ class Placements(Message):
     placements: list[Placement]
 
 
+class RestoreId(msgspec.Struct, frozen=True, array_like=True):
+    launch: LaunchId
+    number: int
+    world_size: int
+
+
+class Want(Message):
+    """What a host is about to read. Answered by `Homes`, and sent again until that is ready."""
+
+    restore: RestoreId
+    ranks: list[int]
+    nonce: int
+    address: str
+    """Where the host serves its peers. Empty if it takes no part."""
+    runs: bytes
+    hold_seconds: float
+
+
+class Homes(Message):
+    """For the lots that the host wants some of. It reads everything else from storage itself."""
+
+    is_ready: bool
+    lots: bytes = b""
+    candidates: list[list[int]] = []
+    """For each lot, its home and then its stand-ins, as positions in `addresses`."""
+    addresses: list[str] = []
+    share_bytes: int = 0
+
+
 class ListSteps(Message):
     run: str
 

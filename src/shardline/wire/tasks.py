@@ -7,6 +7,8 @@ from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
+from shardline.limits import BULK_BYTES
+
 T = TypeVar("T")
 
 log = logging.getLogger(__name__)
@@ -23,6 +25,11 @@ async def in_thread(function: Callable[..., T], *arguments: object) -> T:
     except asyncio.CancelledError:
         await _outlast([future])
         raise
+
+
+async def maybe_in_thread(size: int, function: Callable[..., T], *arguments: object) -> T:
+    """Work on few bytes takes less time than handing it to a thread does."""
+    return await in_thread(function, *arguments) if size >= BULK_BYTES else function(*arguments)
 
 
 async def cancel_all(tasks: Iterable[asyncio.Task[Any]]) -> None:

@@ -143,7 +143,7 @@ class Checkpointer:
         try:
             checkpoint = self._ask(lambda call: api.Resolve(call, number, step), api.Resolved).pin.checkpoint
             if checkpoint:
-                self._fill(state, checkpoint)
+                self._fill(state, number, checkpoint)
         finally:
             self._member.restores_done = number + 1
             self._link.send(api.RestoreDone(number + 1))
@@ -185,9 +185,9 @@ class Checkpointer:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _fill(self, state: State, checkpoint: Checkpoint) -> None:
+    def _fill(self, state: State, number: int, checkpoint: Checkpoint) -> None:
         filling = Filling(state, self.rank, self.world_size, checkpoint.world_size)
-        answers = self._link.ask(lambda call: api.Read(call, checkpoint.serial, filling.layout), self._timeout)
+        answers = self._link.ask(lambda call: api.Read(call, number, checkpoint.serial, filling.layout), self._timeout)
         for content, window in answers:
             match content:
                 case api.Plan() if window:

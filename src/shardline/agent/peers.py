@@ -1,0 +1,128 @@
+"""Fetches blocks from their homes. Peers only ever save time: nothing they send is believed unchecked."""
+
+import asyncio
+import logging
+import statistics
+import time
+from collections import deque
+from dataclasses import dataclass
+
+import numpy as np
+
+from shardline.agent.services import Services
+from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.format.segments import are_intact
+from shardline.format.strips import Cutter, Strips, checksum_strips
+from shardline.format.tables import pack_table
+from shardline.limits import TRANSFER_SECONDS
+from shardline.wire.client import reply_decoder
+from shardline.wire.messages import Failure
+from shardline.wire.peer_api import Blocks, GetBlocks, Loading
+from shardline.wire.tasks import cancel_all, maybe_in_thread
+
+log = logging.getLogger(__name__)
+
+_SILENT_SECONDS_MIN = 2.0
+_LOADING_SECONDS_MIN = 10.0
+_TIMES_TYPICAL = 6
+_BYTES_PER_STRIP = 32
+"""What describing one is taken to cost."""
+
+
+class Peers:
+    """One restore's dealings with the other hosts. A peer that has let it down once is not asked again."""
+
+    def __init__(self, services: Services) -> None:
+        self._services = services
+        self._shunned: set[str] = set()
+        self._durations: deque[float] = deque([0.0], maxlen=16)
+
+    async def fetch(self, homes: list[str], request: GetBlocks, strips: Strips, out: memoryview) -> bool:
+        """Fill the strips' places in `out` from the first home that can. Return False if none can.
+
+        All readers try the same homes in the same order, so a lost home costs one more read from storage.
+        """
+        segment, blocks = request.placement.segment, range(*request.wanted)
+        out = out[: segment.plain_size(blocks)]
+        cutter = _choose_cutter(request, strips, len(out))
+        for home in homes:
+            if home in self._shunned:
+                continue
+            try:
+                if home == self._services.peer_address:
+                    data, checksums = await self._services.home.read(request)
+                    await maybe_in_thread(len(out), _copy_in, request, data, checksums, out)
+                elif cutter:
+                    request.strips = request.strips or pack_table(strips)
+                    packed = np.empty(cutter.size, np.uint8).data
+                    await maybe_in_thread(
+                        len(packed), _paste, request, cutter, packed, await self._ask(home, request, packed), out
+                    )
+                else:
+                    await maybe_in_thread(len(out), _verify, request, await self._ask(home, request, out), out)
+                return True
+            except ShardlineError as error:
+                if home == self._services.peer_address:
+                    return False  # the caller has fresher placements, and knows how long to try
+                if home not in self._shunned:
+                    log.warning("Going around the peer at %s: %s", home, error)
+                self._shunned.add(home)
+        return False
+
+    async def _ask(self, home: str, request: GetBlocks, into: memoryview) -> bytes:
+        started = time.monotonic()
+        asking = _Asking(started)
+        task = asyncio.create_task(self._converse(home, request, into, asking))
+        try:
+            while not (await asyncio.wait([task], timeout=_SILENT_SECONDS_MIN / 4))[0]:
+                # Slow is relative: where all peers take seconds, the network or this host is to blame.
+                now, usual = time.monotonic(), _TIMES_TYPICAL * statistics.median(self._durations)
+                is_silent = now - asking.last_heard > max(_SILENT_SECONDS_MIN, usual)
+                if is_silent or now - started > max(_LOADING_SECONDS_MIN, usual) or home in self._shunned:
+                    raise UnavailableError(f"no blocks after {now - started:.1f} s")
+        finally:
+            await cancel_all([task])
+        checksums = task.result()
+        self._durations.append(time.monotonic() - started)
+        self._services.traffic.bytes_in += len(into)
+        return checksums
+
+    async def _converse(self, home: str, request: GetBlocks, into: memoryview, asking: "_Asking") -> bytes:
+        async with self._services.client.connection(home, TRANSFER_SECONDS) as connection:
+            await connection.send(request)
+            while isinstance(reply := await connection.receive(reply_decoder(Blocks | Loading)), Loading):
+                asking.last_heard = time.monotonic()
+            if isinstance(reply, Failure):
+                raise reply.error()
+            asking.last_heard = time.monotonic()
+            await connection.receive_payload(into)
+        return bytes(reply.checksums)
+
+
+@dataclass
+class _Asking:
+    last_heard: float
+
+
+def _choose_cutter(request: GetBlocks, strips: Strips, whole_size: int) -> Cutter | None:
+    """Strips cost more work for each byte, and carry only the home's checksum. Take them when they are far fewer."""
+    if len(strips) * _BYTES_PER_STRIP > whole_size // 4:
+        return None
+    cutter = Cutter(request.placement.segment, range(*request.wanted), strips)
+    return cutter if cutter.size + len(strips) * _BYTES_PER_STRIP <= whole_size // 3 else None
+
+
+def _verify(request: GetBlocks, checksums: bytes, blocks: memoryview) -> None:
+    if not are_intact(request.placement.segment, range(*request.wanted), blocks, checksums):
+        raise DataLossError("its blocks fail their checksums")
+
+
+def _copy_in(request: GetBlocks, data: memoryview, checksums: bytes, out: memoryview) -> None:
+    np.copyto(np.asarray(out), np.asarray(data))
+    _verify(request, checksums, out)
+
+
+def _paste(request: GetBlocks, cutter: Cutter, packed: memoryview, checksum: bytes, out: memoryview) -> None:
+    if checksum != checksum_strips(request.placement.segment, range(*request.wanted), request.strips or b"", packed):
+        raise DataLossError("its strips fail their checksum")
+    cutter.paste(packed, out)

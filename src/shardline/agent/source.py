@@ -1,0 +1,97 @@
+"""Where a host gets a checkpoint's bytes: the plan from the coordinator, and blocks from peers or storage."""
+
+import secrets
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from shardline.agent.peers import Peers
+from shardline.agent.services import Services
+from shardline.errors import ShardlineError
+from shardline.format.lookup import Lookup
+from shardline.format.records import SaveId
+from shardline.format.strips import Strips
+from shardline.format.tables import pack_table, unpack_layout, unpack_table
+from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, SEGMENT_BYTES
+from shardline.plan.restore import PieceFinder, Pieces
+from shardline.plan.sharing import NO_LOT, Lots, Trips, no_lots, plan_trips, wants_of
+from shardline.wire import coordinator_api as api
+from shardline.wire.peer_api import GetBlocks
+from shardline.wire.tasks import in_thread
+
+_HOLD_SECONDS = 0.5
+_RELOCATE_SECONDS = 0.25
+
+
+async def look_up(services: Services, save: SaveId, layouts: list[bytes]) -> list[Pieces | ShardlineError]:
+    async def pages(numbers: list[int]) -> api.Pages:
+        return await services.leader.call(api.GetPages(save, numbers), api.Pages)
+
+    root = (await pages([])).root
+    assert root is not None
+    lookup = Lookup(root, [unpack_layout(layout) for layout in layouts])
+    numbers = lookup.tensor_pages()
+    numbers = await in_thread(lookup.chunk_pages, dict(zip(numbers, (await pages(numbers)).pages, strict=True)))
+    return await in_thread(lookup.pieces, (await pages(numbers)).pages)
+
+
+class Source:
+    def __init__(self, services: Services, save: SaveId, wanted: list[Pieces]) -> None:
+        self._services = services
+        self._save = save
+        pieces = Pieces.concatenate(wanted)
+        self._pieces = pieces[np.argsort(pieces.address, kind="stable")]
+        self._finder = PieceFinder(self._pieces)
+        self._wants = wants_of(self._pieces)
+        self._peers = Peers(services)
+        self._nonce = secrets.randbits(63)
+        self._homes = api.Homes(is_ready=False)
+        self._lots = no_lots()
+        self._placements: dict[int, api.Placement] = {}
+        self._located_at = 0.0
+
+    async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> Trips:
+        hold = _HOLD_SECONDS * max(1, restore.world_size / 768)  # so that a large job asks no more often in all
+        want = api.Want(restore, ranks, self._nonce, self._services.peer_address, pack_table(self._wants), hold)
+        while not self._homes.is_ready:
+            self._homes = await self._services.leader.call(want, api.Homes, silence_seconds=hold + CONTROL_SECONDS)
+            on_waiting()
+        if self._homes.lots:
+            self._lots = unpack_table(Lots, self._homes.lots)
+        trips = plan_trips(self._wants, self._lots, np.random.default_rng())
+        await self._locate(np.unique(trips.start // SEGMENT_BYTES).tolist())
+        return trips
+
+    async def fetch(self, start: int, stop: int, lot: int, out: memoryview) -> None:
+        """Put at least the wanted bytes of [start, stop) at their places in `out`, checked."""
+        number = start // SEGMENT_BYTES
+        placement, blocks = self._placements[number], _blocks(start, stop)
+        if lot != NO_LOT:
+            homes = [self._homes.addresses[host] for host in self._homes.candidates[lot]]
+            pieces = self._pieces[self._finder.within(start, stop)]
+            strips = Strips(pieces.address - number * SEGMENT_BYTES, pieces.itemsize, pieces.counts, pieces.strides)
+            if await self._peers.fetch(homes, self._request(placement, start, blocks, lot), strips, out):
+                return
+        try:
+            await self._services.reader.read(self._save, placement, blocks, out)
+        except ShardlineError:
+            if time.monotonic() - self._located_at > _RELOCATE_SECONDS:
+                await self._locate(list(self._placements))
+            raise
+
+    def _request(self, placement: api.Placement, start: int, blocks: range, lot: int) -> GetBlocks:
+        cell = start // EXTENT_BYTES * EXTENT_BYTES
+        extent = _blocks(max(cell, int(self._lots.start[lot])), min(cell + EXTENT_BYTES, int(self._lots.stop[lot])))
+        readers, wanted = int(self._lots.readers[lot]), (blocks.start, blocks.stop)
+        return GetBlocks(self._save, placement, (extent.start, extent.stop), readers, self._homes.share_bytes, wanted)
+
+    async def _locate(self, numbers: list[int]) -> None:
+        self._located_at = time.monotonic()
+        reply = await self._services.leader.call(api.Locate(self._save, numbers), api.Placements)
+        self._placements = dict(zip(numbers, reply.placements, strict=True))
+
+
+def _blocks(start: int, stop: int) -> range:
+    first = start % SEGMENT_BYTES // BLOCK_BYTES
+    return range(first, first + (stop - start) // BLOCK_BYTES)

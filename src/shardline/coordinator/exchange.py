@@ -1,0 +1,92 @@
+"""The one exchange of a restore: hosts say what they want, and learn the homes of what others want too."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from shardline.format.tables import pack_table, unpack_table
+from shardline.limits import MIB
+from shardline.plan.sharing import Wants, share_out
+from shardline.wire.coordinator_api import Homes, Want
+from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
+
+_HOMES_PER_LOT = 3
+_ANSWERS_SECONDS = 30.0
+
+
+def linger_seconds(world_size: int, checkpoint_size: int) -> float:
+    """How long the hosts that have asked wait for a further one. It is not worth much for a small checkpoint."""
+    return min(2 + world_size / 512, 0.5 + checkpoint_size / (8 * MIB))
+
+
+def answer(wants: Sequence[Want]) -> dict[int, Homes]:
+    """By nonce. Hosts that do not share are left out of it altogether."""
+    sharing = [want for want in wants if want.address]
+    answers = {want.nonce: Homes(is_ready=True) for want in wants}
+    if len(sharing) < 2:
+        return answers
+    lots, rows_by_host = share_out([unpack_table(Wants, want.runs) for want in sharing])
+    # Each lot has its own stand-ins, so the lots of a lost home go to different hosts.
+    step = 1 + np.arange(len(lots)) * 0x9E3779B1 % (len(sharing) - 1)
+    others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_LOT, len(sharing)) - 1)) % (len(sharing) - 1) + 1
+    homes = np.column_stack([lots.home, (lots.home[:, None] + others) % len(sharing)])
+    share_bytes = int(np.bincount(lots.home, lots.stop - lots.start, len(sharing)).max())
+    for want, rows in zip(sharing, rows_by_host, strict=True):
+        if len(rows):
+            hosts, numbers = np.unique(homes[rows], return_inverse=True)
+            addresses = [sharing[host].address for host in hosts.tolist()]
+            candidates = numbers.reshape(len(rows), -1).tolist()
+            answers[want.nonce] = Homes(True, pack_table(lots[rows]), candidates, addresses, share_bytes)
+    return answers
+
+
+@dataclass
+class _Cohort:
+    wants: dict[int, Want] = field(default_factory=dict)
+    answers: dict[int, Homes] = field(default_factory=dict)
+    is_answered: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Exchange:
+    """Hosts that come too late for one cohort form the next, so that a straggler holds nobody up."""
+
+    def __init__(self, world_size: int, linger: float, background: Background) -> None:
+        self._world_size = world_size
+        self._linger = linger
+        self._background = background
+        self._ranks: set[int] = set()
+        self._forming: _Cohort | None = None
+        self._cohorts: dict[int, _Cohort] = {}
+        self._last_arrival = 0.0
+        self._is_complete = Pulse()
+
+    async def ask(self, want: Want) -> Homes:
+        if want.nonce not in self._cohorts:
+            if self._forming is None:
+                self._forming = _Cohort()
+                self._background.spawn(self._conduct(self._forming))
+            self._forming.wants[want.nonce], self._cohorts[want.nonce] = want, self._forming
+            self._ranks.update(want.ranks)
+            self._last_arrival = time.monotonic()
+            if len(self._ranks) >= self._world_size:
+                self._is_complete.fire()
+        cohort = self._cohorts[want.nonce]
+        await wait_for_event(cohort.is_answered, min(want.hold_seconds, _ANSWERS_SECONDS))
+        return cohort.answers.get(want.nonce) or Homes(is_ready=cohort.is_answered.is_set())
+
+    async def _conduct(self, cohort: _Cohort) -> None:
+        while (
+            len(self._ranks) < self._world_size and (left := self._last_arrival + self._linger - time.monotonic()) > 0
+        ):
+            await self._is_complete.until(lambda: len(self._ranks) >= self._world_size, left)
+        self._forming = None
+        try:
+            cohort.answers = await in_thread(answer, list(cohort.wants.values()))
+        finally:
+            cohort.is_answered.set()
+        await asyncio.sleep(_ANSWERS_SECONDS)
+        for nonce in cohort.wants:
+            del self._cohorts[nonce]

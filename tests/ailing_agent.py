@@ -1,0 +1,45 @@
+"""Runs `shardline agent`, but ill: from the moment a peer first asks it for blocks.
+
+python ailing_agent.py AILMENT agent --store S --host H
+"""
+
+import asyncio
+import os
+import signal
+import sys
+from typing import Any
+
+from shardline.agent.home import Home
+from shardline.cli import main
+from shardline.wire.connection import Connection
+from shardline.wire.peer_api import Blocks, GetBlocks, Loading
+
+ailment = sys.argv.pop(1)
+serve = Home.serve
+
+
+class Tampering:
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    async def send(self, message: Any, payload: memoryview | None = None) -> None:
+        if payload and isinstance(message, Blocks):
+            payload = memoryview(bytearray(payload))
+            payload[len(payload) // 2] ^= 1
+        await self._connection.send(message, payload)
+
+
+async def serve_badly(home: Home, request: GetBlocks, connection: Any) -> None:
+    print("asked for", "strips" if request.strips else "blocks", flush=True)
+    if ailment in ("dead", "frozen"):
+        os.kill(os.getpid(), signal.SIGKILL if ailment == "dead" else signal.SIGSTOP)
+    while ailment == "forever loading":
+        await connection.send(Loading())
+        await asyncio.sleep(0.2)
+    if ailment == "corrupting":
+        connection = Tampering(connection)
+    await serve(home, request, connection)
+
+
+setattr(Home, "serve", serve_badly)  # noqa: B010
+main()

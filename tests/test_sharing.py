@@ -1,0 +1,164 @@
+"""Storage serves each block once, and the hosts pass it on."""
+
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import PATIENCE, Cluster, Job, State, eventually, split, tensor_of
+from hypothesis import given
+from hypothesis import strategies as st
+
+from shardline import Checkpointer, Shard
+from shardline.bench.meters import peak_memory_bytes
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB
+from shardline.plan.sharing import NO_LOT, Wants, plan_trips, share_out
+from shardline.wire import operator
+from shardline.wire.coordinator_api import NodeInfo
+from shardline.wire.local import agent_pid, peer_traffic
+
+WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
+HOSTS = 8
+
+
+def wants_of_blocks(*runs: tuple[int, int]) -> Wants:
+    start, stop = np.array(runs, np.int64).reshape(-1, 2).T * BLOCK_BYTES
+    return Wants(start, stop, stop - start)
+
+
+def blocks_of(start: int, stop: int) -> set[int]:
+    return set(range(start // BLOCK_BYTES, stop // BLOCK_BYTES))
+
+
+edges = st.lists(st.integers(0, 700), unique=True, max_size=12).map(sorted)
+
+
+@given(st.lists(edges.map(lambda at: wants_of_blocks(*zip(at[::2], at[1::2], strict=False))), min_size=1, max_size=6))
+def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(hosts: list[Wants]) -> None:
+    lots, rows_by_host = share_out(hosts)
+    everything: set[int] = set()
+    reads = int((lots.stop - lots.start).sum()) // BLOCK_BYTES
+    for wants, rows in zip(hosts, rows_by_host, strict=True):
+        wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), lots[rows]
+        trips, fetched = plan_trips(wants, mine, np.random.default_rng(0)), []
+        for start, stop, lot in zip(trips.start, trips.stop, trips.lot, strict=True):
+            assert start // EXTENT_BYTES == (stop - 1) // EXTENT_BYTES
+            if lot == NO_LOT:
+                reads += len(blocks_of(start, stop))
+            else:
+                assert mine.start[lot] <= start < stop <= mine.stop[lot]
+            fetched += blocks_of(start, stop)
+        assert len(fetched) == len(set(fetched))
+        assert wanted <= set(fetched)
+        everything |= wanted
+    assert len(everything) <= reads <= 1.02 * len(everything)
+
+
+def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:
+    """All want the same hot blocks, and pairs of hosts share forty times as many cold ones."""
+    hosts = [wants_of_blocks((0, 2048), (4096 + host // 2 * 2560, 6656 + host // 2 * 2560)) for host in range(64)]
+    lots, _ = share_out(hosts)
+    sizes = lots.stop - lots.start
+    held, served = np.bincount(lots.home, sizes, 64), np.bincount(lots.home, sizes * lots.readers, 64)
+    assert held.max() <= 1.3 * held.mean()
+    assert served.max() <= 1.3 * served.mean()
+
+
+def copies(rank: int, size: int) -> Shard:
+    return Shard(np.zeros_like(WHOLE), WHOLE.shape, (0, 0))  # nothing says that they are replicas
+
+
+def columns(rank: int, size: int) -> Shard:
+    return split(np.zeros_like(WHOLE), rank, size, axis=1)
+
+
+def bytes_out_of_nodes(cluster: Cluster) -> int:
+    eventually(lambda: sum(node.bytes_out for node in status_of(cluster)) >= WHOLE.nbytes)
+    time.sleep(2)  # the counters come with the next surveys
+    return sum(node.bytes_out for node in status_of(cluster))
+
+
+def status_of(cluster: Cluster) -> list[NodeInfo]:
+    return operator.status(cluster.store, cluster.token, PATIENCE).nodes
+
+
+def restore_and_check(job: Job, layout: Callable[[int, int], Shard], readers: int) -> None:
+    """Ranks beyond `readers` want nothing, but their agents are homes like any other."""
+    shards = [layout(rank, readers) for rank in range(readers)]
+
+    def restore(ckpt: Checkpointer) -> int | None:
+        state: State = {"w": shards[ckpt.rank]} if ckpt.rank < readers else {}
+        return ckpt.restore(state)
+
+    assert job.each(restore) == [1] * job.size
+    for shard in shards:
+        assert np.array_equal(shard.data, WHOLE[:, shard.offset[1] :][:, : shard.data.shape[1]])
+
+
+@pytest.fixture
+def saved(cluster: Cluster) -> Cluster:
+    with cluster.launch("run", 4) as job:
+        job.commit(1, WHOLE)
+    cluster.stop_agents()
+    return cluster
+
+
+@pytest.mark.parametrize(("layout", "delivered"), [(copies, HOSTS), (columns, 1)])
+def test_storage_serves_each_block_once(saved: Cluster, layout: Callable[[int, int], Shard], delivered: int) -> None:
+    with saved.launch("run", HOSTS, hosts=HOSTS, read_only=True) as job:
+        restore_and_check(job, layout, HOSTS)
+    assert bytes_out_of_nodes(saved) <= 1.05 * WHOLE.nbytes
+    served = [peer_traffic(saved.store, f"host-{host}").bytes_out for host in range(HOSTS)]
+    assert sum(served) <= delivered * WHOLE.nbytes
+    assert max(served) <= 1.5 * np.mean(served)
+
+
+@pytest.mark.parametrize("layout", [copies, columns])
+@pytest.mark.parametrize("ailment", ["dead", "frozen", "forever loading", "corrupting"])
+def test_an_ailing_peer_does_not_send_its_readers_to_storage(
+    saved: Cluster, ailment: str, layout: Callable[[int, int], Shard]
+) -> None:
+    host = saved.host(f"host-{HOSTS - 1}")
+    script = Path(__file__).with_name("ailing_agent.py")
+    command = [sys.executable, str(script), ailment, "agent", "--store", saved.store, "--host", host]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as agent:
+        try:
+            eventually(lambda: agent_pid(saved.store, host) == agent.pid)
+            job = saved.launch("run", HOSTS, hosts=HOSTS, read_only=True)
+            # Its own rank is a bystander, which may be left waiting for its frozen agent.
+            with ThreadPoolExecutor(1) as bystander:
+                bystander.submit(job.ranks[-1].restore, {})
+                try:
+                    restore_and_check(Job(job.ranks[:-1]), layout, HOSTS - 1)
+                finally:
+                    agent.kill()
+            job.close()
+        finally:
+            agent.kill()
+        assert agent.stdout is not None
+        assert f"asked for {'blocks' if layout is copies else 'strips'}" in agent.stdout.read()
+    # Its eighth is read again by one stand-in each, and not by all seven readers.
+    assert bytes_out_of_nodes(saved) <= 1.3 * WHOLE.nbytes
+
+
+def test_a_host_that_does_not_share_still_restores(saved: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SHARDLINE_PEER_PORTS", "off")
+    with saved.launch("run", 3, hosts=3, read_only=True) as job:
+        restore_and_check(job, copies, 3)
+    assert bytes_out_of_nodes(saved) >= 3 * WHOLE.nbytes
+
+
+def test_an_agent_holds_its_share_and_a_window_whatever_it_delivers(cluster: Cluster) -> None:
+    whole = np.arange(1 << 26, dtype=np.int64).reshape(1 << 13, -1)  # 512 MiB
+    with cluster.launch("run", 1, stall_limit=PATIENCE) as job:
+        job.commit(1, whole)
+    with cluster.launch("run", 4, hosts=4, site="reader", read_only=True) as job:
+        copies = [np.zeros_like(whole) for _ in range(4)]
+        job.each(lambda ckpt: ckpt.restore({"w": copies[ckpt.rank]}))
+    assert all(np.array_equal(copy, whole) for copy in copies)
+    for host in range(4):
+        assert peak_memory_bytes(cluster.agent(f"reader-{host}")) < whole.nbytes / 4 + 200 * MIB
