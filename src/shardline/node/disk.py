@@ -19,12 +19,12 @@ from pathlib import Path
 
 import msgspec
 
-from shardline.errors import DataLossError, DiskError, InvalidInputError, NotFoundError
+from shardline.errors import DataLossError, DiskError, InvalidInputError, NotFoundError, ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX, Note, SaveId
 from shardline.format.seals import seal, unseal
 from shardline.format.segments import Segment, check
 from shardline.limits import MIB
-from shardline.wire.connection import FileRange
+from shardline.node.direct import read_range, write_all
 from shardline.wire.node_api import Fragment, Shelf
 
 log = logging.getLogger(__name__)
@@ -96,32 +96,28 @@ class Disk:
                 self._unsynced.discard(fragment)
                 self._mark_changed(fragment.save)
 
-    def open_records(self, fragment: Fragment, blocks: range) -> FileRange:
-        """The caller closes the descriptor."""
-        segment = fragment.segment
+    def read_records(self, fragment: Fragment, blocks: range, buffer: memoryview) -> memoryview:
+        segment, size = fragment.segment, fragment.segment.records_size(blocks)
         try:
-            fd = os.open(self._path(fragment), os.O_RDONLY)
+            records = read_range(self._path(fragment), segment.record_offset(blocks.start), size, buffer)
+        except FileNotFoundError:
+            raise NotFoundError("A node does not have the fragment") from None
         except OSError as error:
-            raise NotFoundError(f"A node cannot open its fragment: {error.strerror}") from error
-        if os.fstat(fd).st_size < segment.record_offset(blocks.stop):
-            os.close(fd)
+            if error.errno == errno.EIO:
+                self._mark_damaged(fragment)
+            raise DiskError(f"A node cannot read its fragment: {error.strerror}") from error
+        if len(records) < size:
             self._mark_damaged(fragment)
             raise DataLossError("A node's fragment is cut short")
-        return FileRange(fd, segment.record_offset(blocks.start), segment.records_size(blocks))
+        return records
 
     def inspect(self, fragment: Fragment, buffer: memoryview) -> None:
         """Check a fragment as it is on the disk itself, and list it as damaged if it is."""
-        segment, size = fragment.segment, fragment.segment.fragment_size
-        try:
-            with self._path(fragment).open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                is_whole = file.readinto(buffer[:size]) == size
-        except FileNotFoundError:
-            return
-        except OSError:
-            is_whole = False
-        if not is_whole or not check(segment, fragment.index, segment.blocks, buffer[:size]).all():
-            self._mark_damaged(fragment)
+        segment = fragment.segment
+        with contextlib.suppress(ShardlineError):
+            records = self.read_records(fragment, segment.blocks, buffer)
+            if not check(segment, fragment.index, segment.blocks, records).all():
+                self._mark_damaged(fragment)
 
     def all_fragments(self) -> list[Fragment]:
         return [fragment for save in self._saves() for fragment in self._fragments(save)]
@@ -220,9 +216,8 @@ class Disk:
             self._make_folders(draft.parent)
             self._make_folders(path.parent)
         try:
-            with draft.open("wb") as file:
-                file.write(data)
-                file.flush()
+            with draft.open("wb", buffering=0) as file:
+                write_all(file.fileno(), data)
                 os.fsync(file.fileno())
             draft.rename(path)
         except OSError:

@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-import os
 import random
 import socket
 from pathlib import Path
 
 from shardline.errors import InvalidInputError, ShardlineError
-from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, encode, spans_of
-from shardline.limits import MIB, SEGMENT_BYTES
+from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, FRAGMENT_BYTES_MAX, M_MAX, encode, spans_of
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, SEGMENT_BYTES
+from shardline.node.direct import ALIGNMENT
 from shardline.node.disk import Disk
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.reader import SegmentReader
@@ -24,7 +24,7 @@ from shardline.wire.tasks import in_thread, wait_for_event
 
 Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
 
-_PUTS_AT_ONCE = 64
+_PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 128
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
 _SCRUB_BYTES_PER_SECOND_IDLE, _SCRUB_BYTES_PER_SECOND_BUSY = 32 * MIB, 4 * MIB
@@ -39,7 +39,8 @@ class Node:
         self._reader = SegmentReader(self._client)
         self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX)
         self._disk = Disk(folder)
-        self._buffers = Buffers(_PUTS_AT_ONCE, FRAGMENT_BYTES_MAX)
+        self._buffers = Buffers(_PUTS_AT_ONCE, FRAGMENT_BYTES_MAX + 2 * ALIGNMENT)
+        self._read_buffers = Buffers(_GETS_AT_ONCE, EXTENT_RECORDS_BYTES_MAX + 2 * ALIGNMENT)
         self._traffic = api.Traffic()
         self._has_trash = asyncio.Event()
 
@@ -80,15 +81,13 @@ class Node:
             await in_thread(self._disk.put, fragment, buffer[:size])
 
     async def _get(self, fragment: api.Fragment, blocks: range, connection: Connection) -> None:
-        if not blocks or blocks.stop > len(fragment.segment.blocks):
-            raise InvalidInputError("The segment has no such blocks.")
+        if not 0 < len(blocks) <= EXTENT_BYTES // BLOCK_BYTES or blocks.stop > len(fragment.segment.blocks):
+            raise InvalidInputError("The segment has no such extent.")
         self._traffic.data_requests += 1
-        records = await in_thread(self._disk.open_records, fragment, blocks)
-        try:
+        async with self._read_buffers.borrow() as buffer:
+            records = await in_thread(self._disk.read_records, fragment, blocks, buffer)
             await connection.send(Done(), records)
-            self._traffic.bytes_out += records.size
-        finally:
-            os.close(records.fd)
+            self._traffic.bytes_out += len(records)
 
     async def _inspect(self, fragment: api.Fragment) -> None:
         async with self._buffers.borrow() as buffer:

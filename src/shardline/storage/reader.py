@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import M_MAX, Segment, check, decode, salvage
+from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, M_MAX, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, TRANSFER_SECONDS
 from shardline.storage.buffers import Buffers, carve
 from shardline.wire.client import Client
@@ -28,7 +28,7 @@ _SHUN_SECONDS = 10.0
 class SegmentReader:
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * Segment(0, EXTENT_BYTES, 1, 1).fragment_size)
+        self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * EXTENT_RECORDS_BYTES_MAX)
         self._shunned_until: dict[str, float] = {}
         self._background = Background()
 

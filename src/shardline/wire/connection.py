@@ -5,13 +5,12 @@ only while the socket keeps up: a stalled peer never holds one.
 """
 
 import asyncio
-import os
 import select
 import socket
 import struct
 import zlib
 from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -25,12 +24,6 @@ _HEADER = struct.Struct("<IIQ")  # the message's size and CRC-32, the payload's 
 _THREAD_PATIENCE_MS = 5
 
 
-class FileRange(NamedTuple):
-    fd: int
-    offset: int
-    size: int
-
-
 class Connection:
     """Any failure is an OSError, after which the connection must be closed."""
 
@@ -42,15 +35,10 @@ class Connection:
         self.unread = 0
         """What is left of the last frame's payload."""
 
-    async def send(self, message: Message, payload: memoryview | FileRange | None = None) -> None:
+    async def send(self, message: Message, payload: memoryview | None = None) -> None:
         body = msgspec.msgpack.encode(message)
-        size = payload.size if isinstance(payload, FileRange) else len(payload or b"")
-        await self.write(memoryview(_HEADER.pack(len(body), zlib.crc32(body), size) + body))
-        if isinstance(payload, FileRange):
-            fd, offset, _ = payload
-            out = self._socket.fileno()
-            await self._pump(lambda done: os.sendfile(out, fd, offset + done, size - done), size, select.POLLOUT, 0)
-        elif payload:
+        await self.write(memoryview(_HEADER.pack(len(body), zlib.crc32(body), len(payload or b"")) + body))
+        if payload:
             await self.write(payload)
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M]) -> M:
@@ -93,10 +81,10 @@ class Connection:
     async def _read_into(self, into: memoryview) -> None:
         await self._pump(lambda done: self._socket.recv_into(into[done:]), len(into), select.POLLIN)
 
-    async def _pump(self, move: Callable[[int], int], size: int, event: int, bulk: int = BULK_BYTES) -> None:
+    async def _pump(self, move: Callable[[int], int], size: int, event: int) -> None:
         done = 0
         while done < size:
-            if size - done >= bulk:
+            if size - done >= BULK_BYTES:
                 done = await in_thread(self._move, move, done, size, event, _THREAD_PATIENCE_MS)
             else:
                 done = self._move(move, done, size, event, 0)
