@@ -44,7 +44,8 @@ def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(host
     reads = int((lots.stop - lots.start).sum()) // BLOCK_BYTES
     for wants, rows in zip(hosts, rows_by_host, strict=True):
         wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), lots[rows]
-        trips, fetched = plan_trips(wants, mine, np.random.default_rng(0)), []
+        trips = plan_trips(wants, mine, np.random.default_rng(0))
+        fetched: list[int] = []
         for start, stop, lot in zip(trips.start, trips.stop, trips.lot, strict=True):
             assert start // EXTENT_BYTES == (stop - 1) // EXTENT_BYTES
             if lot == NO_LOT:

@@ -1,0 +1,227 @@
+"""How the coordinator's cost and a host's planning grow with the job, with metadata only.
+
+    python benchmarks/headroom.py --writers 2048 --writers 16384
+
+The store is real, with etcd and a standby, and so is the agents' code. But a process plays many hosts, there are no
+workers, and a chunk is three bytes. The state is fully sharded. Prints a line of JSON for each size.
+"""
+
+import asyncio
+import json
+import multiprocessing
+import os
+import statistics
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from multiprocessing.connection import Connection
+from typing import Annotated, Any, cast
+
+import numpy as np
+import typer
+
+from shardline.agent import calls
+from shardline.agent.launch import HostLaunch
+from shardline.agent.link import Call, Link
+from shardline.agent.services import Services
+from shardline.agent.source import Source, look_up
+from shardline.agent.upload import Staging
+from shardline.bench import meters
+from shardline.bench.figures import Figures
+from shardline.bench.job import own_store, unwind_on_signals
+from shardline.format.records import Attempt, SaveId
+from shardline.format.tables import pack_layout
+from shardline.local import LocalStore
+from shardline.plan.boxes import Tensor
+from shardline.plan.layout import Holdings, Layout
+from shardline.plan.restore import Pieces
+from shardline.wire import agent_api as api
+from shardline.wire import operator
+from shardline.wire.config import token_from_environment
+from shardline.wire.coordinator_api import IsLeading, LaunchId, Member, RestoreId
+from shardline.wire.local import SharedMemory
+from shardline.wire.messages import Done, Message
+
+TENSORS, WORKERS_PER_HOST, PATIENCE = 300, 8, 600.0
+
+
+def layout_of(rank: int, world_size: int, writers: int) -> bytes:
+    rows, one = 3 * writers, np.ones(TENSORS, np.int64)
+    lo, hi = (np.c_[one * (rows * edge // world_size), one * column] for column, edge in enumerate((rank, rank + 1)))
+    tensors = [Tensor(f"model.layers.{number:03}.weight", "uint8", (rows, 1)) for number in range(TENSORS)]
+    return pack_layout(Layout(tensors, Holdings(np.arange(TENSORS), lo, hi, one, one * rank, one * 0, one)))
+
+
+class Mailbox:
+    """Stands where a worker's link would."""
+
+    is_backed_up = False
+
+    def __init__(self) -> None:
+        self.messages: asyncio.Queue[Any] = asyncio.Queue()
+
+    @property
+    def last_heard(self) -> float:
+        return time.monotonic()
+
+    def send(self, message: Message, memory: object = None) -> None:
+        self.messages.put_nowait(message)
+
+
+class Host:
+    def __init__(self, store: str, launch: LaunchId, number: int, world_size: int, writers: int) -> None:
+        self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
+        self.layouts = [layout_of(rank, world_size, writers) for rank in self.ranks]
+        self.world_size = world_size
+        self.services = Services(store, token_from_environment(), f"host-{number}:1")
+        self.launch = HostLaunch(launch, self.services)
+        self.mailbox = Mailbox()
+        self.link = cast(Link, self.mailbox)
+        self.arena = SharedMemory.create("arena", 64 * TENSORS)
+
+    async def join(self) -> None:
+        members = [Member(rank + 1, rank, self.world_size, False, 3) for rank in self.ranks]
+        self.workers = [self.launch.add(member, self.link) for member in members]
+        self.running = asyncio.create_task(self.launch.run())
+        await calls.join(self.launch, self.workers[0], Call(self.link, 0), PATIENCE)
+        assert self.workers[0].member.epoch, self.workers[0].refusal
+
+    async def save(self, step: int) -> None:
+        for worker, layout in zip(self.workers, self.layouts, strict=True):
+            staged = api.Staged(Attempt(step, 0), layout, bytes(8 * TENSORS), time.monotonic() + PATIENCE, False)
+            self.launch.stage(worker, Staging(self.link, staged, self.arena))
+        for _ in self.workers:
+            verdict = (await self._next(api.Decided)).verdict
+            assert verdict.status == "committed", verdict
+
+    async def plan_restore(self) -> None:
+        await calls.resolve(self.launch, self.workers[0], Call(self.link, 1), api.Resolve(1, 0, None))
+        while not isinstance(resolved := (await self._next(api.Answer)).content, api.Resolved):
+            pass
+        assert resolved.pin.checkpoint
+        self.saved = SaveId(self.launch.id.run, resolved.pin.checkpoint.serial)
+        source = Source(self.services, self.saved, await self.look_up())
+        assert len(await source.plan(RestoreId(self.launch.id, 0, self.world_size), self.ranks, lambda: None))
+
+    async def look_up(self) -> list[Pieces]:
+        """The lookup itself checks that the pieces fill every box."""
+        plans = await look_up(self.services, self.saved, self.layouts)
+        assert all(isinstance(plan, Pieces) for plan in plans), plans
+        return cast(list[Pieces], plans)
+
+    async def leave(self) -> None:
+        for worker in self.workers:
+            self.launch.remove(worker)
+        await self.running
+        await self.launch.close()
+
+    async def _next(self, kind: Any) -> Any:
+        while not isinstance(message := await self.mailbox.messages.get(), kind):
+            pass
+        return message
+
+
+def play(pipe: Connection, store: str, launch: LaunchId, numbers: range, world_size: int, writers: int) -> None:
+    async def main() -> None:
+        hosts = [Host(store, launch, number, world_size, writers) for number in numbers]
+        pipe.send(0)
+        while order := await asyncio.to_thread(pipe.recv):
+            name, *arguments = order
+            if name == "time_planning":
+                pipe.send(statistics.median([await cpu_seconds_of(host) for host in hosts[:9]]))
+            else:
+                await asyncio.gather(*(getattr(host, name)(*arguments) for host in hosts))
+                pipe.send(0)
+
+    async def cpu_seconds_of(host: Host) -> float:
+        started = time.process_time()
+        await host.look_up()
+        return time.process_time() - started
+
+    asyncio.run(main())
+
+
+@contextmanager
+def launched(store: str, name: str, world_size: int, writers: int) -> Iterator[list[Connection]]:
+    hosts, count = world_size // WORKERS_PER_HOST, max(1, (os.cpu_count() or 1) * 3 // 4)
+    pipes, processes = [], []
+    for first in range(min(count, hosts)):
+        ours, theirs = multiprocessing.Pipe()
+        arguments = theirs, store, LaunchId("run", name), range(first, hosts, count), world_size, writers
+        processes.append(multiprocessing.get_context("spawn").Process(target=play, args=arguments, daemon=True))
+        processes[-1].start()
+        theirs.close()
+        pipes.append(ours)
+    try:
+        for pipe in pipes:
+            pipe.recv()
+        yield pipes
+    finally:
+        for process in processes:
+            process.kill()
+            process.join()
+
+
+def order(pipes: list[Connection], *words: object) -> float:
+    for pipe in pipes:
+        pipe.send(words)
+    return max(float(pipe.recv()) for pipe in pipes)
+
+
+@contextmanager
+def heartbeats(store: LocalStore, figures: Figures) -> Iterator[None]:
+    """Ask the leader what its standby asks, ten times a second, and keep its slowest answer."""
+    token, stop = token_from_environment(), threading.Event()
+    leader = "shardline://" + operator.status(store.store, token, PATIENCE).leader
+
+    def ask() -> None:
+        while not stop.wait(0.1):
+            started = time.monotonic()
+            operator.ask(leader, token, IsLeading(), Done, 60)
+            figures["slowest_heartbeat_seconds"] = max(
+                figures.get("slowest_heartbeat_seconds", 0), time.monotonic() - started
+            )
+
+    thread = threading.Thread(target=ask)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+    logs = "".join(path.read_text() for path in (store.dir / "logs").glob("coordinator-*.log"))
+    figures["changes_of_leader"], figures["nodes_thought_down"] = logs.count("Leading,") - 1, logs.count("is down")
+
+
+def measure(writers: int) -> Figures:
+    figures: Figures = {"writers": writers, "readers": writers * 3 // 2, "chunks": writers * TENSORS}
+    with own_store(etcd=3) as store, heartbeats(store, figures):
+        coordinators = [process.pid for process in store.processes if process.role == "coordinator"]
+
+        def phase(name: str, pipes: list[Connection], *words: object) -> None:
+            started = time.monotonic()
+            with meters.cpu(figures, f"{name}_coordinator", coordinators):
+                order(pipes, *words)
+            figures[f"{name}_seconds"] = time.monotonic() - started
+
+        with launched(store.store, "writers", writers, writers) as pipes:
+            phase("join", pipes, "join")
+            phase("first_save", pipes, "save", 1)
+            phase("later_save", pipes, "save", 2)
+            order(pipes, "leave")
+        with launched(store.store, "readers", writers * 3 // 2, writers) as pipes:
+            order(pipes, "join")
+            phase("restore_plan", pipes, "plan_restore")
+            figures["host_planning_cpu_seconds"] = order(pipes[:1], "time_planning")
+    return figures
+
+
+def main(writers: Annotated[list[int], typer.Option(help="A multiple of 16. May be given several times.")]) -> None:
+    unwind_on_signals()
+    for count in writers:
+        print(json.dumps({name: round(value, 4) for name, value in measure(count).items()}), flush=True)
+
+
+if __name__ == "__main__":
+    typer.run(main)
