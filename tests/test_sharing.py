@@ -19,7 +19,7 @@ from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB
 from shardline.plan.sharing import NO_LOT, Wants, plan_trips, share_out
 from shardline.wire import operator
 from shardline.wire.coordinator_api import NodeInfo
-from shardline.wire.local import agent_pid, peer_traffic
+from shardline.wire.local import agent_pid, agent_traffic
 
 WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
 HOSTS = 8
@@ -113,7 +113,7 @@ def test_storage_serves_each_block_once(saved: Cluster, layout: Callable[[int, i
     with saved.launch("run", HOSTS, hosts=HOSTS, read_only=True) as job:
         restore_and_check(job, layout, HOSTS)
     assert bytes_out_of_nodes(saved) <= 1.05 * WHOLE.nbytes
-    served = [peer_traffic(saved.store, f"host-{host}").bytes_out for host in range(HOSTS)]
+    served = [agent_traffic(saved.store, f"host-{host}").bytes_out for host in range(HOSTS)]
     assert sum(served) <= delivered * WHOLE.nbytes
     assert max(served) <= 1.5 * np.mean(served)
 

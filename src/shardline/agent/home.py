@@ -11,7 +11,7 @@ from shardline.format.segments import Segment
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB
 from shardline.storage.reader import SegmentReader
-from shardline.wire.agent_api import PeerTraffic
+from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.connection import Connection
 from shardline.wire.peer_api import Blocks, GetBlocks, Loading
 from shardline.wire.tasks import maybe_in_thread
@@ -33,7 +33,7 @@ class _Held:
 
 
 class Home:
-    def __init__(self, reader: SegmentReader, traffic: PeerTraffic) -> None:
+    def __init__(self, reader: SegmentReader, traffic: AgentTraffic) -> None:
         self._reader = reader
         self._traffic = traffic
         self._held: dict[_Key, _Held] = {}
@@ -75,7 +75,9 @@ class Home:
         return self._held[key]
 
     async def _load(self, request: GetBlocks, out: memoryview) -> bytes:
-        return (await self._reader.read(request.save, request.placement, range(*request.extent), out)).tobytes()
+        checksums = await self._reader.read(request.save, request.placement, range(*request.extent), out)
+        self._traffic.bytes_in += len(out)
+        return checksums.tobytes()
 
     def _take(self, request: GetBlocks, held: _Held) -> tuple[memoryview, bytes]:
         key = request.placement.segment, request.extent

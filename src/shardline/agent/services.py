@@ -7,7 +7,7 @@ from shardline.agent.home import Home
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import coding_buffers
-from shardline.wire.agent_api import PeerTraffic
+from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client, Leader
 from shardline.wire.config import parse_address, parse_store
 from shardline.wire.server import listen
@@ -20,7 +20,7 @@ class Services:
         self.client = Client(token)
         self.leader = Leader(self.client, store)
         self.reader = SegmentReader(self.client)
-        self.traffic = PeerTraffic()
+        self.traffic = AgentTraffic()
         self.home = Home(self.reader, self.traffic)
         self.coding_buffers = coding_buffers()
 

@@ -75,6 +75,7 @@ class Source:
                 return
         try:
             await self._services.reader.read(self._save, placement, blocks, out)
+            self._services.traffic.bytes_in += placement.segment.plain_size(blocks)
         except ShardlineError:
             if time.monotonic() - self._located_at > _RELOCATE_SECONDS:
                 await self._locate(list(self._placements))

@@ -6,7 +6,7 @@ from shardline.errors import ShardlineError
 
 Figures = dict[str, float]
 
-SUMMED = {"held_bytes", "chunks", "delivered_bytes", "agents_cpu_seconds", "agents", "peer_bytes"}
+SUMMED = {"held_bytes", "chunks", "delivered_bytes", "agents_cpu_seconds", "agents", "agents_bytes", "peer_bytes"}
 
 
 class BenchError(ShardlineError):

@@ -143,8 +143,9 @@ class Job:
                 figures |= crew.take(step, number)
         figures["agent_peak_bytes"] = max(map(meters.peak_memory_bytes, agents), default=0)
         total = self._machines.combine(figures)
-        if total.get("peer_bytes"):
-            total["busiest_agent_ratio"] = total["busiest_agent_bytes"] * total["agents"] / total["peer_bytes"]
+        for role, all_bytes in (("agent", "agents_bytes"), ("server", "peer_bytes")):
+            if total.get(all_bytes):
+                total[f"busiest_{role}_ratio"] = total[f"busiest_{role}_bytes"] * total["agents"] / total[all_bytes]
         return total
 
     def _lose_hosts(self, *, surviving: float) -> None:

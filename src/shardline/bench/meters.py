@@ -7,10 +7,12 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from statistics import mean
 
+import numpy as np
+
 from shardline.bench.figures import Figures
 from shardline.local import LocalStore
 from shardline.wire.config import token_from_environment
-from shardline.wire.local import peer_traffic
+from shardline.wire.local import agent_traffic
 from shardline.wire.operator import status
 
 STATUS_LAG_SECONDS = 0.7  # the coordinator polls the nodes every half second
@@ -44,17 +46,20 @@ def traffic(figures: Figures, store: str) -> Iterator[None]:
 
 @contextmanager
 def peer_bytes(figures: Figures, store: str, hosts: Sequence[str]) -> Iterator[None]:
-    def served() -> dict[str, int]:
+    def counters() -> dict[str, tuple[int, int]]:
         found = {}
         for host in hosts:
             with suppress(OSError, ValueError):  # killed on purpose, to measure a fault
-                found[host] = peer_traffic(store, host).bytes_out
+                traffic = agent_traffic(store, host)
+                found[host] = traffic.bytes_out, traffic.bytes_in + traffic.bytes_out
         return found
 
-    before = served()
+    before = counters()
     yield
-    grown = [max(0, count - before.get(host, 0)) for host, count in served().items()]
-    figures.update(agents=len(grown), peer_bytes=sum(grown), busiest_agent_bytes=max(grown, default=0))
+    grown = np.array([np.subtract(now, before.get(host, 0)) for host, now in counters().items()]).reshape(-1, 2)
+    (served, moved), (most_served, most_moved) = grown.sum(axis=0).tolist(), grown.max(axis=0, initial=0).tolist()
+    figures.update(agents=len(grown), peer_bytes=served, agents_bytes=moved)
+    figures.update(busiest_server_bytes=most_served, busiest_agent_bytes=most_moved)
 
 
 @contextmanager

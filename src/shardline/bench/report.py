@@ -31,6 +31,8 @@ LABELS = {
     "node_bytes_out": "out of nodes",
     "busiest_node_ratio": "  busiest / mean",
     "peer_bytes": "between hosts",
+    "busiest_server_ratio": "  busiest / mean",
+    "agents_bytes": "in and out of agents",
     "busiest_agent_ratio": "  busiest / mean",
     "catalog_writes": "catalog writes",
     "coordinator_cpu_seconds": "CPU: coordinator",

@@ -118,7 +118,9 @@ class GetTraffic(Message):
     """From a benchmark, in place of `Hello`."""
 
 
-class PeerTraffic(Message):
+class AgentTraffic(Message):
+    """Of restores: in from nodes and peers, and out to peers."""
+
     bytes_in: int = 0
     bytes_out: int = 0
 

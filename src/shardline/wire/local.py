@@ -19,7 +19,7 @@ from shardline.errors import AuthenticationError
 from shardline.limits import KIB, RETRY_SECONDS
 from shardline.native.library import pointer_to
 from shardline.wire import PROTOCOL_VERSION
-from shardline.wire.agent_api import GetTraffic, PeerTraffic
+from shardline.wire.agent_api import AgentTraffic, GetTraffic
 from shardline.wire.config import token_from_environment
 from shardline.wire.messages import Message
 
@@ -135,13 +135,13 @@ def agent_pid(store: str, host: str, token: str | None = None) -> int | None:
     return None
 
 
-def peer_traffic(store: str, host: str) -> PeerTraffic:
-    """What this host's agent has moved to and from other hosts since it started."""
+def agent_traffic(store: str, host: str) -> AgentTraffic:
+    """What this host's agent has moved for restores since it started."""
     with unix_socket() as sock:
         sock.settimeout(_AGENT_START_SECONDS)
         sock.connect(agent_address(store, host, token_from_environment()))
         sock.send(msgspec.msgpack.encode(GetTraffic()))
-        return msgspec.msgpack.decode(sock.recv(_PACKET_BYTES_MAX), type=PeerTraffic)
+        return msgspec.msgpack.decode(sock.recv(_PACKET_BYTES_MAX), type=AgentTraffic)
 
 
 def stop_agent(store: str, host: str, token: str | None = None) -> None:
