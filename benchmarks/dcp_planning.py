@@ -2,8 +2,8 @@
 
     python benchmarks/dcp_planning.py --writers 2048 --readers 3072 --tensors 300
 
-There is no data, network or collective, the cycle collector is off, and every tensor is cut along its longest axis, which
-spares DCP's validation its quadratic case. Prints CPU seconds as JSON.
+There is no data, network or collective, the cycle collector is off, and every tensor is cut along its longest axis,
+which spares DCP's validation its quadratic case. Prints CPU seconds as JSON.
 """
 
 import gc
@@ -16,9 +16,8 @@ from typing import Any, TypeVar
 
 import torch
 import typer
-from torch.distributed.checkpoint import DefaultSavePlanner, FileSystemReader, FileSystemWriter
-from torch.distributed.checkpoint.default_planner import create_default_local_load_plan
-from torch.distributed.checkpoint.filesystem import _StorageInfo
+from torch.distributed.checkpoint.default_planner import DefaultSavePlanner, create_default_local_load_plan
+from torch.distributed.checkpoint.filesystem import FileSystemReader, FileSystemWriter, _StorageInfo
 from torch.distributed.checkpoint.metadata import ChunkStorageMetadata, MetadataIndex, TensorProperties
 from torch.distributed.checkpoint.planner import SavePlan, TensorWriteData, WriteItem, WriteItemType
 from torch.distributed.checkpoint.storage import WriteResult
