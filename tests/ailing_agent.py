@@ -7,12 +7,14 @@ import asyncio
 import os
 import signal
 import sys
+from functools import partial
 from typing import Any
 
 from shardline.agent.home import Home
 from shardline.cli import main
+from shardline.storage.reader import SegmentReader
 from shardline.wire.connection import Connection
-from shardline.wire.peer_api import Blocks, GetBlocks, Loading
+from shardline.wire.peer_api import Blocks, GetBlocks
 
 ailment = sys.argv.pop(1)
 serve = Home.serve
@@ -29,17 +31,28 @@ class Tampering:
         await self._connection.send(message, payload)
 
 
+async def trickle(write: Any, data: memoryview) -> None:
+    for start in range(0, len(data), 1024):
+        await write(data[start : start + 1024])
+        await asyncio.sleep(0.1)
+
+
+async def never_answer(*_: object, **__: object) -> None:
+    await asyncio.Event().wait()
+
+
 async def serve_badly(home: Home, request: GetBlocks, connection: Any) -> None:
     print("asked for", "strips" if request.strips else "blocks", flush=True)
     if ailment in ("dead", "frozen"):
         os.kill(os.getpid(), signal.SIGKILL if ailment == "dead" else signal.SIGSTOP)
-    while ailment == "forever loading":
-        await connection.send(Loading())
-        await asyncio.sleep(0.2)
+    if ailment == "crawling":
+        connection.write = partial(trickle, connection.write)
     if ailment == "corrupting":
         connection = Tampering(connection)
     await serve(home, request, connection)
 
 
 setattr(Home, "serve", serve_badly)  # noqa: B010
+if ailment == "cut off from storage":
+    setattr(SegmentReader, "read", never_answer)  # noqa: B010
 main()

@@ -23,6 +23,8 @@ MESSAGE_BYTES_MAX = 256 * MIB
 RETRY_SECONDS = 0.1
 CONTROL_SECONDS = 3.0
 """The silence after which a small request is sent elsewhere. Such requests are all safe to repeat."""
+QUEUED_SECONDS = 2.0
+"""How often a node tells those who wait for their turn that it is alive."""
 TRANSFER_SECONDS = 30.0
 """The silence that ends a transfer. Generous, since stragglers are routed around long before."""
 

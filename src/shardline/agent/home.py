@@ -6,20 +6,22 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from shardline.errors import InvalidInputError
+from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.segments import Segment
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, QUEUED_SECONDS
 from shardline.storage.reader import SegmentReader
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.connection import Connection
-from shardline.wire.peer_api import Blocks, GetBlocks, Loading
+from shardline.wire.messages import Queued
+from shardline.wire.peer_api import Blocks, GetBlocks
 from shardline.wire.tasks import maybe_in_thread
 
 SPARE_BYTES = 64 * MIB
 """Held beyond a host's share, for the lots of homes that are lost."""
 _KEEP_SECONDS = 30.0
 _LOADING_SECONDS = 0.5
+_STORAGE_SILENT_SECONDS = 4 * QUEUED_SECONDS
 
 _Key = tuple[Segment, tuple[int, int]]
 
@@ -29,6 +31,7 @@ class _Held:
     data: memoryview
     checksums: asyncio.Task[bytes]
     unserved: int
+    began: float = field(default_factory=time.monotonic)
     last_used: float = field(default_factory=time.monotonic)
 
 
@@ -42,7 +45,9 @@ class Home:
     async def serve(self, request: GetBlocks, connection: Connection) -> None:
         held = self._find(request)
         while not held.checksums.done() and not (await asyncio.wait([held.checksums], timeout=_LOADING_SECONDS))[0]:
-            await connection.send(Loading())
+            if time.monotonic() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
+                raise UnavailableError("this host gets no word from storage")
+            await connection.send(Queued())
         data, checksums = self._take(request, held)
         if request.strips is not None:
             data, checksums = await maybe_in_thread(len(data) // 8, _cut, request, request.strips, data)

@@ -5,7 +5,6 @@ import logging
 import statistics
 import time
 from collections import deque
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -15,15 +14,13 @@ from shardline.format.segments import are_intact
 from shardline.format.strips import Cutter, Strips, checksum_strips
 from shardline.format.tables import pack_table
 from shardline.limits import TRANSFER_SECONDS
-from shardline.wire.client import reply_decoder
-from shardline.wire.messages import Failure
-from shardline.wire.peer_api import Blocks, GetBlocks, Loading
+from shardline.wire.peer_api import Blocks, GetBlocks
 from shardline.wire.tasks import cancel_all, maybe_in_thread
 
 log = logging.getLogger(__name__)
 
 _SILENT_SECONDS_MIN = 2.0
-_LOADING_SECONDS_MIN = 10.0
+_QUEUED_SECONDS_MAX = 300.0
 _TIMES_TYPICAL = 6
 _BYTES_PER_STRIP = 32
 """What describing one is taken to cost."""
@@ -70,38 +67,31 @@ class Peers:
         return False
 
     async def _ask(self, home: str, request: GetBlocks, into: memoryview) -> bytes:
-        started = time.monotonic()
-        asking = _Asking(started)
-        task = asyncio.create_task(self._converse(home, request, into, asking))
+        """A home that says it is waiting for storage is not stuck: going elsewhere would only lengthen the queue."""
+        started = last_heard = time.monotonic()
+
+        def heard() -> None:
+            nonlocal last_heard
+            last_heard = time.monotonic()
+
+        call = asyncio.create_task(
+            self._services.client.call(
+                home, request, Blocks, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
+            )
+        )
         try:
-            while not (await asyncio.wait([task], timeout=_SILENT_SECONDS_MIN / 4))[0]:
+            while not (await asyncio.wait([call], timeout=_SILENT_SECONDS_MIN / 4))[0]:
                 # Slow is relative: where all peers take seconds, the network or this host is to blame.
                 now, usual = time.monotonic(), _TIMES_TYPICAL * statistics.median(self._durations)
-                is_silent = now - asking.last_heard > max(_SILENT_SECONDS_MIN, usual)
-                if is_silent or now - started > max(_LOADING_SECONDS_MIN, usual) or home in self._shunned:
+                is_slow = now - last_heard > max(_SILENT_SECONDS_MIN, usual) or now - started > _QUEUED_SECONDS_MAX
+                if is_slow or home in self._shunned:
                     raise UnavailableError(f"no blocks after {now - started:.1f} s")
         finally:
-            await cancel_all([task])
-        checksums = task.result()
+            await cancel_all([call])
+        checksums = call.result().checksums
         self._durations.append(time.monotonic() - started)
         self._services.traffic.bytes_in += len(into)
         return checksums
-
-    async def _converse(self, home: str, request: GetBlocks, into: memoryview, asking: "_Asking") -> bytes:
-        async with self._services.client.connection(home, TRANSFER_SECONDS) as connection:
-            await connection.send(request)
-            while isinstance(reply := await connection.receive(reply_decoder(Blocks | Loading)), Loading):
-                asking.last_heard = time.monotonic()
-            if isinstance(reply, Failure):
-                raise reply.error()
-            asking.last_heard = time.monotonic()
-            await connection.receive_payload(into)
-        return bytes(reply.checksums)
-
-
-@dataclass
-class _Asking:
-    last_heard: float
 
 
 def _choose_cutter(request: GetBlocks, strips: Strips, whole_size: int) -> Cutter | None:

@@ -59,7 +59,7 @@ class Agent:
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(Link(sock)) as link:
             messages = link.messages()
-            hello, _ = await anext(messages, (None, None))
+            hello, _ = await anext(messages, None) or (None, None)
             if isinstance(hello, api.GetTraffic):
                 link.send(self._services.traffic)
             elif isinstance(hello, api.Hello):

@@ -11,6 +11,7 @@ from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, FRAGMENT_BYTES_M
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, SEGMENT_BYTES
 from shardline.node.direct import ALIGNMENT
 from shardline.node.disk import Disk
+from shardline.node.turnstile import Turnstile
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.reader import SegmentReader
 from shardline.wire import node_api as api
@@ -40,7 +41,8 @@ class Node:
         self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX)
         self._disk = Disk(folder)
         self._buffers = Buffers(_PUTS_AT_ONCE, FRAGMENT_BYTES_MAX + 2 * ALIGNMENT)
-        self._read_buffers = Buffers(_GETS_AT_ONCE, EXTENT_RECORDS_BYTES_MAX + 2 * ALIGNMENT)
+        self._inbound = Turnstile(self._buffers)
+        self._outbound = Turnstile(Buffers(_GETS_AT_ONCE, EXTENT_RECORDS_BYTES_MAX + 2 * ALIGNMENT))
         self._traffic = api.Traffic()
         self._has_trash = asyncio.Event()
 
@@ -72,11 +74,12 @@ class Node:
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
         size = fragment.segment.fragment_size
-        if connection.unread != size or fragment.index >= fragment.segment.width:
+        if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
         self._traffic.data_requests += 1
-        async with self._buffers.borrow() as buffer:
-            await connection.receive_payload(buffer[:size])
+        async with self._inbound.enter(connection) as (buffer, end_turn):
+            await connection.fetch_payload(buffer[:size])
+            end_turn()
             self._traffic.bytes_in += size
             await in_thread(self._disk.put, fragment, buffer[:size])
 
@@ -84,10 +87,12 @@ class Node:
         if not 0 < len(blocks) <= EXTENT_BYTES // BLOCK_BYTES or blocks.stop > len(fragment.segment.blocks):
             raise InvalidInputError("The segment has no such extent.")
         self._traffic.data_requests += 1
-        async with self._read_buffers.borrow() as buffer:
+        async with self._outbound.enter(connection) as (buffer, end_turn):
             records = await in_thread(self._disk.read_records, fragment, blocks, buffer)
             await connection.send(Done(), records)
             self._traffic.bytes_out += len(records)
+            await connection.until_delivered(lambda: self._outbound.has_queue)
+            end_turn()
 
     async def _inspect(self, fragment: api.Fragment) -> None:
         async with self._buffers.borrow() as buffer:

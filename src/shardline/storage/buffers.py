@@ -12,6 +12,10 @@ class Buffers:
         self._slots = asyncio.Semaphore(count)
         self._free: list[memoryview] = []
 
+    @property
+    def are_all_lent(self) -> bool:
+        return self._slots.locked()
+
     @contextlib.asynccontextmanager
     async def borrow(self) -> AsyncIterator[memoryview]:
         """Only the pages that are written take memory."""

@@ -21,12 +21,14 @@ from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
 EXTENTS_AT_ONCE = 8
 _BLOCKS_PER_EXTENT = EXTENT_BYTES // BLOCK_BYTES
 _STRAGGLER_SECONDS_MIN = 0.5
-_ALL_SILENT_SECONDS = 3.0
+_SILENT_SECONDS = 3.0
 _SHUN_SECONDS = 10.0
 
 
 class SegmentReader:
     def __init__(self, client: Client) -> None:
+        self.last_heard = 0.0
+        """When any node last gave a sign of life."""
         self._client = client
         self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * EXTENT_RECORDS_BYTES_MAX)
         self._shunned_until: dict[str, float] = {}
@@ -45,7 +47,7 @@ class SegmentReader:
         segment, now = placement.segment, time.monotonic()
         holders = sorted(placement.holders, key=lambda holder: self._shunned_until.get(holder[1], 0) > now)
         async with self._buffers.borrow() as buffer:
-            fetch = _Fetch(self._client, save, segment, blocks, holders, buffer)
+            fetch = _Fetch(self, self._client, save, segment, blocks, holders, buffer)
             try:
                 for enough in range(segment.k, segment.width + 1):
                     if not await fetch.gather(enough):
@@ -81,6 +83,7 @@ class _Fetch:
 
     def __init__(
         self,
+        reader: SegmentReader,
         client: Client,
         save: SaveId,
         segment: Segment,
@@ -92,7 +95,9 @@ class _Fetch:
         self.records: dict[int, memoryview] = {}
         self.sources: dict[int, str] = {}
         self.errors: list[ShardlineError] = []
+        self._reader = reader
         self._client = client
+        self._unheard: set[int] = set()
         self._untried = holders
         self._room = carve(buffer, segment.width, segment.records_size(blocks))
         self._pending: dict[int, asyncio.Task[None]] = {}
@@ -103,20 +108,22 @@ class _Fetch:
 
     async def gather(self, enough: int) -> bool:
         """Get records from `enough` fragments, asking a further one whenever one fails or lags."""
-        started, spares = time.monotonic(), 0
-        patience = _ALL_SILENT_SECONDS
+        started, spares, patience = time.monotonic(), 0, None
         while len(self.records) < enough:
             while len(self.records) + len(self._pending) < enough + spares and self._ask_another():
                 pass
             if not self._pending:
                 return False
             arrived = len(self.records)
-            done, _ = await asyncio.wait(self._pending.values(), timeout=patience, return_when=asyncio.FIRST_COMPLETED)
-            if len(self.records) > arrived:
+            done, _ = await asyncio.wait(
+                self._pending.values(), timeout=patience or _SILENT_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+            # Until half have come there is nothing to call slow against, and only utter silence counts.
+            if len(self.records) > arrived and 2 * len(self.records) >= enough:
                 patience = max(_STRAGGLER_SECONDS_MIN, 2 * (time.monotonic() - started))
-            elif not done:
+            elif not done and (laggards := self._pending.keys() if patience else self._pending.keys() & self._unheard):
                 spares += 1
-                self._laggards.update(self.sources[index] for index in self._pending)
+                self._laggards.update(self.sources[index] for index in laggards)
         return True
 
     async def close(self) -> set[str]:
@@ -136,9 +143,16 @@ class _Fetch:
 
     async def _get(self, index: int, node: str) -> None:
         request = GetRecords(Fragment(self.save, self.segment, index), self.blocks.start, self.blocks.stop)
+        room = self._room[index]
+
+        def heard() -> None:
+            self._unheard.discard(index)
+            self._reader.last_heard = time.monotonic()
+
+        self._unheard.add(index)
         try:
-            await self._client.call(node, request, Done, into=self._room[index], silence_seconds=TRANSFER_SECONDS)
-            self.records[index] = self._room[index]
+            await self._client.call(node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard)
+            self.records[index] = room
         except ShardlineError as error:
             self.errors.append(error)
         finally:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import socket
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from functools import cache
 from typing import Any, TypeVar
 
@@ -15,7 +15,7 @@ from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.wire.config import parse_address, parse_store
 from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_server
-from shardline.wire.messages import Failure, Message
+from shardline.wire.messages import Failure, Message, Payload, Proceed, Queued
 from shardline.wire.server import IDLE_SECONDS
 
 R = TypeVar("R", bound=Message)
@@ -37,11 +37,21 @@ class Client:
         payload: memoryview | None = None,
         into: memoryview | None = None,
         silence_seconds: float = CONTROL_SECONDS,
+        on_heard: Callable[[], None] = lambda: None,
     ) -> R:
-        """Raise the server's error, or `UnavailableError`. The reply's payload must fill `into` exactly."""
-        async with self.connection(address, silence_seconds) as connection:
-            await connection.send(request, payload)
-            reply: R | Failure = await connection.receive(reply_decoder(reply_type))
+        """Raise the server's error, or `UnavailableError`.
+
+        `payload` is sent when the server asks for it. The reply's payload must fill `into` exactly.
+        """
+        async with self._connection(address, silence_seconds) as connection:
+            await connection.send(request)
+            while True:
+                reply: R | Failure | Queued | Proceed = await connection.receive(_reply_decoder(reply_type))
+                on_heard()
+                if isinstance(reply, Proceed):
+                    await connection.send(Payload(), payload)
+                elif not isinstance(reply, Queued):
+                    break
             if into is not None and not isinstance(reply, Failure):
                 await connection.receive_payload(into)
         if isinstance(reply, Failure):
@@ -49,7 +59,7 @@ class Client:
         return reply
 
     @contextlib.asynccontextmanager
-    async def connection(self, address: str, silence_seconds: float) -> AsyncIterator[Connection]:
+    async def _connection(self, address: str, silence_seconds: float) -> AsyncIterator[Connection]:
         try:
             connection = self._reuse(address) or await self._connect(address, silence_seconds)
             connection.silence_seconds = silence_seconds
@@ -106,8 +116,8 @@ class Client:
 
 
 @cache
-def reply_decoder(reply_type: Any) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(reply_type | Failure)
+def _reply_decoder(reply_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(reply_type | Failure | Queued | Proceed)
 
 
 class Leader:

@@ -5,23 +5,28 @@ only while the socket keeps up: a stalled peer never holds one.
 """
 
 import asyncio
+import fcntl
 import select
 import socket
 import struct
+import termios
+import time
 import zlib
 from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
 
-from shardline.limits import BULK_BYTES, MESSAGE_BYTES_MAX
-from shardline.wire.messages import Message
+from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
+from shardline.wire.messages import Message, Payload, Proceed
 from shardline.wire.tasks import in_thread
 
 M = TypeVar("M")
 
 _HEADER = struct.Struct("<IIQ")  # the message's size and CRC-32, the payload's size
 _THREAD_PATIENCE_MS = 5
+_UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
+_PAYLOAD_DECODER = msgspec.msgpack.Decoder(Payload)
 
 
 class Connection:
@@ -58,6 +63,21 @@ class Connection:
             raise ConnectionError(f"a payload has {self.unread} bytes where {len(into)} are due")
         await self._read_into(into)
         self.unread -= len(into)
+
+    async def fetch_payload(self, into: memoryview) -> None:
+        """Ask the client for its request's payload."""
+        await self.send(Proceed())
+        await self.receive(_PAYLOAD_DECODER)
+        await self.receive_payload(into)
+
+    async def until_delivered(self, while_needed: Callable[[], bool]) -> None:
+        """The kernel takes megabytes from `send` at once. Wait until nearly all of that has really arrived."""
+        pause, give_up = 0.001, time.monotonic() + self.silence_seconds
+        while while_needed() and time.monotonic() < give_up and not self.is_stale():
+            (undelivered,) = struct.unpack("i", fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)))
+            if undelivered <= _UNACKNOWLEDGED_BYTES:
+                return
+            await asyncio.sleep(pause := min(2 * pause, 0.05))
 
     async def discard_payload(self) -> None:
         while self.unread:

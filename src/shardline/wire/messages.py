@@ -16,6 +16,18 @@ class Done(Message):
     pass
 
 
+class Queued(Message):
+    """Not yet the reply: the server is alive, and the request waits for something other than the server itself."""
+
+
+class Proceed(Message):
+    """Not yet the reply: the server is ready for the request's payload."""
+
+
+class Payload(Message):
+    pass
+
+
 class Failure(Message):
     kind: str
     text: str

@@ -7,7 +7,7 @@ from shardline.wire.node_api import Natural
 
 
 class GetBlocks(Message):
-    """Answered by any number of `Loading`, and then by `Blocks` with the bytes as its payload."""
+    """Answered by `Queued` while the home waits for storage, and then by `Blocks` with the bytes as its payload."""
 
     save: SaveId
     placement: Placement
@@ -20,10 +20,6 @@ class GetBlocks(Message):
     wanted: tuple[Natural, Natural]
     strips: bytes | None = None
     """Boxes, at offsets in the segment. If given, only their bytes in the wanted blocks are sent, end to end."""
-
-
-class Loading(Message):
-    """The home is alive, and is waiting for storage."""
 
 
 class Blocks(Message):
