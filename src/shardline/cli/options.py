@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import faulthandler
 import logging
 import resource
 import socket
@@ -27,6 +28,7 @@ def advertised(listen: str, advertise: str | None) -> str:
 
 def run_server(main: Coroutine[Any, Any, None]) -> None:
     """Servers have no orderly shutdown: being killed is the case that must work, so it is the only one."""
+    faulthandler.enable()  # a crash in native code would otherwise leave nothing in the log
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
