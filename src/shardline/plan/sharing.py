@@ -76,6 +76,18 @@ def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
     return Lots(lots.start, lots.stop, _deal(load, lots.stop - lots.start, len(hosts)), readers), rows
 
 
+def share_by_hash(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
+    """The alternative, for comparison: every MiB has a home by its address alone, whoever wants it."""
+    wants, size = Wants.concatenate(hosts), 1 << 20
+    row, cell = expand(wants.start // size, -(-wants.stop // size) - wants.start // size)
+    cells, position = np.unique(cell, return_inverse=True)
+    stop = np.zeros(len(cells), np.int64)  # a real one would find the end of a segment in the manifest
+    np.maximum.at(stop, position, np.minimum(wants.stop[row], (cell + 1) * size))
+    home = (cells * 0.6180339887498949 % 1 * len(hosts)).astype(np.int64)
+    lots = Lots(cells * size, stop, home, np.full(len(cells), len(hosts)))
+    return lots, [np.unique(_overlaps(each, lots)) for each in hosts]
+
+
 def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> Trips:
     _, cells = expand(wants.start // EXTENT_BYTES, -(-wants.stop // EXTENT_BYTES) - wants.start // EXTENT_BYTES)
     edges = np.unique(np.concatenate([wants.start, wants.stop, lots.start, lots.stop, cells * EXTENT_BYTES]))
