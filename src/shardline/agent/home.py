@@ -75,8 +75,9 @@ class Home:
         if key not in self._held:
             data = np.empty(segment.plain_size(extent), np.uint8).data
             self._make_room(request.share_bytes + SPARE_BYTES - len(data))
-            self._held[key] = _Held(data, asyncio.create_task(self._load(request, data)), request.readers)
+            self._held[key] = held = _Held(data, asyncio.create_task(self._load(request, data)), request.readers)
             self._held_bytes += len(data)
+            held.checksums.add_done_callback(lambda _: self._drop_if_spent(key, held))
         return self._held[key]
 
     async def _load(self, request: GetBlocks, out: memoryview) -> bytes:
@@ -87,8 +88,7 @@ class Home:
     def _take(self, request: GetBlocks, held: _Held) -> tuple[memoryview, bytes]:
         key = request.placement.segment, request.extent
         held.unserved, held.last_used = held.unserved - 1, time.monotonic()
-        if (held.unserved <= 0 or held.checksums.exception()) and self._held.get(key) is held:
-            self._drop(key)
+        self._drop_if_spent(key, held)
         first, stop = (block - request.extent[0] for block in request.wanted)
         return held.data[first * BLOCK_BYTES : stop * BLOCK_BYTES], held.checksums.result()[8 * first : 8 * stop]
 
@@ -97,6 +97,11 @@ class Home:
             for key, held in list(self._held.items()):
                 if self._held_bytes > most and held.checksums.done():
                     self._drop(key)
+
+    def _drop_if_spent(self, key: _Key, held: _Held) -> None:
+        has_failed = held.checksums.cancelled() or held.checksums.exception()
+        if (has_failed or held.unserved <= 0) and self._held.get(key) is held:
+            self._drop(key)
 
     def _drop(self, key: _Key) -> None:
         self._held_bytes -= len(self._held.pop(key).data)

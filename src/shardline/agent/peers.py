@@ -14,6 +14,7 @@ from shardline.format.segments import are_intact
 from shardline.format.strips import Cutter, Strips, checksum_strips
 from shardline.format.tables import pack_table
 from shardline.limits import TRANSFER_SECONDS
+from shardline.plan.sharing import STRIPS_FRACTION_MAX
 from shardline.wire.peer_api import Blocks, GetBlocks
 from shardline.wire.tasks import cancel_all, maybe_in_thread
 
@@ -99,7 +100,7 @@ def _choose_cutter(request: GetBlocks, strips: Strips, whole_size: int) -> Cutte
     if len(strips) * _BYTES_PER_STRIP > whole_size // 4:
         return None
     cutter = Cutter(request.placement.segment, range(*request.wanted), strips)
-    return cutter if cutter.size + len(strips) * _BYTES_PER_STRIP <= whole_size // 3 else None
+    return cutter if cutter.size + len(strips) * _BYTES_PER_STRIP <= whole_size * STRIPS_FRACTION_MAX else None
 
 
 def _verify(request: GetBlocks, checksums: bytes, blocks: memoryview) -> None:

@@ -43,7 +43,7 @@ class Prepared:
 
 
 def prepare(digest: bytes, layouts: dict[bytes, bytes]) -> Prepared:
-    plan = plan_save([unpack_layout(layout) for layout in layouts.values()])
+    plan = plan_save(map(unpack_layout, layouts.values()))
     shares = dict(zip(layouts, plan.shares, strict=True))
     return Prepared(digest, shares, plan.tensors, plan.twins, build_index(plan.tensors, plan.chunks))
 

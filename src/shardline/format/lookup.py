@@ -26,22 +26,20 @@ class Lookup:
 
     def chunk_pages(self, tensor_pages: Mapping[int, bytes]) -> list[int]:
         saved = read_tensor_pages(tensor_pages)
-        tensors = {name: each.tensor for name, each in saved.items()}
-        entries = {name: (each.number, *each.bucketing) for name, each in saved.items()}
+        positions = {tensor.name: position for position, tensor in enumerate(saved.tensors)}
         self._rows, wanted, bucketings = [], [], []
         for number, reader in enumerate(self._readers):
+            found = [positions.get(tensor.name, -1) for tensor in reader.tensors]
             try:
-                rows = match_tensors(reader, tensors)
-                found = np.array([entries[tensor.name] for tensor in reader.tensors], np.int64).reshape(-1, 4)
+                rows = match_tensors(reader, [saved.tensors[each] if each >= 0 else None for each in found])
             except ShardlineError as error:
-                self._errors[number] = error
-                rows, found = np.zeros(0, np.int64), np.zeros((0, 4), np.int64)
+                self._errors[number], rows = error, np.zeros(0, np.int64)
             boxes = reader.boxes[rows]
-            tensor, *bucketing = found[boxes.tensor].T
+            position = np.array(found, np.int64)[boxes.tensor]
             lo, hi = boxes.lo[:, : self._root.dimensions], boxes.hi[:, : self._root.dimensions]
             self._rows.append(rows)
-            wanted.append(Boxes(tensor, lo, hi).widened(self._root.dimensions))
-            bucketings.append(Bucketing(*bucketing))
+            wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._root.dimensions))
+            bucketings.append(saved.bucketing[position])
         self._wanted, self._bucketing = Boxes.concatenate(wanted), Bucketing.concatenate(bucketings)
         return self._root.pages_of_keys(bucket_keys(self._wanted, self._bucketing)[1])
 

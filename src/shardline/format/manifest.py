@@ -23,11 +23,12 @@ _TENSORS_PER_PAGE = 512
 _CHUNKS_PER_PAGE = 2048
 
 
-class SavedTensor(NamedTuple):
-    tensor: Tensor
-    number: int
-    bucketing: list[int]
-    """Its row of `Bucketing`."""
+class SavedTensors(NamedTuple):
+    """Those on some pages. With 100,000 experts' tensors, even a tuple for each would take seconds."""
+
+    tensors: list[Tensor]
+    numbers: Ints
+    bucketing: Bucketing
 
 
 class Root(msgspec.Struct, array_like=True):
@@ -79,14 +80,15 @@ def build_index(tensors: Sequence[Tensor], chunks: Chunks) -> Index:
     return index
 
 
-def read_tensor_pages(pages: Mapping[int, bytes]) -> dict[str, SavedTensor]:
-    found = {}
-    for page_number, page in pages.items():
-        tensors, packed = msgspec.msgpack.decode(zlib.decompress(page), type=tuple[list[Tensor], bytes])
-        rows = np.column_stack(unpack_table(Bucketing, packed).columns()).tolist()
-        for number, (tensor, row) in enumerate(zip(tensors, rows, strict=True), page_number * _TENSORS_PER_PAGE):
-            found[tensor.name] = SavedTensor(tensor, number, row)
-    return found
+def read_tensor_pages(pages: Mapping[int, bytes]) -> SavedTensors:
+    none = np.zeros(0, np.int64)
+    tensors, numbers, bucketings = [], [none], [Bucketing(none, none, none)]
+    for number, page in pages.items():
+        listed, packed = msgspec.msgpack.decode(zlib.decompress(page), type=tuple[list[Tensor], bytes])
+        tensors += listed
+        numbers.append(number * _TENSORS_PER_PAGE + np.arange(len(listed)))
+        bucketings.append(unpack_table(Bucketing, packed))
+    return SavedTensors(tensors, np.concatenate(numbers), Bucketing.concatenate(bucketings))
 
 
 def pack_manifest(manifest: Manifest) -> bytes:

@@ -36,9 +36,9 @@ def unpack_table(kind: type[T], data: bytes) -> T:
 
 
 def pack_layout(layout: Layout) -> bytes:
-    return msgspec.msgpack.encode((layout.tensors, pack_table(layout.boxes)))
+    return zlib.compress(msgspec.msgpack.encode((layout.tensors, pack_table(layout.boxes))), 1)
 
 
 def unpack_layout(data: bytes) -> Layout:
-    tensors, boxes = msgspec.msgpack.decode(data, type=tuple[list[Tensor], bytes])
+    tensors, boxes = msgspec.msgpack.decode(zlib.decompress(data), type=tuple[list[Tensor], bytes])
     return Layout(tensors, unpack_table(Holdings, boxes))

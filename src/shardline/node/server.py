@@ -11,7 +11,7 @@ from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, FRAGMENT_BYTES_M
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, SEGMENT_BYTES
 from shardline.node.direct import ALIGNMENT
 from shardline.node.disk import Disk
-from shardline.node.turnstile import Turnstile
+from shardline.node.turnstile import Turnstile, reassuring
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.reader import SegmentReader
 from shardline.wire import node_api as api
@@ -61,7 +61,8 @@ class Node:
             case api.Inspect(fragment):
                 await self._inspect(fragment)
             case api.Rebuild(fragment, holders):
-                await self._rebuild(fragment, Placement(fragment.segment, holders))
+                async with reassuring(connection):
+                    await self._rebuild(fragment, Placement(fragment.segment, holders))
             case api.KeepNotes(notes):
                 for note in notes:
                     await in_thread(self._disk.keep, note)

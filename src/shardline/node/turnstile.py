@@ -37,14 +37,11 @@ class Turnstile:
         """Yield a buffer, and a function that gives up the turn early. A client that stalls loses its turn anyway."""
         async with contextlib.AsyncExitStack() as stack:
             must_wait = self.has_queue or self._buffers.are_all_lent
-            reassuring = [asyncio.create_task(_reassure(connection))] if must_wait else []
-            try:
+            async with reassuring(connection) if must_wait else contextlib.nullcontext():
                 await self._turns.acquire()
                 turn = _Turn(self._turns, max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(self._durations)))
                 stack.callback(turn.release)
                 buffer = await stack.enter_async_context(self._buffers.borrow())
-            finally:
-                await cancel_all(reassuring)
             if must_wait and connection.is_stale():
                 raise ConnectionResetError("the client has turned to another node")
 
@@ -67,8 +64,18 @@ class _Turn:
             self._turns.release()
 
 
-async def _reassure(connection: Connection) -> None:
-    await asyncio.sleep(QUEUED_SECONDS / 8)
-    while True:
-        await connection.send(Queued())
-        await asyncio.sleep(QUEUED_SECONDS)
+@contextlib.asynccontextmanager
+async def reassuring(connection: Connection) -> AsyncIterator[None]:
+    """Tell the client now and then that its request is not forgotten."""
+
+    async def keep_telling() -> None:
+        await asyncio.sleep(QUEUED_SECONDS / 8)
+        while True:
+            await connection.send(Queued())
+            await asyncio.sleep(QUEUED_SECONDS)
+
+    telling = asyncio.create_task(keep_telling())
+    try:
+        yield
+    finally:
+        await cancel_all([telling])

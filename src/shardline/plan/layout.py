@@ -1,7 +1,9 @@
 """What workers hold, and which part of it each must write."""
 
+import itertools
 import zlib
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -28,12 +30,12 @@ class Layout:
     boxes: Holdings
 
 
-def combine(layouts: Sequence[Layout]) -> Layout:
+def combine(layouts: Iterable[Layout]) -> Layout:
     """Join layouts, keeping the order of their boxes. Tensors that disagree stay apart."""
-    numbers: dict[Tensor, int] = {}
+    numbers: defaultdict[Tensor, int] = defaultdict(itertools.count().__next__)
     tables = []
     for layout in layouts:
-        renumbered = np.array([numbers.setdefault(tensor, len(numbers)) for tensor in layout.tensors], np.int64)
+        renumbered = np.fromiter(map(numbers.__getitem__, layout.tensors), np.int64, len(layout.tensors))
         tables.append(replace(layout.boxes, tensor=renumbered[layout.boxes.tensor]))
     return Layout(list(numbers), Holdings.concatenate(tables))
 

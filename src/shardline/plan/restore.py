@@ -1,6 +1,6 @@
 """Maps stored chunks onto the boxes that readers want."""
 
-from collections.abc import Mapping
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -30,11 +30,10 @@ class Pieces(Table):
         return self.address + dot(self.counts - 1, self.strides) + self.itemsize
 
 
-def match_tensors(wanted: Layout, saved: Mapping[str, Tensor]) -> Ints:
-    """Return the rows of the boxes to read, or raise if the checkpoint does not have what they are of."""
+def match_tensors(wanted: Layout, saved: Sequence[Tensor | None]) -> Ints:
+    """Return the rows of the boxes to read, or raise. `saved` is what the checkpoint has under each wanted name."""
     is_read = np.ones(len(wanted.tensors), np.bool_)
-    for number, tensor in enumerate(wanted.tensors):
-        found = saved.get(tensor.name)
+    for number, (tensor, found) in enumerate(zip(wanted.tensors, saved, strict=True)):
         if found == tensor:
             continue
         if found is None:

@@ -4,7 +4,7 @@ A save has one address space. Each host's uploads lie end to end in it, from the
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -58,9 +58,16 @@ class SavePlan:
     twins: Twins
 
 
-def plan_save(hosts: Sequence[Layout]) -> SavePlan:
+def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     """Raise `InvalidInputError` unless the hosts together hold every item of every tensor."""
-    layout, counted = _agree_on_tensors(combine(hosts))
+    rows_by_host = []
+
+    def one_by_one() -> Iterator[Layout]:  # hosts mostly name the same tensors, and those need not all be in memory
+        for host in hosts:
+            rows_by_host.append(len(host.boxes))
+            yield host
+
+    layout, counted = _agree_on_tensors(combine(one_by_one()))
     shapes = shapes_of(layout.tensors, layout.boxes.dimensions)
     rows, new_box = _group_identical(layout.boxes, shapes, np.flatnonzero(counted))
     chosen = _choose_uploaders(layout, rows, new_box)
@@ -70,7 +77,7 @@ def plan_save(hosts: Sequence[Layout]) -> SavePlan:
     sizes = sizes_of(owned)
     uploads = np.zeros(len(owned), np.bool_)
     uploads[chosen] = sizes[chosen] > 0
-    addresses, shares = _assign_addresses(sizes * uploads, [len(host.boxes) for host in hosts])
+    addresses, shares = _assign_addresses(sizes * uploads, rows_by_host)
     chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)[uploads]
     return SavePlan(layout.tensors, chunks, shares, _pair_twins(layout.boxes, rows, new_box))
 

@@ -15,6 +15,8 @@ from shardline.plan.boxes import Ints, Table, expand, product, run_starts, start
 from shardline.plan.restore import Pieces
 
 NO_LOT = -1
+STRIPS_FRACTION_MAX = 1 / 3
+"""A host that wants more than this of some blocks is sent them whole."""
 
 _LOTS_PER_HOST = (2, 16)
 """More lots even the load out, above all when a home is lost, but each is a request from all of its readers."""
@@ -109,7 +111,8 @@ def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> Trips:
 def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
     """Return the stretches worth sharing, and the bytes that serving each of them moves."""
     edges, position = np.unique(np.concatenate([wants.start, wants.stop]), return_inverse=True)
-    density = np.minimum(wants.size / (wants.stop - wants.start), 1)
+    density = wants.size / (wants.stop - wants.start)
+    density[density > STRIPS_FRACTION_MAX] = 1
     readers, demand = (
         np.cumsum(np.bincount(position, np.concatenate([each, -each])))[:-1] for each in (np.ones(len(wants)), density)
     )
