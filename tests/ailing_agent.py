@@ -14,7 +14,7 @@ from shardline.agent.home import Home
 from shardline.cli import main
 from shardline.storage.reader import SegmentReader
 from shardline.wire.connection import Connection
-from shardline.wire.peer_api import Blocks, GetBlocks
+from shardline.wire.peer_api import GetBlocks, Served
 
 ailment = sys.argv.pop(1)
 serve = Home.serve
@@ -25,7 +25,7 @@ class Tampering:
         self._connection = connection
 
     async def send(self, message: Any, payload: memoryview | None = None) -> None:
-        if payload and isinstance(message, Blocks):
+        if payload and isinstance(message, Served):
             payload = memoryview(bytearray(payload))
             payload[len(payload) // 2] ^= 1
         await self._connection.send(message, payload)

@@ -25,14 +25,15 @@ def coded(size: int, k: int, m: int) -> tuple[Segment, bytes, list[memoryview]]:
 
 
 @given(st.integers(1, 5 * BLOCK_BYTES), st.integers(1, 8), st.integers(1, 2), st.data())
-def test_any_k_fragments_give_any_run_of_blocks(size: int, k: int, m: int, choice: st.DataObject) -> None:
+def test_any_k_fragments_give_any_blocks(size: int, k: int, m: int, choice: st.DataObject) -> None:
     segment, data, fragments = coded(size, k, m)
-    blocks = segment.blocks[choice.draw(st.sampled_from(segment.blocks)) :]
+    blocks = sorted(choice.draw(st.sets(st.sampled_from(segment.blocks), min_size=1)))
+    places = [slice(segment.record_offset(block), segment.record_offset(block + 1)) for block in blocks]
     for indexes in itertools.combinations(range(k + m), k):
-        records = {index: fragments[index][segment.record_offset(blocks.start) :] for index in indexes}
+        records = {index: memoryview(b"".join(fragments[index][place] for place in places)) for index in indexes}
         out = bytearray(segment.plain_size(blocks))
         assert decode(segment, blocks, records, memoryview(out)).intact.all()
-        assert out == data[blocks.start * BLOCK_BYTES :]
+        assert out == b"".join(data[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in blocks)
 
 
 @given(st.integers(0, 5), st.data())

@@ -17,7 +17,7 @@ from shardline.agent.packing import Packing
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.tables import pack_table, unpack_layout
-from shardline.limits import MIB, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, MIB, SEGMENT_BYTES
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
 from shardline.plan.restore import Pieces
@@ -67,12 +67,12 @@ def test_any_layout_restores_any_other(case: Case) -> None:
     window = SharedMemory.create("test", SEGMENT_BYTES)
     for filling, pieces in zip(fillings, plans, strict=True):
         filling.begin(Plan(pack_table(pieces)), window)
-        extents = plan_trips(wants_of(pieces), no_lots(), np.random.default_rng(0))
-        for start, stop in zip(extents.start.tolist(), extents.stop.tolist(), strict=True):
-            number, offset = divmod(start, SEGMENT_BYTES)
-            data = segments[number][offset : offset + stop - start]
+        for trip in plan_trips(wants_of(pieces), no_lots(), np.random.default_rng(0)):
+            data = b"".join(
+                memoryview(segments[trip.segment])[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in trip.wanted
+            )
             window.view[: len(data)] = data
-            filling.copy(Fill(start, stop, 0))
+            filling.copy(Fill(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), 0))
     case.assert_readers_are_filled()
 
 

@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 
 from shardline import Checkpointer, Shard
 from shardline.bench.meters import peak_memory_bytes
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SEGMENT_BYTES
 from shardline.plan.sharing import NO_LOT, Wants, plan_trips, share_out
 from shardline.wire import operator
 from shardline.wire.coordinator_api import NodeInfo
@@ -41,22 +41,20 @@ edges = st.lists(st.integers(0, 700), unique=True, max_size=12).map(sorted)
 def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(hosts: list[Wants]) -> None:
     lots, rows_by_host = share_out(hosts)
     everything: set[int] = set()
-    reads = int((lots.stop - lots.start).sum()) // BLOCK_BYTES
-    for wants, rows in zip(hosts, rows_by_host, strict=True):
+    extents = set()
+    for host, (wants, rows) in enumerate(zip(hosts, rows_by_host, strict=True)):
         wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), lots[rows]
-        trips = plan_trips(wants, mine, np.random.default_rng(0))
         fetched: list[int] = []
-        for start, stop, lot in zip(trips.start, trips.stop, trips.lot, strict=True):
-            assert start // EXTENT_BYTES == (stop - 1) // EXTENT_BYTES
-            if lot == NO_LOT:
-                reads += len(blocks_of(start, stop))
-            else:
-                assert mine.start[lot] <= start < stop <= mine.stop[lot]
-            fetched += blocks_of(start, stop)
-        assert len(fetched) == len(set(fetched))
-        assert wanted <= set(fetched)
+        for trip in plan_trips(wants, mine, np.random.default_rng(0)):
+            base = trip.segment * SEGMENT_BYTES // BLOCK_BYTES
+            assert set(trip.wanted) <= set(trip.extent)
+            assert len(trip.extent) <= EXTENT_BLOCKS
+            home = host if trip.lot == NO_LOT else mine.home[trip.lot]
+            extents.add((home, trip.lot == NO_LOT, tuple(base + trip.extent)))
+            fetched += (base + trip.wanted).tolist()
+        assert sorted(fetched) == sorted(wanted)
         everything |= wanted
-    assert len(everything) <= reads <= 1.02 * len(everything)
+    assert len(everything) <= sum(len(blocks) for *_, blocks in extents) <= 1.02 * len(everything)
 
 
 def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:

@@ -11,7 +11,8 @@ SEGMENT_BYTES = 32 * MIB
 PIECE_BYTES_MIN = 1 * MIB
 """A replicated shard is cut no finer than this among its holders: every piece is work for every reader."""
 EXTENT_BYTES = 4 * MIB
-"""The most that a restore fetches in one go."""
+"""The most that a restore fetches in one go: any blocks of one segment, adjacent or not."""
+EXTENT_BLOCKS = EXTENT_BYTES // BLOCK_BYTES
 
 BULK_BYTES = 512 * KIB
 """From this size on, moving or checking bytes is worth a thread."""

@@ -7,14 +7,14 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from shardline.errors import InvalidInputError, UnavailableError
-from shardline.format.segments import Segment
+from shardline.format.segments import Segment, runs_of
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, QUEUED_SECONDS
+from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS
 from shardline.storage.reader import SegmentReader
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.connection import Connection
 from shardline.wire.messages import Queued
-from shardline.wire.peer_api import Blocks, GetBlocks
+from shardline.wire.peer_api import GetBlocks, Served
 from shardline.wire.tasks import maybe_in_thread
 
 SPARE_BYTES = 64 * MIB
@@ -23,7 +23,7 @@ _KEEP_SECONDS = 30.0
 _LOADING_SECONDS = 0.5
 _STORAGE_SILENT_SECONDS = 4 * QUEUED_SECONDS
 
-_Key = tuple[Segment, tuple[int, int]]
+_Key = tuple[Segment, tuple[int, ...]]
 
 
 @dataclass
@@ -51,7 +51,7 @@ class Home:
         data, checksums = self._take(request, held)
         if request.strips is not None:
             data, checksums = await maybe_in_thread(len(data) // 8, _cut, request, request.strips, data)
-        await connection.send(Blocks(checksums), data)
+        await connection.send(Served(checksums), data)
         self._traffic.bytes_out += len(data)
 
     async def read(self, request: GetBlocks) -> tuple[memoryview, bytes]:
@@ -67,9 +67,8 @@ class Home:
                 self._drop(key)
 
     def _find(self, request: GetBlocks) -> _Held:
-        segment, extent, wanted = request.placement.segment, range(*request.extent), range(*request.wanted)
-        is_inside = extent.start <= wanted.start < wanted.stop <= extent.stop <= len(segment.blocks)
-        if not is_inside or len(extent) * BLOCK_BYTES > EXTENT_BYTES:
+        segment, extent = request.placement.segment, request.extent
+        if not (segment.has(extent) and segment.has(request.wanted) and set(request.wanted) <= set(extent)):
             raise InvalidInputError("The segment has no such extent.")
         key = segment, request.extent
         if key not in self._held:
@@ -81,7 +80,7 @@ class Home:
         return self._held[key]
 
     async def _load(self, request: GetBlocks, out: memoryview) -> bytes:
-        checksums = await self._reader.read(request.save, request.placement, range(*request.extent), out)
+        checksums = await self._reader.read(request.save, request.placement, request.extent, out)
         self._traffic.bytes_in += len(out)
         return checksums.tobytes()
 
@@ -89,8 +88,11 @@ class Home:
         key = request.placement.segment, request.extent
         held.unserved, held.last_used = held.unserved - 1, time.monotonic()
         self._drop_if_spent(key, held)
-        first, stop = (block - request.extent[0] for block in request.wanted)
-        return held.data[first * BLOCK_BYTES : stop * BLOCK_BYTES], held.checksums.result()[8 * first : 8 * stop]
+        checksums = held.checksums.result()
+        runs = [run for run, _ in runs_of([request.extent.index(block) for block in request.wanted])]
+        parts = [held.data[run.start * BLOCK_BYTES : run.stop * BLOCK_BYTES] for run in runs]
+        data = parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
+        return data, b"".join(checksums[8 * run.start : 8 * run.stop] for run in runs)
 
     def _make_room(self, most: int) -> None:
         if self._held_bytes > most:
@@ -108,7 +110,7 @@ class Home:
 
 
 def _cut(request: GetBlocks, strips: bytes, data: memoryview) -> tuple[memoryview, bytes]:
-    segment, blocks = request.placement.segment, range(*request.wanted)
+    segment, blocks = request.placement.segment, request.wanted
     cutter = Cutter(segment, blocks, unpack_strips(strips))
     if cutter.size > len(data):
         raise InvalidInputError("The strips are larger than their blocks.")

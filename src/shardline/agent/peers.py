@@ -15,7 +15,7 @@ from shardline.format.strips import Cutter, Strips, checksum_strips
 from shardline.format.tables import pack_table
 from shardline.limits import TRANSFER_SECONDS
 from shardline.plan.sharing import STRIPS_FRACTION_MAX
-from shardline.wire.peer_api import Blocks, GetBlocks
+from shardline.wire.peer_api import GetBlocks, Served
 from shardline.wire.tasks import cancel_all, maybe_in_thread
 
 log = logging.getLogger(__name__)
@@ -40,7 +40,7 @@ class Peers:
 
         All readers try the same homes in the same order, so a lost home costs one more read from storage.
         """
-        segment, blocks = request.placement.segment, range(*request.wanted)
+        segment, blocks = request.placement.segment, request.wanted
         out = out[: segment.plain_size(blocks)]
         cutter = _choose_cutter(request, strips, len(out))
         for home in homes:
@@ -53,11 +53,11 @@ class Peers:
                 elif cutter:
                     request.strips = request.strips or pack_table(strips)
                     packed = np.empty(cutter.size, np.uint8).data
-                    await maybe_in_thread(
-                        len(packed), _paste, request, cutter, packed, await self._ask(home, request, packed), out
-                    )
+                    checksum = await self._ask(home, request, packed)
+                    await maybe_in_thread(len(packed), _paste, request, cutter, packed, checksum, out)
                 else:
-                    await maybe_in_thread(len(out), _verify, request, await self._ask(home, request, out), out)
+                    checksums = await self._ask(home, request, out)
+                    await maybe_in_thread(len(out), _verify, request, checksums, out)
                 return True
             except ShardlineError as error:
                 if home == self._services.peer_address:
@@ -77,7 +77,7 @@ class Peers:
 
         call = asyncio.create_task(
             self._services.client.call(
-                home, request, Blocks, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
+                home, request, Served, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
             )
         )
         try:
@@ -99,12 +99,12 @@ def _choose_cutter(request: GetBlocks, strips: Strips, whole_size: int) -> Cutte
     """Strips cost more work for each byte, and carry only the home's checksum. Take them when they are far fewer."""
     if len(strips) * _BYTES_PER_STRIP > whole_size // 4:
         return None
-    cutter = Cutter(request.placement.segment, range(*request.wanted), strips)
+    cutter = Cutter(request.placement.segment, request.wanted, strips)
     return cutter if cutter.size + len(strips) * _BYTES_PER_STRIP <= whole_size * STRIPS_FRACTION_MAX else None
 
 
 def _verify(request: GetBlocks, checksums: bytes, blocks: memoryview) -> None:
-    if not are_intact(request.placement.segment, range(*request.wanted), blocks, checksums):
+    if not are_intact(request.placement.segment, request.wanted, blocks, checksums):
         raise DataLossError("its blocks fail their checksums")
 
 
@@ -114,6 +114,6 @@ def _copy_in(request: GetBlocks, data: memoryview, checksums: bytes, out: memory
 
 
 def _paste(request: GetBlocks, cutter: Cutter, packed: memoryview, checksum: bytes, out: memoryview) -> None:
-    if checksum != checksum_strips(request.placement.segment, range(*request.wanted), request.strips or b"", packed):
+    if checksum != checksum_strips(request.placement.segment, request.wanted, request.strips or b"", packed):
         raise DataLossError("its strips fail their checksum")
     cutter.paste(packed, out)

@@ -12,8 +12,9 @@ from shardline.agent.source import Source, look_up
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
-from shardline.limits import EXTENT_BYTES
-from shardline.plan.restore import PieceFinder, Pieces
+from shardline.limits import EXTENT_BYTES, SEGMENT_BYTES
+from shardline.plan.restore import PieceFinder, Pieces, span_of
+from shardline.plan.sharing import Trip
 from shardline.storage.reader import EXTENTS_AT_ONCE
 from shardline.wire.agent_api import Fill, Filled, Plan
 from shardline.wire.coordinator_api import RestoreId
@@ -96,14 +97,14 @@ class Delivery:
         trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
         free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
 
-        async def deliver(start: int, stop: int, lot: int) -> None:
+        async def deliver(trip: Trip) -> None:
             offset = free_offsets.popleft()
             if not all(reader.is_finished for reader in self._readers):
-                await self._persist(lambda: source.fetch(start, stop, lot, window.view[offset:]))
-                await self._hand_over(Fill(start, stop, offset))
+                await self._persist(lambda: source.fetch(trip, window.view[offset:]))
+                await self._hand_over(Fill(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), offset))
             free_offsets.append(offset)
 
-        await run_all(map(deliver, trips.start.tolist(), trips.stop.tolist(), trips.lot.tolist()), EXTENTS_AT_ONCE)
+        await run_all(map(deliver, trips), EXTENTS_AT_ONCE)
 
     async def _send_plans(self, window: SharedMemory) -> list[Pieces]:
         layouts, wanted = [reader.layout for reader in self._readers], []
@@ -119,7 +120,7 @@ class Delivery:
         return wanted
 
     async def _hand_over(self, fill: Fill) -> None:
-        readers = self._readers_of(fill.start, fill.stop)
+        readers = self._readers_of(*span_of(fill.base, fill.blocks))
         for reader, kept_up in zip(readers, await asyncio.gather(*(each.fill(fill) for each in readers)), strict=True):
             if not kept_up and reader in self._readers:
                 self._readers.remove(reader)

@@ -13,9 +13,9 @@ from shardline.format.lookup import Lookup
 from shardline.format.records import SaveId
 from shardline.format.strips import Strips
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
-from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, SEGMENT_BYTES
-from shardline.plan.restore import PieceFinder, Pieces
-from shardline.plan.sharing import NO_LOT, Lots, Trips, no_lots, plan_trips, wants_of
+from shardline.limits import CONTROL_SECONDS, SEGMENT_BYTES
+from shardline.plan.restore import PieceFinder, Pieces, span_of
+from shardline.plan.sharing import NO_LOT, Lots, Trip, no_lots, plan_trips, wants_of
 from shardline.wire import coordinator_api as api
 from shardline.wire.peer_api import GetBlocks
 from shardline.wire.tasks import in_thread
@@ -51,7 +51,7 @@ class Source:
         self._placements: dict[int, api.Placement] = {}
         self._located_at = 0.0
 
-    async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> Trips:
+    async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Trip]:
         hold = _HOLD_SECONDS * max(1, restore.world_size / 768)  # so that a large job asks no more often in all
         want = api.Want(restore, ranks, self._nonce, self._services.peer_address, pack_table(self._wants), hold)
         while not self._homes.is_ready:
@@ -60,18 +60,20 @@ class Source:
         if self._homes.lots:
             self._lots = unpack_table(Lots, self._homes.lots)
         trips = plan_trips(self._wants, self._lots, np.random.default_rng())
-        await self._locate(np.unique(trips.start // SEGMENT_BYTES).tolist())
+        await self._locate(sorted({trip.segment for trip in trips}))
         return trips
 
-    async def fetch(self, start: int, stop: int, lot: int, out: memoryview) -> None:
-        """Put at least the wanted bytes of [start, stop) at their places in `out`, checked."""
-        number = start // SEGMENT_BYTES
-        placement, blocks = self._placements[number], _blocks(start, stop)
-        if lot != NO_LOT:
-            homes = [self._homes.addresses[host] for host in self._homes.candidates[lot]]
-            pieces = self._pieces[self._finder.within(start, stop)]
-            strips = Strips(pieces.address - number * SEGMENT_BYTES, pieces.itemsize, pieces.counts, pieces.strides)
-            if await self._peers.fetch(homes, self._request(placement, start, blocks, lot), strips, out):
+    async def fetch(self, trip: Trip, out: memoryview) -> None:
+        """Put the trip's blocks in `out`, checked: at least the bytes of them that are wanted."""
+        placement, blocks = self._placements[trip.segment], tuple(trip.wanted.tolist())
+        if trip.lot != NO_LOT:
+            homes = [self._homes.addresses[host] for host in self._homes.candidates[trip.lot]]
+            extent, readers = tuple(trip.extent.tolist()), int(self._lots.readers[trip.lot])
+            request = GetBlocks(self._save, placement, extent, readers, self._homes.share_bytes, blocks)
+            base = trip.segment * SEGMENT_BYTES
+            pieces = self._pieces[self._finder.within(*span_of(base, blocks))]
+            strips = Strips(pieces.address - base, pieces.itemsize, pieces.counts, pieces.strides)
+            if await self._peers.fetch(homes, request, strips, out):
                 return
         try:
             await self._services.reader.read(self._save, placement, blocks, out)
@@ -81,18 +83,7 @@ class Source:
                 await self._locate(list(self._placements))
             raise
 
-    def _request(self, placement: api.Placement, start: int, blocks: range, lot: int) -> GetBlocks:
-        cell = start // EXTENT_BYTES * EXTENT_BYTES
-        extent = _blocks(max(cell, int(self._lots.start[lot])), min(cell + EXTENT_BYTES, int(self._lots.stop[lot])))
-        readers, wanted = int(self._lots.readers[lot]), (blocks.start, blocks.stop)
-        return GetBlocks(self._save, placement, (extent.start, extent.stop), readers, self._homes.share_bytes, wanted)
-
     async def _locate(self, numbers: list[int]) -> None:
         self._located_at = time.monotonic()
         reply = await self._services.leader.call(api.Locate(self._save, numbers), api.Placements)
         self._placements = dict(zip(numbers, reply.placements, strict=True))
-
-
-def _blocks(start: int, stop: int) -> range:
-    first = start % SEGMENT_BYTES // BLOCK_BYTES
-    return range(first, first + (stop - start) // BLOCK_BYTES)

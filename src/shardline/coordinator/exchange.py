@@ -32,7 +32,7 @@ def answer(wants: Sequence[Want]) -> dict[int, Homes]:
     share = share_by_hash if os.environ.get("SHARDLINE_HOMES") == "hash" else share_out
     lots, rows_by_host = share([unpack_table(Wants, want.runs) for want in sharing])
     # Each lot has its own stand-ins, so the lots of a lost home go to different hosts.
-    step = 1 + np.arange(len(lots)) * 0x9E3779B1 % (len(sharing) - 1)
+    step = 1 + lots.number * 0x9E3779B1 % (len(sharing) - 1)
     others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_LOT, len(sharing)) - 1)) % (len(sharing) - 1) + 1
     homes = np.column_stack([lots.home, (lots.home[:, None] + others) % len(sharing)])
     share_bytes = int(np.bincount(lots.home, lots.stop - lots.start, len(sharing)).max())

@@ -10,10 +10,12 @@ own fragment. Checksums are CRC-64, seeded with the segment's random id and the 
 """
 
 import ctypes
+import operator
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from ctypes import c_int64, c_void_p
 from functools import cache
+from itertools import pairwise
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -26,6 +28,9 @@ from shardline.plan.boxes import Ints, Mask
 
 _TRAILER_BYTES = 16
 K_MAX, M_MAX = 8, 2
+
+Blocks = Sequence[int]
+"""Numbers of blocks in a segment, rising. Their bytes, or their records, lie end to end in a buffer."""
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -51,11 +56,16 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
         whole, rest = divmod(min(block * BLOCK_BYTES, self.size), BLOCK_BYTES)
         return whole * self._record_size(BLOCK_BYTES) + (self._record_size(rest) if rest else 0)
 
-    def records_size(self, blocks: range) -> int:
-        return self.record_offset(blocks.stop) - self.record_offset(blocks.start)
+    def records_size(self, blocks: Blocks) -> int:
+        last = self.record_offset(blocks[-1] + 1) - self.record_offset(blocks[-1])
+        return (len(blocks) - 1) * self._record_size(BLOCK_BYTES) + last
 
-    def plain_size(self, blocks: range) -> int:
-        return min(blocks.stop * BLOCK_BYTES, self.size) - blocks.start * BLOCK_BYTES
+    def plain_size(self, blocks: Blocks) -> int:
+        return (len(blocks) - 1) * BLOCK_BYTES + min(BLOCK_BYTES, self.size - blocks[-1] * BLOCK_BYTES)
+
+    def has(self, blocks: Blocks) -> bool:
+        is_rising = all(map(operator.lt, blocks, blocks[1:]))
+        return bool(blocks) and is_rising and blocks[0] >= 0 and blocks[-1] < len(self.blocks)
 
     def _record_size(self, block_size: int) -> int:
         return -(-block_size // self.k) + _TRAILER_BYTES
@@ -79,24 +89,34 @@ def encode(segment: Segment, spans: Ints, fragments: Sequence[memoryview]) -> No
     kernels.encode_segment(_header(segment), segment.m, tables, _at(consumed), _pointers(fragments))
 
 
+def runs_of(blocks: Blocks) -> Iterator[tuple[range, int]]:
+    """Yield each run of adjacent blocks, and how many blocks come before it."""
+    if blocks[-1] - blocks[0] == len(blocks) - 1:
+        yield range(blocks[0], blocks[-1] + 1), 0
+        return
+    firsts = [position for position, block in enumerate(blocks) if not position or blocks[position - 1] != block - 1]
+    for first, stop in pairwise([*firsts, len(blocks)]):
+        yield range(blocks[first], blocks[stop - 1] + 1), first
+
+
 def spans_of(memory: Memory) -> Ints:
     return np.array([[pointer_to(memory), len(memory)]], np.int64)
 
 
-def check(segment: Segment, index: int, blocks: range, records: Memory) -> Mask:
+def check(segment: Segment, index: int, blocks: Blocks, records: Memory) -> Mask:
     """Say which of these records of fragment `index` are intact."""
-    _require(len(records) == segment.records_size(blocks) and blocks.stop <= len(segment.blocks))
+    _require(len(records) == segment.records_size(blocks) and segment.has(blocks))
     intact = np.empty(len(blocks), np.bool_)
     kernels.check_records(_header(segment), index, *_span(blocks), c_void_p(pointer_to(records)), _at(intact))
     return intact
 
 
-def decode(segment: Segment, blocks: range, records: Mapping[int, memoryview], out: memoryview) -> Decoded:
+def decode(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], out: memoryview) -> Decoded:
     """Write the blocks to `out`, given their records in any k fragments, by index."""
     indexes = tuple(sorted(records))
     _require(len(indexes) == segment.k and indexes[0] >= 0 and indexes[-1] < segment.width)
     _require(all(len(each) == segment.records_size(blocks) for each in records.values()))
-    _require(len(out) >= segment.plain_size(blocks) and blocks.stop <= len(segment.blocks))
+    _require(len(out) >= segment.plain_size(blocks) and segment.has(blocks))
     decoded = Decoded(np.empty(len(blocks), np.uint64), np.empty(len(blocks), np.bool_))
     kernels.decode_blocks(
         _header(segment),
@@ -110,24 +130,24 @@ def decode(segment: Segment, blocks: range, records: Mapping[int, memoryview], o
     return decoded
 
 
-def are_intact(segment: Segment, blocks: range, data: memoryview, checksums: bytes) -> bool:
+def are_intact(segment: Segment, blocks: Blocks, data: memoryview, checksums: bytes) -> bool:
     """Check blocks that another host has decoded, against the checksums that came with their records."""
-    _require(len(data) == segment.plain_size(blocks) and blocks.stop <= len(segment.blocks))
+    _require(len(data) == segment.plain_size(blocks) and segment.has(blocks))
     if len(checksums) != 8 * len(blocks):
         return False
     return bool(kernels.blocks_are_intact(_header(segment), *_span(blocks), c_void_p(pointer_to(data)), checksums))
 
 
-def salvage(segment: Segment, blocks: range, records: Mapping[int, memoryview], out: memoryview) -> Decoded:
+def salvage(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], out: memoryview) -> Decoded:
     """Like `decode`, but given more fragments, and using for each block those in which it is intact."""
     intact = {index: check(segment, index, blocks, records[index]) for index in sorted(records)}
     decoded = Decoded(np.zeros(len(blocks), np.uint64), np.zeros(len(blocks), np.bool_))
     for position, block in enumerate(blocks):
         usable = [index for index in intact if intact[index][position]][: segment.k]
         if len(usable) == segment.k:
-            start, stop = (segment.records_size(range(blocks.start, end)) for end in (block, block + 1))
-            chosen = {index: records[index][start:stop] for index in usable}
-            one = decode(segment, range(block, block + 1), chosen, out[position * BLOCK_BYTES :])
+            start, size = position * segment.record_offset(1), segment.records_size([block])
+            chosen = {index: records[index][start : start + size] for index in usable}
+            one = decode(segment, [block], chosen, out[position * BLOCK_BYTES :])
             decoded.checksums[position], decoded.intact[position] = one.checksums[0], one.intact[0]
     return decoded
 
@@ -157,8 +177,8 @@ def _header(segment: Segment) -> bytes:
     return struct.pack("Qqq", segment.id, segment.size, segment.k)
 
 
-def _span(blocks: range) -> tuple[c_int64, c_int64]:
-    return c_int64(blocks.start), c_int64(len(blocks))
+def _span(blocks: Blocks) -> tuple[bytes, c_int64]:
+    return struct.pack(f"{len(blocks)}q", *blocks), c_int64(len(blocks))
 
 
 def _at(array: NDArray[np.generic]) -> c_void_p:

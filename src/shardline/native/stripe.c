@@ -74,20 +74,22 @@ void encode_segment(const Segment *segment, int m, const uint8_t *tables, Span *
     }
 }
 
-void check_records(const Segment *segment, int index, int64_t first, int64_t count, const uint8_t *records, uint8_t *intact) {
+/* From here on, `numbers` are those of some blocks, rising, whose records or bytes lie end to end. */
+
+void check_records(const Segment *segment, int index, const int64_t *numbers, int64_t count, const uint8_t *records, uint8_t *intact) {
     for (int64_t i = 0; i < count; i++, records += record_stride(segment)) {
-        int64_t covered = cell_bytes(segment, block_bytes(segment, first + i)) + 8;
-        intact[i] = checksum(segment, first + i, index, records, covered) == load(records + covered);
+        int64_t covered = cell_bytes(segment, block_bytes(segment, numbers[i])) + 8;
+        intact[i] = checksum(segment, numbers[i], index, records, covered) == load(records + covered);
     }
 }
 
 /* `sources` are records of k fragments in rising order of `indexes`; `tables` give the data cells they lack. */
 void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t *tables, uint8_t **sources,
-                   int64_t first, int64_t count, uint8_t *out, uint64_t *checksums, uint8_t *intact) {
+                   const int64_t *numbers, int64_t count, uint8_t *out, uint64_t *checksums, uint8_t *intact) {
     uint8_t scratch[BLOCK_BYTES + WIDTH_MAX];
     int k = segment->k;
     for (int64_t n = 0; n < count; n++, out += BLOCK_BYTES) {
-        int64_t size = block_bytes(segment, first + n), cell = cell_bytes(segment, size);
+        int64_t size = block_bytes(segment, numbers[n]), cell = cell_bytes(segment, size);
         /* Padding must not spill past the block, so a block that has some is put together aside. */
         uint8_t *block = cell * k == size ? out : scratch, *cells[WIDTH_MAX], *lost[WIDTH_MAX];
         int present = 0, missing = 0;
@@ -101,12 +103,12 @@ void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t
         if (missing) multiply(cell, k, missing, tables, cells, lost);
         if (block != out) memcpy(out, block, size);
         checksums[n] = load(cells[0] + cell);
-        intact[n] = checksum(segment, first + n, WHOLE_BLOCK, out, size) == checksums[n];
+        intact[n] = checksum(segment, numbers[n], WHOLE_BLOCK, out, size) == checksums[n];
     }
 }
 
-int blocks_are_intact(const Segment *segment, int64_t first, int64_t count, const uint8_t *blocks, const uint8_t *checksums) {
+int blocks_are_intact(const Segment *segment, const int64_t *numbers, int64_t count, const uint8_t *blocks, const uint8_t *checksums) {
     for (int64_t n = 0; n < count; n++, blocks += BLOCK_BYTES, checksums += 8)
-        if (checksum(segment, first + n, WHOLE_BLOCK, blocks, block_bytes(segment, first + n)) != load(checksums)) return 0;
+        if (checksum(segment, numbers[n], WHOLE_BLOCK, blocks, block_bytes(segment, numbers[n])) != load(checksums)) return 0;
     return 1;
 }

@@ -7,11 +7,13 @@ twenty times the CPU of the write itself.
 import errno
 import fcntl
 import os
+from collections.abc import Sequence
 from pathlib import Path
 
 from shardline.native.library import pointer_to
 
 ALIGNMENT = 4096
+SLACK_BYTES = 4 * ALIGNMENT
 
 
 def write_all(fd: int, data: memoryview) -> None:
@@ -27,26 +29,41 @@ def write_all(fd: int, data: memoryview) -> None:
             aligned = 0  # this disk wants another alignment
 
 
-def read_range(path: Path, offset: int, size: int, buffer: memoryview) -> memoryview:
-    """Return the part of `buffer` that holds the range, or as much of it as the file has.
+def read_ranges(path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> memoryview:
+    """Return the part of `buffer` that holds these pairs of offset and size end to end, as far as the file has them.
 
-    The buffer must be aligned, and have room for two more pages.
+    The buffer must be aligned, and have `SLACK_BYTES` to spare.
     """
-    skipped = offset % ALIGNMENT
-    pages = [buffer[: -(-(skipped + size) // ALIGNMENT) * ALIGNMENT]]
     fd = os.open(path, os.O_RDONLY)
     try:
-        try:
-            _set_direct(fd, True)
-            count = os.preadv(fd, pages, offset - skipped)
-        except OSError as error:
-            if error.errno != errno.EINVAL:
-                raise
-            _set_direct(fd, False)
-            count = os.preadv(fd, pages, offset - skipped)
+        _set_direct(fd, True)
+        start = end = ranges[0][0] % ALIGNMENT
+        for offset, size in ranges:
+            # Whole pages go to an aligned place. Only the first range can then stay where it is.
+            skipped, place = offset % ALIGNMENT, _round_up(end) if end > start else 0
+            count = _read_pages(fd, buffer[place : place + _round_up(skipped + size)], offset - skipped) - skipped
+            if count < size:
+                break
+            if place:
+                buffer[end : end + size] = buffer[place + skipped : place + skipped + size]
+            end += size
+        return buffer[start:end]
     finally:
         os.close(fd)
-    return buffer[skipped : min(count, skipped + size)]
+
+
+def _read_pages(fd: int, pages: memoryview, offset: int) -> int:
+    try:
+        return os.preadv(fd, [pages], offset)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        _set_direct(fd, False)
+        return os.preadv(fd, [pages], offset)
+
+
+def _round_up(size: int) -> int:
+    return -(-size // ALIGNMENT) * ALIGNMENT
 
 
 def _set_direct(fd: int, is_wanted: bool) -> bool:

@@ -22,9 +22,9 @@ import msgspec
 from shardline.errors import DataLossError, DiskError, InvalidInputError, NotFoundError, ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX, Note, SaveId
 from shardline.format.seals import seal, unseal
-from shardline.format.segments import Segment, check
+from shardline.format.segments import Blocks, Segment, check, runs_of
 from shardline.limits import MIB
-from shardline.node.direct import read_range, write_all
+from shardline.node.direct import read_ranges, write_all
 from shardline.wire.node_api import Fragment, Shelf
 
 log = logging.getLogger(__name__)
@@ -96,10 +96,11 @@ class Disk:
                 self._unsynced.discard(fragment)
                 self._mark_changed(fragment.save)
 
-    def read_records(self, fragment: Fragment, blocks: range, buffer: memoryview) -> memoryview:
+    def read_records(self, fragment: Fragment, blocks: Blocks, buffer: memoryview) -> memoryview:
         segment, size = fragment.segment, fragment.segment.records_size(blocks)
+        ranges = [(segment.record_offset(run.start), segment.records_size(run)) for run, _ in runs_of(blocks)]
         try:
-            records = read_range(self._path(fragment), segment.record_offset(blocks.start), size, buffer)
+            records = read_ranges(self._path(fragment), ranges, buffer)
         except FileNotFoundError:
             raise NotFoundError("A node does not have the fragment") from None
         except OSError as error:

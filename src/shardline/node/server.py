@@ -7,9 +7,9 @@ import socket
 from pathlib import Path
 
 from shardline.errors import InvalidInputError, ShardlineError
-from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, FRAGMENT_BYTES_MAX, M_MAX, encode, spans_of
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, SEGMENT_BYTES
-from shardline.node.direct import ALIGNMENT
+from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode, spans_of
+from shardline.limits import MIB, SEGMENT_BYTES
+from shardline.node.direct import SLACK_BYTES
 from shardline.node.disk import Disk
 from shardline.node.turnstile import Turnstile, reassuring
 from shardline.storage.buffers import Buffers, carve
@@ -40,9 +40,9 @@ class Node:
         self._reader = SegmentReader(self._client)
         self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX)
         self._disk = Disk(folder)
-        self._buffers = Buffers(_PUTS_AT_ONCE, FRAGMENT_BYTES_MAX + 2 * ALIGNMENT)
+        self._buffers = Buffers(_PUTS_AT_ONCE, FRAGMENT_BYTES_MAX + SLACK_BYTES)
         self._inbound = Turnstile(self._buffers)
-        self._outbound = Turnstile(Buffers(_GETS_AT_ONCE, EXTENT_RECORDS_BYTES_MAX + 2 * ALIGNMENT))
+        self._outbound = Turnstile(Buffers(_GETS_AT_ONCE, EXTENT_RECORDS_BYTES_MAX + SLACK_BYTES))
         self._traffic = api.Traffic()
         self._has_trash = asyncio.Event()
 
@@ -55,8 +55,8 @@ class Node:
         match request:
             case api.PutFragment(fragment):
                 await self._put(fragment, connection)
-            case api.GetRecords(fragment, first, stop):
-                await self._get(fragment, range(first, stop), connection)
+            case api.GetRecords(fragment, blocks):
+                await self._get(fragment, blocks, connection)
                 return None
             case api.Inspect(fragment):
                 await self._inspect(fragment)
@@ -84,8 +84,8 @@ class Node:
             self._traffic.bytes_in += size
             await in_thread(self._disk.put, fragment, buffer[:size])
 
-    async def _get(self, fragment: api.Fragment, blocks: range, connection: Connection) -> None:
-        if not 0 < len(blocks) <= EXTENT_BYTES // BLOCK_BYTES or blocks.stop > len(fragment.segment.blocks):
+    async def _get(self, fragment: api.Fragment, blocks: Blocks, connection: Connection) -> None:
+        if not fragment.segment.has(blocks):
             raise InvalidInputError("The segment has no such extent.")
         self._traffic.data_requests += 1
         async with self._outbound.enter(connection) as (buffer, end_turn):

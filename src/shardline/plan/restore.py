@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotFoundError
+from shardline.limits import BLOCK_BYTES
 from shardline.plan.boxes import EMPTY_LIST, VALUE, Boxes, Ints, Table, Tensor, c_strides, dot, expand, product
 from shardline.plan.index import Bucketing, Listings, bucket_keys, key_of
 from shardline.plan.layout import Layout
@@ -71,6 +72,11 @@ def unfilled_boxes(wanted: Boxes, pieces: Pieces) -> Ints:
     filled = np.zeros(len(wanted), np.int64)
     np.add.at(filled, pieces.box, product(pieces.counts))
     return np.flatnonzero(filled != wanted.volumes())
+
+
+def span_of(base: int, blocks: Sequence[int]) -> tuple[int, int]:
+    """The addresses from the first to the last of these blocks of the segment at `base`."""
+    return base + blocks[0] * BLOCK_BYTES, base + (blocks[-1] + 1) * BLOCK_BYTES
 
 
 class PieceFinder:

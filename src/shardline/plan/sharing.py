@@ -5,12 +5,14 @@ one home, which reads it once and serves the rest. Any host can be a home, so th
 uneven the demand is.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import groupby, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES, SEGMENT_BYTES
 from shardline.plan.boxes import Ints, Table, expand, product, run_starts, starts_of
 from shardline.plan.restore import Pieces
 
@@ -18,6 +20,7 @@ NO_LOT = -1
 STRIPS_FRACTION_MAX = 1 / 3
 """A host that wants more than this of some blocks is sent them whole."""
 
+_SEGMENT_BLOCKS = SEGMENT_BYTES // BLOCK_BYTES
 _LOTS_PER_HOST = (2, 16)
 """More lots even the load out, above all when a home is lost, but each is a request from all of its readers."""
 _REREAD_FRACTION = 0.02
@@ -40,21 +43,26 @@ class Wants(Runs):
 
 @dataclass(frozen=True)
 class Lots(Runs):
+    """A lot is one or more consecutive rows."""
+
+    number: Ints
     home: Ints
     readers: Ints
 
 
-@dataclass(frozen=True)
-class Trips(Table):
-    """What a host fetches, in order. No trip crosses a lot's edge or a multiple of `EXTENT_BYTES`."""
+class Trip(NamedTuple):
+    """An extent that a host fetches. Blocks are numbered within their segment."""
 
-    start: Ints
-    stop: Ints
-    lot: Ints
+    segment: int
+    wanted: Ints
+    lot: int
+    """The row of its lot, or `NO_LOT`."""
+    extent: Ints
+    """What the lot's home reads along with the wanted blocks."""
 
 
 def no_lots() -> Lots:
-    return Lots(*np.zeros((4, 0), np.int64))
+    return Lots(*np.zeros((5, 0), np.int64))
 
 
 def wants_of(pieces: Pieces) -> Wants:
@@ -72,10 +80,14 @@ def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
     shared, load = _shared_stretches(Wants.concatenate(hosts))
     if not len(shared):
         return no_lots(), [np.zeros(0, np.int64)] * len(hosts)
-    lots, load = _cut_into_lots(shared, load, len(hosts))
-    rows = [np.unique(_overlaps(wants, lots)) for wants in hosts]
-    readers = np.bincount(np.concatenate(rows), minlength=len(lots))
-    return Lots(lots.start, lots.stop, _deal(load, lots.stop - lots.start, len(hosts)), readers), rows
+    runs, number, load = _cut_into_lots(shared, load, len(hosts))
+    read_by_host = [np.unique(number[_overlaps(wants, runs)]) for wants in hosts]
+    readers = np.bincount(np.concatenate(read_by_host), minlength=number[-1] + 1)
+    home = _deal(np.bincount(number, load), np.bincount(number, runs.stop - runs.start), len(hosts))
+    rows = np.bincount(number)
+    first_row = starts_of(rows)
+    rows_by_host = [expand(first_row[lots], rows[lots])[1] for lots in read_by_host]
+    return Lots(runs.start, runs.stop, number, home[number], readers[number]), rows_by_host
 
 
 def share_by_hash(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
@@ -86,26 +98,38 @@ def share_by_hash(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
     stop = np.zeros(len(cells), np.int64)  # a real one would find the end of a segment in the manifest
     np.maximum.at(stop, position, np.minimum(wants.stop[row], (cell + 1) * size))
     home = (cells * 0.6180339887498949 % 1 * len(hosts)).astype(np.int64)
-    lots = Lots(cells * size, stop, home, np.full(len(cells), len(hosts)))
+    lots = Lots(cells * size, stop, np.arange(len(cells)), home, np.full(len(cells), len(hosts)))
     return lots, [np.unique(_overlaps(each, lots)) for each in hosts]
 
 
-def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> Trips:
-    _, cells = expand(wants.start // EXTENT_BYTES, -(-wants.stop // EXTENT_BYTES) - wants.start // EXTENT_BYTES)
-    edges = np.unique(np.concatenate([wants.start, wants.stop, lots.start, lots.stop, cells * EXTENT_BYTES]))
-    run = _containing(wants, edges[:-1])
-    start, stop, run = edges[:-1][run >= 0], edges[1:][run >= 0], run[run >= 0]
-    lot = _containing(lots, start)
-    # One request covers all that is wanted of a lot's extent, gaps and all.
-    source = np.where(lot == NO_LOT, ~np.cumsum(run_starts(run, lot)), lot)
-    is_first = run_starts(source, start // EXTENT_BYTES)
-    trips = Trips(start[is_first], stop[np.roll(is_first, -1)], lot[is_first])
+def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> list[Trip]:
+    """Every host cuts a lot into the same extents, since it has all of the lot's rows."""
+    (_, wanted), (row, in_lots) = _blocks_of(wants), _blocks_of(lots)
+    is_wanted = np.isin(in_lots, wanted, assume_unique=True)
+    alone = wanted[~np.isin(wanted, in_lots, assume_unique=True)]
+    trips = [(rng.random(), _trip(alone[part], NO_LOT, alone[part])) for part in _extents(alone, 0 * alone)]
     # All hosts go through all lots side by side, in random order within a round. So no home is
     # everybody's first, and each extent is asked for by all at about the same time, and can be dropped.
-    sources = np.cumsum(run_starts(source[is_first])) - 1
-    counts = np.bincount(sources)
-    progress = (np.arange(len(trips)) - starts_of(counts)[sources] + rng.random(len(trips))) / counts[sources]
-    return trips[np.argsort(progress)]
+    for _, group in groupby(_extents(in_lots, lots.number[row]), lambda part: lots.number[row[part.start]]):
+        parts = list(group)
+        for position, part in enumerate(parts):
+            if len(blocks := in_lots[part][is_wanted[part]]):
+                trips.append(((position + rng.random()) / len(parts), _trip(blocks, row[part.start], in_lots[part])))
+    return [trip for _, trip in sorted(trips, key=lambda pair: pair[0])]
+
+
+def _blocks_of(runs: Runs) -> tuple[Ints, Ints]:
+    return expand(runs.start // BLOCK_BYTES, (runs.stop - runs.start) // BLOCK_BYTES)
+
+
+def _extents(blocks: Ints, lot: Ints) -> Iterator[slice]:
+    firsts = np.flatnonzero(run_starts(lot, blocks // _SEGMENT_BLOCKS)).tolist()
+    for first, stop in pairwise([*firsts, len(blocks)]):
+        yield from (slice(start, min(start + EXTENT_BLOCKS, stop)) for start in range(first, stop, EXTENT_BLOCKS))
+
+
+def _trip(wanted: Ints, lot: int, extent: Ints) -> Trip:
+    return Trip(int(wanted[0]) // _SEGMENT_BLOCKS, wanted % _SEGMENT_BLOCKS, int(lot), extent % _SEGMENT_BLOCKS)
 
 
 def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
@@ -126,17 +150,19 @@ def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
     return stretches[is_shared], ((1 + demand) * lengths).astype(np.int64)[is_shared]
 
 
-def _cut_into_lots(shared: Runs, load: Ints, hosts: int) -> tuple[Runs, Ints]:
+def _cut_into_lots(shared: Runs, load: Ints, hosts: int) -> tuple[Runs, Ints, Ints]:
     """Cut so that no lot is large in bytes or in load. Positions count along the stretches laid end to end."""
     position, loads = (np.concatenate([[0], np.cumsum(each)]) for each in (shared.stop - shared.start, load))
     count = hosts * int(np.clip(position[-1] // (hosts * EXTENT_BYTES), *_LOTS_PER_HOST))
     weight = position / position[-1] + loads / loads[-1]
     cuts = np.round(np.interp(np.linspace(0, 2, count + 1), weight, position) / BLOCK_BYTES) * BLOCK_BYTES
     gaps = position[1:-1][shared.start[1:] != shared.stop[:-1]]
-    cuts = np.unique(np.concatenate([cuts.astype(np.int64), gaps]))
-    stretch = np.searchsorted(position, cuts[:-1], "right") - 1
-    start = shared.start[stretch] + cuts[:-1] - position[stretch]
-    return Runs(start, start + np.diff(cuts)), np.diff(np.interp(cuts, position, loads)).astype(np.int64)
+    edges = np.unique(np.concatenate([cuts.astype(np.int64), gaps]))
+    stretch = np.searchsorted(position, edges[:-1], "right") - 1
+    start = shared.start[stretch] + edges[:-1] - position[stretch]
+    # Runs stay in one lot across a gap if they can go in one request.
+    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SEGMENT_BYTES)) - 1
+    return Runs(start, start + np.diff(edges)), number, np.diff(np.interp(edges, position, loads)).astype(np.int64)
 
 
 def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
@@ -152,9 +178,3 @@ def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
 def _overlaps(runs: Runs, others: Runs) -> Ints:
     first = np.searchsorted(others.stop, runs.start, "right")
     return expand(first, np.searchsorted(others.start, runs.stop) - first)[1]
-
-
-def _containing(runs: Runs, addresses: Ints) -> Ints:
-    """The row of the run that each address is in, or -1."""
-    row = np.searchsorted(runs.start, addresses, "right") - 1
-    return np.where(addresses < np.append(runs.stop, 0)[row], row, -1)

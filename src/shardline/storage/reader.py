@@ -1,4 +1,4 @@
-"""Reads runs of blocks from whichever k fragments answer first, and checks every one."""
+"""Reads blocks from whichever k fragments answer first, and checks every one."""
 
 import asyncio
 import contextlib
@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, M_MAX, Segment, check, decode, salvage
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, TRANSFER_SECONDS
+from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, M_MAX, Blocks, Segment, check, decode, salvage
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, TRANSFER_SECONDS
 from shardline.storage.buffers import Buffers, carve
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Placement
@@ -19,7 +19,6 @@ from shardline.wire.node_api import Fragment, GetRecords, Inspect
 from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
 
 EXTENTS_AT_ONCE = 8
-_BLOCKS_PER_EXTENT = EXTENT_BYTES // BLOCK_BYTES
 _STRAGGLER_SECONDS_MIN = 0.5
 _SILENT_SECONDS = 3.0
 _SHUN_SECONDS = 10.0
@@ -36,10 +35,10 @@ class SegmentReader:
 
     async def read_whole(self, save: SaveId, placement: Placement, out: memoryview) -> None:
         blocks = placement.segment.blocks
-        for first in blocks[::_BLOCKS_PER_EXTENT]:
-            await self.read(save, placement, blocks[first : first + _BLOCKS_PER_EXTENT], out[first * BLOCK_BYTES :])
+        for first in blocks[::EXTENT_BLOCKS]:
+            await self.read(save, placement, blocks[first : first + EXTENT_BLOCKS], out[first * BLOCK_BYTES :])
 
-    async def read(self, save: SaveId, placement: Placement, blocks: range, out: memoryview) -> NDArray[np.uint64]:
+    async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
         """Fill `out` with at most an extent's worth of blocks, and return their checksums.
 
         Raise `UnavailableError` if nodes that are silent now might help, and `DataLossError` if none can.
@@ -79,7 +78,7 @@ class SegmentReader:
 
 
 class _Fetch:
-    """The requests for one run of blocks."""
+    """The requests for one extent."""
 
     def __init__(
         self,
@@ -87,7 +86,7 @@ class _Fetch:
         client: Client,
         save: SaveId,
         segment: Segment,
-        blocks: range,
+        blocks: Blocks,
         holders: list[tuple[int, str]],
         buffer: memoryview,
     ) -> None:
@@ -142,7 +141,7 @@ class _Fetch:
         return False
 
     async def _get(self, index: int, node: str) -> None:
-        request = GetRecords(Fragment(self.save, self.segment, index), self.blocks.start, self.blocks.stop)
+        request = GetRecords(Fragment(self.save, self.segment, index), tuple(self.blocks))
         room = self._room[index]
 
         def heard() -> None:

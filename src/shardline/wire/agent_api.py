@@ -89,10 +89,10 @@ class Plan(Message):
 
 
 class Fill(Message):
-    """The addresses [start, stop) of the save are in the window, checked, at `offset`."""
+    """These blocks of the segment at address `base` are in the window, checked, end to end from `offset`."""
 
-    start: int
-    stop: int
+    base: int
+    blocks: list[int]
     offset: int
 
 

@@ -6,9 +6,11 @@ import msgspec
 
 from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment
+from shardline.limits import EXTENT_BLOCKS
 from shardline.wire.messages import Message
 
 Natural = Annotated[int, msgspec.Meta(ge=0)]
+Extent = Annotated[tuple[int, ...], msgspec.Meta(min_length=1, max_length=EXTENT_BLOCKS)]
 
 
 class Fragment(msgspec.Struct, frozen=True, array_like=True):
@@ -24,11 +26,10 @@ class PutFragment(Message):
 
 
 class GetRecords(Message):
-    """Answered by `Done`, with the records of blocks [first, stop) as its payload."""
+    """Answered by `Done`, with the records of these blocks as its payload."""
 
     fragment: Fragment
-    first: Natural
-    stop: Natural
+    blocks: Extent
 
 
 class Inspect(Message):

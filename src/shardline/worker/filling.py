@@ -6,11 +6,13 @@ from typing import Any
 import numpy as np
 
 from shardline.errors import InvalidInputError, ShardlineError
+from shardline.format.segments import runs_of
 from shardline.format.tables import pack_layout, unpack_table
 from shardline.format.values import unpack_value
+from shardline.limits import BLOCK_BYTES
 from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, dot
-from shardline.plan.restore import PieceFinder, Pieces
+from shardline.plan.restore import PieceFinder, Pieces, span_of
 from shardline.wire.agent_api import Fill, Plan
 from shardline.wire.local import SharedMemory
 from shardline.worker.state import Array, Box, Flat, Slot, State, layout_of, locate
@@ -58,8 +60,9 @@ class Filling:
         self._window = window.mapped()
 
     def copy(self, fill: Fill) -> None:
-        copies = self._copies[self._finder.within(fill.start, fill.stop)]
-        copies.run_from(fill.start, fill.stop, self._window.pointer + fill.offset)
+        copies = self._copies[self._finder.within(*span_of(fill.base, fill.blocks))]
+        for run, position in runs_of(fill.blocks):
+            copies.run_from(*span_of(fill.base, run), self._window.pointer + fill.offset + position * BLOCK_BYTES)
 
     def finish(self) -> None:
         for slot, boxes in self._value_boxes:
