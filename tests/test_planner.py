@@ -24,7 +24,7 @@ from shardline.plan.restore import Pieces
 from shardline.plan.save import compare_copies, plan_save
 from shardline.plan.sharing import no_lots, plan_trips, wants_of
 from shardline.plan.tiling import find_flaw
-from shardline.wire.agent_api import Fill, Plan
+from shardline.wire.agent_api import Fill, Placed, Plan
 from shardline.wire.local import SharedMemory
 from shardline.worker.filling import Filling
 from shardline.worker.staging import Stager
@@ -72,7 +72,7 @@ def test_any_layout_restores_any_other(case: Case) -> None:
                 memoryview(segments[trip.segment])[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in trip.wanted
             )
             window.view[: len(data)] = data
-            filling.copy(Fill(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), 0))
+            filling.copy(Fill([Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), 0)]))
     case.assert_readers_are_filled()
 
 

@@ -3,7 +3,8 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from typing import TypeVar
 
 from shardline.agent.link import Call
@@ -12,11 +13,11 @@ from shardline.agent.source import Source, look_up
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
-from shardline.limits import EXTENT_BYTES, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES, SEGMENT_BYTES
 from shardline.plan.restore import PieceFinder, Pieces, span_of
 from shardline.plan.sharing import Trip
 from shardline.storage.reader import EXTENTS_AT_ONCE
-from shardline.wire.agent_api import Fill, Filled, Plan
+from shardline.wire.agent_api import Fill, Filled, Placed, Plan
 from shardline.wire.coordinator_api import RestoreId
 from shardline.wire.local import SharedMemory
 from shardline.wire.messages import Failure
@@ -97,14 +98,19 @@ class Delivery:
         trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
         free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
 
-        async def deliver(trip: Trip) -> None:
-            offset = free_offsets.popleft()
-            if not all(reader.is_finished for reader in self._readers):
-                await self._persist(lambda: source.fetch(trip, window.view[offset:]))
-                await self._hand_over(Fill(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), offset))
-            free_offsets.append(offset)
+        async def deliver(batch: list[Trip]) -> None:
+            slot = offset = free_offsets.popleft()
+            fill = Fill([])
+            for trip in batch:
+                if not all(reader.is_finished for reader in self._readers):
+                    await self._persist(partial(source.fetch, trip, window.view[offset:]))
+                    fill.extents.append(Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), offset))
+                    offset += len(trip.wanted) * BLOCK_BYTES
+                    self._tell_progress()
+            await self._hand_over(fill)
+            free_offsets.append(slot)
 
-        await run_all(map(deliver, trips), EXTENTS_AT_ONCE)
+        await run_all(map(deliver, _batches(trips)), EXTENTS_AT_ONCE)
 
     async def _send_plans(self, window: SharedMemory) -> list[Pieces]:
         layouts, wanted = [reader.layout for reader in self._readers], []
@@ -120,12 +126,11 @@ class Delivery:
         return wanted
 
     async def _hand_over(self, fill: Fill) -> None:
-        readers = self._readers_of(*span_of(fill.base, fill.blocks))
+        readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, fill)]
         for reader, kept_up in zip(readers, await asyncio.gather(*(each.fill(fill) for each in readers)), strict=True):
             if not kept_up and reader in self._readers:
                 self._readers.remove(reader)
                 reader.fall_behind()
-        self._tell_progress()
 
     def _tell_progress(self) -> None:
         if time.monotonic() - self._progress_told_at > _RETRY_SECONDS:
@@ -133,9 +138,9 @@ class Delivery:
             for reader in self._readers:
                 reader.call.still_waiting(None)
 
-    def _readers_of(self, start: int, stop: int) -> list[Reader]:
-        found = [(each, self._finders[each].within(start, stop)) for each in self._readers if not each.is_finished]
-        return [reader for reader, rows in found if rows.stop > rows.start]
+    def _is_for(self, reader: Reader, fill: Fill) -> bool:
+        found = (self._finders[reader].within(*span_of(each.base, each.blocks)) for each in fill.extents)
+        return any(rows.stop > rows.start for rows in found)
 
     async def _persist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         """Try until it works, cannot work, or the workers have given up."""
@@ -150,3 +155,18 @@ class Delivery:
                 for reader in self._readers:
                     reader.call.still_waiting(error)
                 await asyncio.sleep(_RETRY_SECONDS)
+
+
+def _batches(trips: list[Trip]) -> Iterator[list[Trip]]:
+    """Small trips share a slot of the window, since waking eight workers costs more than copying them does."""
+    most = min(EXTENT_BLOCKS // 2, sum(len(trip.wanted) for trip in trips) // (4 * EXTENTS_AT_ONCE))
+    batch: list[Trip] = []
+    blocks = 0
+    for trip in trips:
+        if batch and blocks + len(trip.wanted) > most:
+            yield batch
+            batch, blocks = [], 0
+        batch.append(trip)
+        blocks += len(trip.wanted)
+    if batch:
+        yield batch

@@ -1,5 +1,7 @@
 """What a worker and its host's agent say to each other. A worker repeats it all to a new agent."""
 
+import msgspec
+
 from shardline.format.records import Attempt, Pin, Verdict
 from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.wire.messages import Failure, Message
@@ -88,12 +90,16 @@ class Plan(Message):
     pieces: bytes
 
 
-class Fill(Message):
+class Placed(msgspec.Struct, array_like=True):
     """These blocks of the segment at address `base` are in the window, checked, end to end from `offset`."""
 
     base: int
     blocks: list[int]
     offset: int
+
+
+class Fill(Message):
+    extents: list[Placed]
 
 
 class Filled(Message):

@@ -60,9 +60,12 @@ class Filling:
         self._window = window.mapped()
 
     def copy(self, fill: Fill) -> None:
-        copies = self._copies[self._finder.within(*span_of(fill.base, fill.blocks))]
-        for run, position in runs_of(fill.blocks):
-            copies.run_from(*span_of(fill.base, run), self._window.pointer + fill.offset + position * BLOCK_BYTES)
+        for extent in fill.extents:
+            rows = self._finder.within(*span_of(extent.base, extent.blocks))
+            if rows.stop > rows.start:
+                copies, memory = self._copies[rows], self._window.pointer + extent.offset
+                for run, position in runs_of(extent.blocks):
+                    copies.run_from(*span_of(extent.base, run), memory + position * BLOCK_BYTES)
 
     def finish(self) -> None:
         for slot, boxes in self._value_boxes:
