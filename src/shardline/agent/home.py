@@ -21,7 +21,7 @@ SPARE_BYTES = 64 * MIB
 """Held beyond a host's share, for the lots of homes that are lost."""
 _KEEP_SECONDS = 30.0
 _LOADING_SECONDS = 0.5
-_STORAGE_SILENT_SECONDS = 4 * QUEUED_SECONDS
+_STORAGE_SILENT_SECONDS = 6 * QUEUED_SECONDS
 
 _Key = tuple[Segment, tuple[int, ...]]
 

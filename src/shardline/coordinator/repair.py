@@ -24,6 +24,7 @@ _AWAY_SECONDS = 15.0
 """A node that is down for less is probably restarting, and its fragments are not rebuilt unless all margin is gone."""
 _READ_BYTES_PER_SECOND_IDLE, _READ_BYTES_PER_SECOND_BUSY = 400 * MIB, 32 * MIB
 """For each node that rebuilds. Never zero, or a job that saves back to back would never be repaired."""
+_BUSY_PAUSE_RATIO, _PAUSE_SECONDS_MAX = 4, 30.0
 _ROUND_SECONDS = 5.0
 _PAUSE_SECONDS = 0.5
 _RETRY_SECONDS = 5.0
@@ -46,6 +47,13 @@ def assign(
             assigned[index] = damaged[index] if damaged.get(index) in free else free[0]
             free.remove(assigned[index])
     return assigned
+
+
+def pause_after(size: int, seconds: float, is_store_busy: bool) -> float:
+    """A rate alone is no limit on a link that is slower still, so a busy store also gets a share of the time."""
+    if is_store_busy:
+        return max(size / _READ_BYTES_PER_SECOND_BUSY - seconds, min(_BUSY_PAUSE_RATIO * seconds, _PAUSE_SECONDS_MAX))
+    return size / _READ_BYTES_PER_SECOND_IDLE - seconds
 
 
 class Repair:
@@ -108,8 +116,7 @@ class Repair:
             except ShardlineError as error:
                 log.warning("%s could not rebuild a fragment of run %r: %s", node, fragment.save.run, error)
                 self._retry_at[fragment.segment.id, node] = time.monotonic() + _RETRY_SECONDS
-            rate = _READ_BYTES_PER_SECOND_BUSY if self._is_store_busy() else _READ_BYTES_PER_SECOND_IDLE
-            await asyncio.sleep(started + fragment.segment.size / rate - time.monotonic())
+            await asyncio.sleep(pause_after(fragment.segment.size, time.monotonic() - started, self._is_store_busy()))
         for state in self._fleet.up():
             if state.address == node:
                 await self._fleet.survey(state)
