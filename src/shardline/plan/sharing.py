@@ -155,17 +155,13 @@ def _cut_into_lots(shared: Runs, load: Ints, hosts: int) -> tuple[Runs, Ints, In
     position, loads = (np.concatenate([[0], np.cumsum(each)]) for each in (shared.stop - shared.start, load))
     count = hosts * int(np.clip(position[-1] // (hosts * EXTENT_BYTES), *_LOTS_PER_HOST))
     weight = position / position[-1] + loads / loads[-1]
-    # No request crosses a segment's edge, so each segment is cut evenly by itself and leaves no sliver.
-    bounds = np.append(weight[:-1][run_starts(shared.start // SEGMENT_BYTES)], weight[-1])
-    parts = np.maximum(np.round(np.diff(bounds) * count / weight[-1]), 1).astype(np.int64)
-    segment, part = expand(0 * parts, parts)
-    targets = np.append(bounds[segment] + np.diff(bounds)[segment] * part / parts[segment], weight[-1])
-    cuts = np.round(np.interp(targets, weight, position) / BLOCK_BYTES) * BLOCK_BYTES
+    cuts = np.round(np.interp(np.linspace(0, 2, count + 1), weight, position) / BLOCK_BYTES) * BLOCK_BYTES
     gaps = position[1:-1][shared.start[1:] != shared.stop[:-1]]
     edges = np.unique(np.concatenate([cuts.astype(np.int64), gaps]))
     stretch = np.searchsorted(position, edges[:-1], "right") - 1
     start = shared.start[stretch] + edges[:-1] - position[stretch]
-    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"))) - 1
+    # Runs stay in one lot across a gap if they can go in one request.
+    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SEGMENT_BYTES)) - 1
     return Runs(start, start + np.diff(edges)), number, np.diff(np.interp(edges, position, loads)).astype(np.int64)
 
 
