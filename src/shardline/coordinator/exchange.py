@@ -1,7 +1,6 @@
 """The one exchange of a restore: hosts say what they want, and learn the homes of what others want too."""
 
 import asyncio
-import os
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -10,7 +9,7 @@ import numpy as np
 
 from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
-from shardline.plan.sharing import Wants, share_by_hash, share_out
+from shardline.plan.sharing import Wants, share_out
 from shardline.wire.coordinator_api import Homes, Want
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
@@ -29,8 +28,7 @@ def answer(wants: Sequence[Want]) -> dict[int, Homes]:
     answers = {want.nonce: Homes(is_ready=True) for want in wants}
     if len(sharing) < 2:
         return answers
-    share = share_by_hash if os.environ.get("SHARDLINE_HOMES") == "hash" else share_out
-    lots, rows_by_host = share([unpack_table(Wants, want.runs) for want in sharing])
+    lots, rows_by_host = share_out([unpack_table(Wants, want.runs) for want in sharing])
     # Each lot has its own stand-ins, so the lots of a lost home go to different hosts.
     step = 1 + lots.number * 0x9E3779B1 % (len(sharing) - 1)
     others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_LOT, len(sharing)) - 1)) % (len(sharing) - 1) + 1

@@ -90,18 +90,6 @@ def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
     return Lots(runs.start, runs.stop, number, home[number], readers[number]), rows_by_host
 
 
-def share_by_hash(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
-    """The alternative, for comparison: every MiB has a home by its address alone, whoever wants it."""
-    wants, size = Wants.concatenate(hosts), 1 << 20
-    row, cell = expand(wants.start // size, -(-wants.stop // size) - wants.start // size)
-    cells, position = np.unique(cell, return_inverse=True)
-    stop = np.zeros(len(cells), np.int64)  # a real one would find the end of a segment in the manifest
-    np.maximum.at(stop, position, np.minimum(wants.stop[row], (cell + 1) * size))
-    home = (cells * 0.6180339887498949 % 1 * len(hosts)).astype(np.int64)
-    lots = Lots(cells * size, stop, np.arange(len(cells)), home, np.full(len(cells), len(hosts)))
-    return lots, [np.unique(_overlaps(each, lots)) for each in hosts]
-
-
 def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> list[Trip]:
     """Every host cuts a lot into the same extents, since it has all of the lot's rows."""
     (_, wanted), (row, in_lots) = _blocks_of(wants), _blocks_of(lots)
