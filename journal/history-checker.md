@@ -24,7 +24,7 @@ cd tests && ../.venv/bin/python -m history run --out /tmp/history    # 1,000 fau
 | skip | Skipped, never queued. | A save not skipped with one in flight, or skipped with none. |
 | errors | Faults cost time, never a right answer. | Any error but silence, a refused join, or a lost catalog after one was lost. |
 | heals | Whatever comes back catches up. | No commit and restore within 120 s of a burst of faults. At the end: a call that hangs, `tolerates` below 2, a damaged segment that a checkpoint needs, a listed checkpoint that does not restore (also with a node down), a server that crashed. |
-| works | | Fewer commits or restores than half the faults; or, while a fault is in force, than a tenth. |
+| works | | Fewer commits or restores than half the faults; or, while a fault is in force, than a tenth. Next to nothing passed from host to host. |
 
 ## Choices
 
@@ -81,8 +81,33 @@ to the six servers once; to single machines twice; two one-way partitions; four 
 destroyed, with its node and etcd member. 1,227 saves committed, 621 restores, no violation. After each cut to all, commits paused
 for under 4 s. With `fsync` removed from the nodes, one cut gave 73 `DataLossError`s.
 
+## The check repeated on 397772b
+
+After sharing between hosts, direct I/O and the turnstile, by somebody who wrote none of them. The long runs were each on one
+virtual machine with 8 cores, with partitions and full disks, and took under 5 minutes.
+
+| Run | Faults | Saves committed (during a fault) | Restores (during a fault) | Peers gone around | Violations |
+|---|---|---|---|---|---|
+| long, seed 1 | 1,025 | 2,724 (1,874) | 1,713 (1,035) | 86 | 0 |
+| long, seed 3 | 1,024 | 2,124 (1,389) | 1,777 (1,121) | 109 | 0 |
+| ten machines, 235 s | the same as above | 1,179 | 549 | 12 | 0 |
+| ten machines, no `fsync` | one power cut | 236 | 87 | | 20 `DataLossError`s, as it must |
+
+**The peer paths are exercised.** A restore succeeds without them too, so hosts now report what their agents serve, and too little is a
+violation. Seed 3 had this: 5.1 GB passed between hosts, 3.2 GB during a fault. Two bugs planted by hand, zeroed strips and
+zeroed blocks from a peer, were each caught as *bytes* in a run of 18 faults.
+
+**Changes to fault tests, reviewed.**
+- Leaving damaged files alone is as strict: all of the node's files still end up damaged.
+- Destroying what stays damaged is as strict for all that a checkpoint needs. It no longer notices a damaged file of a
+  retired save that was never deleted; the soak watches disk use.
+- The peer that was "forever loading" became "crawling" and "cut off from storage". That is **not as strict**: neither reaches the
+  bound on a home that keeps saying that it waits, which went from 10 s to 300 s. Put back, the old ailment failed the test at its
+  `timeout` of 120 s. With 600 s it passed, in 308 s.
+
 ## Not covered
 
 - A launch never tries a step twice. No `PerRank` values or bare arrays. No save has more than one segment for each host.
+- No peer sends damaged bytes or crawls. Only `test_sharing.py` has those.
 - Bits are flipped in fragments only, not in notes or catalog files. A catalog is never lost while a node's disk is in doubt.
 - On one machine `fsync` does nothing, as the disks are memory. Only separate machines test it.

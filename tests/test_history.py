@@ -99,10 +99,11 @@ def test_a_history_made_by_hand_is_judged_rightly(name: str) -> None:
 def test_a_store_that_does_too_little_fails() -> None:
     story = Story()
     for step in range(3, 13):
-        assert idleness(story.history)
+        assert len(idleness(story.history)) > 1
         story.save(0, step).ask().get(step)
-    assert not idleness(story.history)
-    assert idleness(story.add(*(record.Fault("kill", "node-0") for _ in range(10))).history)
+    assert [each.detail for each in idleness(story.history)] == ["only 0 kB from peers"]
+    assert not idleness(story.add(record.Passed("a", 10**6)).history)
+    assert len(idleness(story.add(*(record.Fault("kill", "node-0") for _ in range(10))).history)) == 3
 
 
 def test_words_give_away_their_save_and_their_place() -> None:

@@ -64,6 +64,7 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
     counts = figures(history)
     least = dict.fromkeys(["saves committed", "restores"], max(10, counts["faults"] // 2))
     least |= dict.fromkeys(["saves committed during a fault", "restores during a fault"], counts["faults"] // 10)
+    least |= {"kB from peers": 1000, "kB from peers during a fault": 100 * counts["faults"]}
     return [Violation("works", f"only {counts[name]} {name}") for name in least if counts[name] < least[name]]
 
 
@@ -89,6 +90,9 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
                 is_complete = restored[event.launch, event.number] == sizes[event.launch]
                 counts["restores"] += is_complete
                 counts["restores during a fault"] += is_complete and in_force > 0
+            case record.Passed():
+                counts["kB from peers"] += event.size // 1000
+                counts["kB from peers during a fault"] += event.size // 1000 if in_force else 0
             case record.Raised():
                 counts[f"ranks that raised: {event.error}"] += 1
     return counts

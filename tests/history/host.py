@@ -9,11 +9,14 @@ import threading
 import time
 import traceback
 
+import msgspec
+
 from history import record
 from history.content import State
 from history.record import SAVE_DEADLINE, STALL_LIMIT, Launch, Line
 from history.workload import RUNS
 from shardline import Checkpointer, NotFoundError, Save
+from shardline.wire.local import agent_traffic
 
 _PR_SET_CHILD_SUBREAPER = 36
 _TICK_SECONDS = 0.05
@@ -22,6 +25,7 @@ _FAILURES_BORNE = 3
 
 def serve(host: str, store: str, conductor: tuple[str, int]) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)  # so the detached agent is our child, and can be found
+    threading.Thread(target=_report_passing, args=(host, store, Line(conductor)), daemon=True).start()
     line, newest = Line(conductor), None
     while True:
         newest, launches = line.send(record.Poll(host, newest), tuple[int, list[Launch]])
@@ -36,6 +40,18 @@ def serve(host: str, store: str, conductor: tuple[str, int]) -> None:
             while os.waitpid(-1, os.WNOHANG)[0]:
                 pass
         time.sleep(2 * _TICK_SECONDS)
+
+
+def _report_passing(host: str, store: str, line: Line) -> None:
+    """Restores also succeed if no host serves another, and would then say nothing about the peer paths."""
+    before = 0
+    while True:
+        time.sleep(2 * _TICK_SECONDS)
+        with contextlib.suppress(OSError, msgspec.DecodeError):  # there is no agent just now
+            served = agent_traffic(store, host).bytes_out
+            if served > before:
+                line.send(record.Passed(host, served - before))
+            before = served
 
 
 class Stopwatch:

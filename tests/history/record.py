@@ -89,6 +89,13 @@ class Left(OfRank):
     pass
 
 
+class Passed(Event):
+    """What a host's agent has served to other hosts since it was last asked."""
+
+    host: str
+    size: int
+
+
 class Fault(Event):
     kind: str
     target: str
@@ -112,7 +119,8 @@ class Poll(Event):
     after: int | None
 
 
-Entry = Launch | Joined | Saving | Returned | Decided | Restoring | Restored | Raised | Left | Fault | Lifted | Stuck
+_Calls = Joined | Saving | Returned | Decided | Restoring | Restored | Raised | Left
+Entry = Launch | _Calls | Passed | Fault | Lifted | Stuck
 
 
 class Line:
