@@ -70,12 +70,17 @@ class Job:
         return status
 
     def check_restore(self, step: int) -> None:
-        for reader in self._launch(read_only=True):
-            with reader:
-                state = state_of(-1, reader.rank)
+        """All ranks at once: one that asks alone first waits for the others, to share its reading with them."""
+        readers = self._launch(read_only=True)
+
+        def check(rank: int) -> None:
+            with readers[rank] as reader:
+                state = state_of(-1, rank)
                 found = reader.restore(state)
-                if found != step or not np.array_equal(state["w"].data, state_of(step, reader.rank)["w"].data):
+                if found != step or not np.array_equal(state["w"].data, state_of(step, rank)["w"].data):
                     sys.exit(f"Step {step} was committed last, but step {found} or other bytes came back.")
+
+        on_every_rank(check)
 
     def close(self) -> None:
         for ckpt in self._ranks:
