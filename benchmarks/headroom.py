@@ -101,7 +101,7 @@ class Host:
             pass
         assert resolved.pin.checkpoint
         self.saved = SaveId(self.launch.id.run, resolved.pin.checkpoint.serial)
-        source = Source(self.services, self.saved, await self.look_up())
+        source = Source(self.services, self.saved, await self.look_up(), PATIENCE)
         assert len(await source.plan(RestoreId(self.launch.id, 0, self.world_size), self.ranks, lambda: None))
 
     async def look_up(self) -> list[Pieces]:

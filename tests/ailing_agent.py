@@ -14,6 +14,7 @@ from shardline.agent.home import Home
 from shardline.cli import main
 from shardline.storage.reader import SegmentReader
 from shardline.wire.connection import Connection
+from shardline.wire.messages import Queued
 from shardline.wire.peer_api import GetBlocks, Served
 
 ailment = sys.argv.pop(1)
@@ -45,6 +46,9 @@ async def serve_badly(home: Home, request: GetBlocks, connection: Any) -> None:
     print("asked for", "strips" if request.strips else "blocks", flush=True)
     if ailment in ("dead", "frozen"):
         os.kill(os.getpid(), signal.SIGKILL if ailment == "dead" else signal.SIGSTOP)
+    while ailment == "forever loading":
+        await connection.send(Queued())
+        await asyncio.sleep(0.2)
     if ailment == "crawling":
         connection.write = partial(trickle, connection.write)
     if ailment == "corrupting":

@@ -117,7 +117,9 @@ def test_storage_serves_each_block_once(saved: Cluster, layout: Callable[[int, i
 
 
 @pytest.mark.parametrize("layout", [copies, columns])
-@pytest.mark.parametrize("ailment", ["dead", "frozen", "crawling", "cut off from storage", "corrupting"])
+@pytest.mark.parametrize(
+    "ailment", ["dead", "frozen", "crawling", "forever loading", "cut off from storage", "corrupting"]
+)
 def test_an_ailing_peer_does_not_send_its_readers_to_storage(
     saved: Cluster, ailment: str, layout: Callable[[int, int], Shard]
 ) -> None:

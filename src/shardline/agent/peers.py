@@ -21,7 +21,6 @@ from shardline.wire.tasks import cancel_all, maybe_in_thread
 log = logging.getLogger(__name__)
 
 _SILENT_SECONDS_MIN = 2.0
-_QUEUED_SECONDS_MAX = 300.0
 _TIMES_TYPICAL = 6
 _BYTES_PER_STRIP = 32
 """What describing one is taken to cost."""
@@ -30,8 +29,10 @@ _BYTES_PER_STRIP = 32
 class Peers:
     """One restore's dealings with the other hosts. A peer that has let it down once is not asked again."""
 
-    def __init__(self, services: Services) -> None:
+    def __init__(self, services: Services, timeout: float) -> None:
         self._services = services
+        # However sure a home is of itself, there must be time left for its stand-ins and for storage.
+        self._queued_seconds_max = timeout / 4
         self._shunned: set[str] = set()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
@@ -84,8 +85,8 @@ class Peers:
             while not (await asyncio.wait([call], timeout=_SILENT_SECONDS_MIN / 4))[0]:
                 # Slow is relative: where all peers take seconds, the network or this host is to blame.
                 now, usual = time.monotonic(), _TIMES_TYPICAL * statistics.median(self._durations)
-                is_slow = now - last_heard > max(_SILENT_SECONDS_MIN, usual) or now - started > _QUEUED_SECONDS_MAX
-                if is_slow or home in self._shunned:
+                is_silent = now - last_heard > max(_SILENT_SECONDS_MIN, usual)
+                if is_silent or now - started > self._queued_seconds_max or home in self._shunned:
                     raise UnavailableError(f"no blocks after {now - started:.1f} s")
         finally:
             await cancel_all([call])

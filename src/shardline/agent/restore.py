@@ -34,10 +34,11 @@ _DATA_LOSS_TRIES = 5
 class Reader:
     """One worker's call to fill its arrays."""
 
-    def __init__(self, call: Call, rank: int, layout: bytes) -> None:
+    def __init__(self, call: Call, rank: int, layout: bytes, timeout: float) -> None:
         self.call = call
         self.rank = rank
         self.layout = layout
+        self.timeout = timeout
         self.is_finished = self.is_left_behind = False
         self.changed = Pulse()
         self.fills_sent = self.fills_copied = 0
@@ -94,7 +95,7 @@ class Delivery:
         ranks, wanted = [reader.rank for reader in self._readers], await self._send_plans(window)
         if not wanted:
             return
-        source = Source(self._services, self._save, wanted)
+        source = Source(self._services, self._save, wanted, min(reader.timeout for reader in self._readers))
         trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
         free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
 

@@ -134,7 +134,7 @@ class Conversation:
                         RestoreId(launch.id, ask.number, member.world_size),
                         SaveId(launch.id.run, ask.serial),
                     )
-                    self._reader = Reader(call, member.rank, ask.layout)
+                    self._reader = Reader(call, member.rank, ask.layout, ask.timeout)
                     await self._batches.read(launch, restore, save, self._reader)
                 case api.AskSteps():
                     await calls.list_steps(self._services, launch.id.run, call)

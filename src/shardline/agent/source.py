@@ -37,14 +37,14 @@ async def look_up(services: Services, save: SaveId, layouts: list[bytes]) -> lis
 
 
 class Source:
-    def __init__(self, services: Services, save: SaveId, wanted: list[Pieces]) -> None:
+    def __init__(self, services: Services, save: SaveId, wanted: list[Pieces], timeout: float) -> None:
         self._services = services
         self._save = save
         pieces = Pieces.concatenate(wanted)
         self._pieces = pieces[np.argsort(pieces.address, kind="stable")]
         self._finder = PieceFinder(self._pieces)
         self._wants = wants_of(self._pieces)
-        self._peers = Peers(services)
+        self._peers = Peers(services, timeout)
         self._nonce = secrets.randbits(63)
         self._homes = api.Homes(is_ready=False)
         self._lots = no_lots()

@@ -8,6 +8,7 @@ here: a standby that gets no answer posts a challenge, and takes over unless the
 import asyncio
 import contextlib
 import logging
+import threading
 import time
 from collections.abc import Callable, Mapping
 
@@ -34,7 +35,7 @@ class Mandate:
         self.writes = 0
         self._revision = revision
         self._newest_write = revision, _LEADER
-        self._ended = asyncio.Event()
+        self._ended = threading.Event()
 
     async def write(self, key: str, old_revision: int, value: bytes) -> int:
         """Return the new revision. If it cannot be known whether the write happened, the mandate ends."""
@@ -57,26 +58,36 @@ class Mandate:
 
     async def confirm(self) -> None:
         """Raise unless what this leader knows is still the newest."""
+        await in_thread(self._confirm)
+
+    async def defend(self, is_fit: Callable[[], bool]) -> None:
+        """Remove challenges while fit to lead, and return when the mandate has ended.
+
+        On a thread of its own: when thousands of hosts join at once, a turn of the event loop can take a second.
+        """
+        try:
+            await asyncio.to_thread(self._defend, is_fit)
+        finally:
+            self._ended.set()
+
+    def _confirm(self) -> None:
         revision, key = self._newest_write
-        leader = await in_thread(self.catalog.get, _LEADER)
-        written = await in_thread(self.catalog.get, key)  # a rollback can undo this and leave the leader key as it is
+        leader = self.catalog.get(_LEADER)
+        written = self.catalog.get(key)  # a rollback can undo this and leave the leader key as it is
         if leader is None or leader.revision != self._revision or written is None or written.revision < revision:
             self._ended.set()
         if self._ended.is_set():
             raise UnavailableError("this coordinator no longer leads")
 
-    async def defend(self, is_fit: Callable[[], bool]) -> None:
-        """Remove challenges while fit to lead, and return when the mandate has ended."""
+    def _defend(self, is_fit: Callable[[], bool]) -> None:
         confirmed = time.monotonic()
         while not self._ended.is_set() and time.monotonic() - confirmed < _CATALOG_SILENCE_SECONDS:
             with contextlib.suppress(UnavailableError):
-                await self.confirm()
+                self._confirm()
                 confirmed = time.monotonic()
-                challenge = await in_thread(self.catalog.get, _CHALLENGE)
-                if challenge and is_fit():
-                    await in_thread(self.catalog.transact, {_LEADER: self._revision}, {_CHALLENGE: None})
-            await asyncio.sleep(0 if self._ended.is_set() else _LOOK_SECONDS)
-        self._ended.set()
+                if self.catalog.get(_CHALLENGE) and is_fit():
+                    self.catalog.transact({_LEADER: self._revision}, {_CHALLENGE: None})
+            self._ended.wait(_LOOK_SECONDS)
 
 
 async def campaign(catalog: Catalog, client: Client, address: str) -> Mandate:

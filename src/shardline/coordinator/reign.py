@@ -179,7 +179,7 @@ class Reign:
 
     def _is_fit(self) -> bool:
         """A leader that reaches no node lets a standby try."""
-        last_contact = max([self._began, *(node.last_seen for node in self._fleet.nodes.values())])
+        last_contact = max([self._began, *(node.last_seen for node in list(self._fleet.nodes.values()))])
         return time.monotonic() - last_contact < _CUT_OFF_SECONDS
 
     def _session(self, launch: api.LaunchId) -> Session:

@@ -25,6 +25,7 @@ from shardline.wire.tasks import Background, Pulse, wait_for_event
 _TICK_SECONDS = 0.1
 _IDLE_SECONDS = 60.0
 _HOLD_SECONDS_MAX = 30.0
+_RANKS_LISTED_PER_SECOND = 10_000
 _LAST_RANKS_SECONDS = 0.5
 _LAST_SAVE_SECONDS = 10.0
 """How long a new launch waits for a save that all workers of the old one had staged."""
@@ -52,6 +53,7 @@ class Session:
         self._asked_steps: dict[int, int | None] = {}
         self._agents_heard = self._workers_heard = time.monotonic()
         self._is_known_to_hosts = False
+        self._absent_ranks, self._absent_until = "", 0.0
         self._has_news = asyncio.Event()
         self._changed = Pulse()
         if self._launch:
@@ -83,7 +85,7 @@ class Session:
             elif launch and launch.roster is not None and launch.roster == self._roster.digest:
                 told.admitted.append(member.nonce)
             elif launch and tell.asks_who_is_absent:
-                told.absent = told.absent or self._roster.absent(launch)
+                told.absent = self._absent(launch)
         if launch and not fenced:
             told.unknown_layouts = self.saves.hear(tell, launch)
         if tell.restores:
@@ -157,6 +159,13 @@ class Session:
             self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
             if spent := [each for each in numbers if are_gone or self._roster.have_finished_restore(each, launch)]:
                 await self._ledger.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
+
+    def _absent(self, launch: Launch) -> str:
+        """Listing the ranks takes longer the more there are, and so many more hosts ask. So reuse the answer."""
+        if time.monotonic() >= self._absent_until:
+            self._absent_ranks = self._roster.absent(launch)
+            self._absent_until = time.monotonic() + launch.world_size / _RANKS_LISTED_PER_SECOND
+        return self._absent_ranks
 
     def _why_fenced(self) -> str:
         launch = self._launch

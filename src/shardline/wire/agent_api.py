@@ -56,6 +56,7 @@ class Read(Ask):
     number: int
     serial: int
     layout: bytes
+    timeout: float
 
 
 class AskSteps(Ask):

@@ -22,6 +22,7 @@ Handler = Callable[[Any, Connection], Awaitable[Message | None]]
 """Returns the reply, or None if it has sent one itself, with a payload."""
 
 IDLE_SECONDS = 120.0
+_ACCEPTS_PER_TURN = 64
 
 
 def listen(address: str) -> socket.socket:
@@ -39,7 +40,7 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
             await serve_one(sock)
 
     listener.setblocking(False)
-    connections = Background()
+    connections, accepted = Background(), 0
     try:
         while True:
             try:
@@ -49,6 +50,8 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                 await asyncio.sleep(RETRY_SECONDS)
             else:
                 connections.spawn(serve_and_close(sock))
+                if (accepted := accepted + 1) % _ACCEPTS_PER_TURN == 0:
+                    await asyncio.sleep(0)  # a flood of new clients must not starve the work already under way
     finally:
         await connections.close()
 

@@ -8,6 +8,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple, Self, TypeVar
 
 from shardline.errors import InvalidInputError, NotFoundError, StagingError
@@ -187,7 +188,8 @@ class Checkpointer:
 
     def _fill(self, state: State, number: int, checkpoint: Checkpoint) -> None:
         filling = Filling(state, self.rank, self.world_size, checkpoint.world_size)
-        answers = self._link.ask(lambda call: api.Read(call, number, checkpoint.serial, filling.layout), self._timeout)
+        read = partial(api.Read, number=number, serial=checkpoint.serial, layout=filling.layout, timeout=self._timeout)
+        answers = self._link.ask(read, self._timeout)
         for content, window in answers:
             match content:
                 case api.Plan() if window:
