@@ -1,0 +1,50 @@
+# What limited saves and restores, in the order found
+
+Single runs of `shardline bench` on one 32-core VM unless it says otherwise. They guided the work; `docs/performance.md` has the final figures.
+
+## 1. The page cache
+
+The baseline's nodes spent 34 CPU seconds to store 6.4 GB. Twelve threads on 8 MiB files, on a busy machine:
+
+| CPU seconds a GB | Buffered | O_DIRECT |
+|---|---|---|
+| Write and fsync | 3.96 | 0.20 |
+| Cold read, 1 MiB | 0.82 | 0.14 |
+
+Fresh pages are dear on a VM, and storage serves each block once, so a cache buys nothing. Nodes now go past it, and that save costs them 7 to 9 s. The
+commit did **not** get shorter (3.6 to 4.6 s), so something else limits it; that is not yet found.
+
+## 2. Hundreds of transfers on one link
+
+With links capped at 50 Mbit/s, a save from 128 hosts **failed**: `python benchmarks/capped.py --mbit 50 --writers 1024 --readers 1536 --gib 0.75`.
+Every put was under way at once, some heard nothing for 30 s, and the agents concluded that the nodes were dead. Uncapped loopback had hidden it.
+
+Longer timeouts would also be longer waits for real failures. Instead a node admits twelve transfers at a time, in order, and tells the others that they
+are queued. A client that stalls loses its turn. Readers ask a spare node only once half of the answers have come, or if a node has said
+nothing at all. The same command then committed at 95% of the links' rate and restored at 84%, reading 1.001 times the checkpoint.
+
+## 3. A request for each run of blocks
+
+Sharing first made a small restore *slower* than the baseline: 13.0 s against 9.9 for 4 GiB onto 24 workers. It cuts runs where shared and unshared blocks
+alternate, which made 49,000 requests, at about a millisecond of a node's Python each. Now a request names any 64 blocks of a segment: 5,020 requests, and 3.9 s.
+
+## 4. The experts' restore, which is not really solved
+
+With 100,000 tensors, the restore on 3,072 took 42.6 s against a target of 40. 384 agents share 32 cores, and each makes 860 requests of about 150 kB to
+over 300 peers. On the dense restore, 55% of all samples were in the interpreter and under 3% in copying.
+
+| Tried | Restore, s | Kept |
+|---|---|---|
+| No Python object for each tensor of a page | 39.8 | yes |
+| Small extents handed to the workers in batches (db45525) | 41.0, 38.7 | yes, for its fewer messages; no gain beyond the noise |
+| uvloop | 42.0 | no |
+| Lots cut evenly within each segment, for fewer of them (9b695b5) | 39.7, and the busiest server went from 1.5 to 1.73 | no |
+
+What is left is the number of requests and connections. One request for all lots of a home would be the next thing to try. On a real cluster each agent
+has a machine to itself, and its share is 2 CPU seconds.
+
+## 5. 16,384 writers deposed the leader
+
+At eight times the full count the coordinators took the lead from each other every ten seconds, and no launch finished joining. Two causes. Naming the ranks still
+absent, for the error of a join that times out, was done anew for every host: quadratic. And the leader answered challenges from its event loop, in five steps,
+while one turn of that loop can take a second when 3,072 hosts connect at once. The list is now reused and the defence has its own thread.
