@@ -72,15 +72,11 @@ class Job:
     def check_restore(self, step: int) -> None:
         """All ranks at once: one that asks alone first waits for the others, to share its reading with them."""
         readers = self._launch(read_only=True)
-
-        def check(rank: int) -> None:
-            with readers[rank] as reader:
-                state = state_of(-1, rank)
-                found = reader.restore(state)
-                if found != step or not np.array_equal(state["w"].data, state_of(step, rank)["w"].data):
-                    sys.exit(f"Step {step} was committed last, but step {found} or other bytes came back.")
-
-        on_every_rank(check)
+        states = [state_of(-1, rank) for rank in range(RANKS)]  # not in the threads, whose heaps would keep them
+        for rank, found in enumerate(on_every_rank(lambda rank: readers[rank].restore(states[rank]))):
+            readers[rank].close()
+            if found != step or not np.array_equal(states[rank]["w"].data, state_of(step, rank)["w"].data):
+                sys.exit(f"Step {step} was committed last, but step {found} or other bytes came back.")
 
     def close(self) -> None:
         for ckpt in self._ranks:
