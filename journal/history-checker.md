@@ -103,7 +103,7 @@ zeroed blocks from a peer, were each caught as *bytes* in a run of 18 faults.
   retired save that was never deleted; the soak watches disk use.
 - The peer that was "forever loading" became "crawling" and "cut off from storage". That is **not as strict**: neither reaches the
   bound on a home that keeps saying that it waits, which went from 10 s to 300 s. Put back, the old ailment failed the test at its
-  `timeout` of 120 s. With 600 s it passed, in 308 s.
+  `timeout` of 120 s. With 600 s it passed, in 308 s. The bound was then tied to `timeout` (074d9ea), after the runs above.
 
 ## Not covered
 

@@ -6,7 +6,7 @@
 a new launch after every fourth. Every third save is disturbed: a node, etcd member or agent killed, any server or an
 agent paused, a skip, a rank lost, a deadline missed, the leader deposed. A restart would hide a leak, so the processes
 whose memory is measured are only ever paused. It fails if the median of the last quarter exceeds that of the second by
-5% and a little noise. It takes 12 to 13 minutes.
+5% and a little noise. It takes 6 to 9 minutes.
 
 Medians of quarters 2 and 4. Only the saves that lacked a rank failed: 936 committed on SQLite, and 939 on etcd.
 
@@ -33,3 +33,33 @@ so the soak now fills the log first.
 rare full collection freed it. Deposing a coordinator 20 times showed up to 970 MB mapped, nearly all untouched. The
 jump in resident memory was probably the kernel turning each buffer's one touched page into a huge one; that was not
 observed directly. A coordinator now collects when it stops leading. The table is from before this fix.
+
+## Repeated on 397772b: SQLite passes, and etcd still fails
+
+On virtual machines with 4 cores. 936 saves committed on SQLite in 379 s, and 939 on etcd in 491 s. Quarters 2 and 4:
+
+| | SQLite | etcd |
+|---|---|---|
+| agent: MB, descriptors | 77.1 to 77.5, 24 to 24 | 73.8 to 74.2, 24 to 24 |
+| node | 85.1 to 86.1, 23 to 23 | 87.0 to 88.1, 25 to 25 |
+| coordinator | 59.8 to 60.0, 34 to 34 | 59.4 to 59.8, 31 to 32 |
+| etcd member | | **188.8 to 201.8**, 29 to 29 |
+| each node's disk, MB | 6.4 to 6.4 | 6.4 to 6.4 |
+| the catalog's database, MB | 4.2 to 4.2 | **5.1 to 6.2** |
+
+The coordinator's fix holds. Both figures in bold are etcd's own, and both failed again in a run made to find out why. The
+database is flattening (1.2, 5.1, 5.9, 6.2): a minute of history is a long time in so short a run. The memory is not explained.
+The target of Go's collector rose steadily from 111 to 144 MB, so it is live data and not only the collector's swing.
+
+| Tried, but not adopted here | Runs | Database, MB | Member's memory, MB |
+|---|---|---|---|
+| `GOGC=25` | 3 | still fails | 123 to 132, 124 to 134, 127 to 133: two fail |
+| that, and 10 s of history | 2 | 1.7 to 1.7, 1.3 to 1.5 | 127 to 125, 123 to 129: both within the limit |
+
+**Filling the log does not hide the first bug.** With an hour of history put back, the database went from 6.4 to 17.7 MB and the soak
+failed. It does loosen the check of a member's memory, since 5% of more is more: with all of the old settings, 290 to 304 MB passed.
+
+**The soak's ranks now restore at once.** One by one, each waited 1.5 s for hosts to share with, and a run would have taken half an
+hour. In the runs above their arrays were made in threads. That left the workers' memory anywhere from 85 to 122 MB, and failed
+that line in three of the ten runs, one of them in the table's last row. They are now made in the main thread, which gave 57 to 59 MB
+over 96 saves. No full run has been made since.
