@@ -33,7 +33,7 @@ STATUS_SECONDS = 0.25
 ETCD_OPTIONS = (
     "--pre-vote=true",
     "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=1m",  # nothing reads history, and each change keeps a whole record in it
+    "--auto-compaction-retention=10s",  # nothing reads history, and each change keeps a whole record in it
     "--snapshot-count=1000",  # bounds the log that a member holds in memory, and that a new one replays
     "--max-wals=2",
     "--strict-reconfig-check=false",  # it bars new members for 5 s after a start; we prove a quorum
@@ -90,7 +90,8 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Mem
         verdict, cluster = _await_turn(data_dir, me, others)
         argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND)
         if verdict is not Verdict.REJOIN or _earn_vote(argv, data_dir, me, others):
-            os.execv(binary, [*argv, f"--data-dir={data_dir}"])
+            # Left to itself, Go lets the heap swing to twice what is live.
+            os.execve(binary, [*argv, f"--data-dir={data_dir}"], {"GOGC": "25"} | dict(os.environ))
 
 
 def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding: bool) -> list[str]:
