@@ -74,7 +74,7 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
     faults = Faults(roles, conductor, supervisor, walls, disks)
     with supervisor.running():
         is_working, bursts = conductor.start(), itertools.count()
-        while is_working and (faults.count < count or (faults.count < 4 * count and _lacks_only_peers(conductor))):
+        while is_working and faults.count < count:
             is_working = faults.burst(f"{seed} {next(bursts)}", kinds.split(","))
             if stop_at and any(each.promise == stop_at for each in check(conductor.history[:])):
                 return
@@ -135,12 +135,6 @@ def judge(records: list[Path]) -> None:
             print(f"VIOLATED {promise}: {violation.detail}")
     print(f"{len(violations):7} violations")
     raise typer.Exit(bool(violations))
-
-
-def _lacks_only_peers(conductor: Conductor) -> bool:
-    """A few restores may by chance share little. More faults then follow, each raising what must be shared."""
-    shortfalls = [each.detail for each in idleness(conductor.history[:])]
-    return len(shortfalls) == 1 and shortfalls[0].endswith("from peers during a fault")
 
 
 def _spread(machines: str, etcd: bool) -> Roles:
