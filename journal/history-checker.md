@@ -111,3 +111,8 @@ zeroed blocks from a peer, were each caught as *bytes* in a run of 18 faults.
 - No peer sends damaged bytes or crawls. Only `test_sharing.py` has those.
 - Bits are flipped in fragments only, not in notes or catalog files. A catalog is never lost while a node's disk is in doubt.
 - On one machine `fsync` does nothing, as the disks are memory. Only separate machines test it.
+
+**The short run was too short for its floor on sharing.** It failed once, with 2,167 kB from peers during 27 faults against a floor of 2,700 and
+no promise broken. The record explains it: about half of the restores that fell within faults had a single host, and most others were of
+1 MB or had a host that was dead or cut off. Adding faults until the floor was met (917a927) was rejected in review, as that is running until it
+passes. The run now has a fixed 75 faults for 25, on the same seed and with the same floors for each fault, and is judged once.

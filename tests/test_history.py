@@ -128,7 +128,7 @@ def run_checker(folder: Path, *options: str) -> subprocess.CompletedProcess[str]
 
 @pytest.mark.parametrize("catalog", ["sqlite", "etcd"])
 def test_the_promises_hold_under_random_faults(tmp_path: Path, catalog: str) -> None:
-    result = run_checker(tmp_path, "--catalogs", catalog, "--faults", "25")
+    result = run_checker(tmp_path, "--catalogs", catalog, "--faults", "75")
     assert result.returncode == 0, result.stdout
 
 
