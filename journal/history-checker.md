@@ -116,3 +116,9 @@ zeroed blocks from a peer, were each caught as *bytes* in a run of 18 faults.
 no promise broken. The record explains it: about half of the restores that fell within faults had a single host, and most others were of
 1 MB or had a host that was dead or cut off. Adding faults until the floor was met (917a927) was rejected in review, as that is running until it
 passes. The run now has a fixed 75 faults for 25, on the same seed and with the same floors for each fault, and is judged once.
+
+**The check repeated on f1d4a38**, after the coordinator began to defend its lead on a thread, a waiting peer was believed for a quarter of the
+timeout, and etcd kept ten seconds of history. Each run was made once, and none had a violation. Long, seed 1: 1,026 faults, 2,689 saves committed
+(1,872 during a fault), 1,858 restores (1,104). Long, seed 3: 1,024 faults, 2,607 saves (1,724), 1,857 restores (1,115). Ten machines, 225 s, the same
+faults as above: 954 saves, 463 restores. That is a fifth fewer saves than on 397772b in 235 s, and the cause was not looked for. With seed 1, one
+damaged fragment was never mended; its segment was destroyed, and no checkpoint missed it. The run without `fsync` was not repeated.
