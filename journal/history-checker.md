@@ -113,9 +113,10 @@ zeroed blocks from a peer, were each caught as *bytes* in a run of 18 faults.
 - On one machine `fsync` does nothing, as the disks are memory. Only separate machines test it.
 
 **The short run was too short for its floor on sharing.** It failed once, with 2,167 kB from peers during 27 faults against a floor of 2,700 and
-no promise broken. The record explains it: about half of the restores that fell within faults had a single host, and most others were of
+no promise broken. The record mostly explains it: seven of the ten restores that fell within faults had a single host, and others were of
 1 MB or had a host that was dead or cut off. Adding faults until the floor was met (917a927) was rejected in review, as that is running until it
-passes. The run now has a fixed 75 faults for 25, on the same seed and with the same floors for each fault, and is judged once.
+passes. The run now has a fixed 75 faults for 25, on the same seed and with the same floors for each fault, and is judged once. Review accepted that, noting that a
+longer run can average away an early lapse, and that two restores with reachable hosts shared nothing, probably for their small size.
 
 **The check repeated on f1d4a38**, after the coordinator began to defend its lead on a thread, a waiting peer was believed for a quarter of the
 timeout, and etcd kept ten seconds of history. Each run was made once, and none had a violation. Long, seed 1: 1,026 faults, 2,689 saves committed

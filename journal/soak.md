@@ -63,3 +63,17 @@ failed. It does loosen the check of a member's memory, since 5% of more is more:
 hour. In the runs above their arrays were made in threads. That left the workers' memory anywhere from 85 to 122 MB, and failed
 that line in three of the ten runs, one of them in the table's last row. They are now made in the main thread, which gave 57 to 59 MB
 over 96 saves. No full run has been made since.
+
+## Repeated on f1d4a38: SQLite passes, and etcd fails in two ways
+
+With `GOGC=25` and 10 s of history adopted, on one 32-core machine beside the test suite. SQLite: 936 committed in 478 s, and everything level.
+
+On etcd the database is now flat (1.3 MB), and our own processes that lived are level. But:
+
+- **A member's memory still grows:** 124.7, 128.2, 132.7 MB in quarters 2 to 4. The two runs that passed with these settings were not enough to go by.
+- **A coordinator died early in the run, and the cause is not known.** The soak removes its logs when it ends. The other coordinator carried on, but the ten
+  saves that then froze the leader had no standby, and failed. This is the second unexplained exit; the history checker saw the first, with nothing in
+  the log. One lead: the command line library exits silently on a broken pipe, so an `EPIPE` that escaped would look just like that.
+- The soak did not flag that death, since a dead process is level. It should fail on one, and keep its logs.
+
+Since its ranks restore at once, it also no longer covers a lone rank that gives up waiting to share.
