@@ -89,7 +89,7 @@ class Host:
 
     async def save(self, step: int) -> None:
         for worker, layout in zip(self.workers, self.layouts, strict=True):
-            staged = api.Staged(Attempt(step, 0), layout, bytes(8 * TENSORS), time.monotonic() + PATIENCE, False)
+            staged = api.Staged(Attempt(step, 0), layout, bytes(8 * TENSORS), time.monotonic() + PATIENCE, False, 0)
             self.launch.stage(worker, Staging(self.link, staged, self.arena))
         for _ in self.workers:
             verdict = (await self._next(api.Decided)).verdict

@@ -13,6 +13,7 @@ import logging
 import os
 import random
 import secrets
+import shutil
 import signal
 import statistics
 import sys
@@ -189,6 +190,8 @@ def fill_log(member: str) -> None:
 
 
 def measure(local: LocalStore, catalog: Catalog) -> dict[tuple[str, str], float]:
+    if dead := local.reap():  # whatever was killed has been started again, and the dead are level for ever
+        sys.exit(f"These ended by themselves, with these statuses: {dead}")
     servers = [each for each in local.processes if each.role == "coordinator" or each.name[-1] == "0"]
     pids = {"workers": os.getpid(), "agent": first_agent(local)} | {each.name: each.pid for each in servers}
     sample = {("catalog", "records, kB"): sum(len(entry.value) for entry in catalog.scan("").values()) / 1e3}
@@ -251,8 +254,9 @@ def main() -> None:
     parser.add_argument("--etcd", type=int, default=0, help="how many members; without it, the catalog is SQLite")
     options = parser.parse_args()
     logging.getLogger("shardline").setLevel(logging.ERROR)
+    folder = Path(tempfile.mkdtemp(prefix="shardline-soak-"))
+    print(f"The logs are in {folder}, and stay there if this fails.")
     with contextlib.ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="shardline-soak-")))
         local = stack.enter_context(LocalStore(folder, etcd=options.etcd))
         os.environ.update(local.env, SHARDLINE_LOG_DIR=str(folder / "logs"))
         for host in HOSTS:
@@ -268,6 +272,7 @@ def main() -> None:
         print(f"{options.saves} saves in {time.monotonic() - started:.0f} s")
     if not report(samples):
         sys.exit("Something does not level off.")
+    shutil.rmtree(folder)
 
 
 if __name__ == "__main__":

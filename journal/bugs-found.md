@@ -10,6 +10,7 @@ messages back; the history checker and the soak have their own entries, with wha
 | A new leader showed a commit with one witness. | It gave inherited notes only 3 s to reach the nodes. | Wait for them (cd0f163). |
 | Two crawling nodes made a save miss its deadline. | Stragglers were left out only while k+1 others were done. | Narrow the stripe around them (bf3f116). |
 | After thousands of skips against a paused agent, every later save failed. | The worker had reconnected, and still counted as departed. | cf800c8 |
+| With two copies, a read waited for ever on a node that said it was queued. Found by reading, then reproduced. | A node was slow only against the others that had answered, and there were none. | A queue of 10 s counts as slow. |
 
 ## One that cannot be fixed whole
 
@@ -20,3 +21,7 @@ What the store sees is exactly what it sees when rank 1 *never* made the first c
 stays one try behind for ever. Numbering tries by calls alone closes the first case and breaks the second. Failing the doubtful try only moves the
 doubt to the next. A trainer's state at one step of one launch does not change, so we keep the rule, state it in `docs/promises.md`, and
 use the evidence that there is: when a try has such a rank, copies that differ fail it, where they would otherwise give a warning.
+
+That left out a fully sharded state with no plain values. But there is one real way for a step to get a second state within a launch: a
+rollback, and a rollback is a `restore`. So each rank now says how many restores it had made when it staged, and such a try fails if the counts
+differ. `test_a_late_rank_s_state_is_not_mixed_with_one_that_the_others_reached_after_a_rollback` commits the blend without that.

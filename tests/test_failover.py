@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, eventually, in_background, outcome_of, tensor_of
 from proxy import GET, PUT, TRANSACTION, before_etcd, before_nodes, holding
 
-from shardline import Outcome, UnavailableError
+from shardline import InvalidInputError, Outcome, UnavailableError
 from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election import campaign
 from shardline.coordinator.reign import Reign, Settings
@@ -160,3 +161,11 @@ def test_a_deposed_leader_does_not_fence_a_launch_that_only_its_successor_knows(
         catalog = cluster.closing(SqliteCatalog(coordinator.dir / "catalog.sqlite"))
         client = cluster.closing(Client(cluster.token))
         asyncio.run(ask_just_after_it_is_deposed(catalog, client, f"127.0.0.1:{coordinator.port}"))
+
+
+def test_a_candidate_outlives_whatever_the_catalog_answers(tmp_path: Path) -> None:
+    with contextlib.closing(SqliteCatalog(tmp_path / "catalog")) as catalog:
+        surprises = [KeyError("etcdserver"), InvalidInputError("refused"), BrokenPipeError(), None]
+        with mock.patch.object(catalog, "get", side_effect=surprises):
+            asyncio.run(campaign(catalog, Client("token"), "here:1"))
+        assert catalog.get("leader")

@@ -1,19 +1,29 @@
+import asyncio
+import contextlib
 import os
 import random
 import socket
 from pathlib import Path
 
 import pytest
-from harness import Cluster
+from harness import PATIENCE, Cluster
 
 from shardline import AuthenticationError, DataLossError, NotFoundError, VersionError
 from shardline.errors import DiskError
 from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
+from shardline.limits import BLOCK_BYTES
 from shardline.node.disk import Disk
+from shardline.node.turnstile import reassuring
+from shardline.storage.reader import SegmentReader
 from shardline.wire import handshake, operator
-from shardline.wire.coordinator_api import GetStatus, Status
-from shardline.wire.node_api import Fragment
+from shardline.wire.client import Client
+from shardline.wire.connection import Connection
+from shardline.wire.coordinator_api import GetStatus, Placement, Status
+from shardline.wire.messages import Done
+from shardline.wire.node_api import Fragment, GetRecords
+from shardline.wire.server import serve
+from shardline.wire.tasks import Background
 
 
 def fragment_of(serial: int) -> tuple[Fragment, memoryview]:
@@ -59,6 +69,33 @@ def test_a_failed_fsync_is_never_acknowledged_or_listed(
     with pytest.raises(DiskError, match="Input/output"):
         disk.put(*fragment_of(1))
     assert held(disk) == set()
+
+
+def test_a_node_that_queues_a_read_for_ever_is_read_around() -> None:
+    fragment, records = fragment_of(1)
+    out = memoryview(bytearray(fragment.segment.size))
+
+    async def stuck(_: GetRecords, connection: Connection) -> None:
+        async with reassuring(connection):
+            await asyncio.Event().wait()
+
+    async def well(_: GetRecords, connection: Connection) -> None:
+        await connection.send(Done(), records)
+
+    async def read() -> None:
+        nodes, holders = Background(), []
+        for index, handler in ((1, stuck), (0, well)):
+            listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+            nodes.spawn(serve(listener, "token", GetRecords, handler))
+            holders.append((index, f"127.0.0.1:{listener.getsockname()[1]}"))
+        with contextlib.closing(Client("token")) as client:
+            async with asyncio.timeout(PATIENCE):
+                await SegmentReader(client).read_whole(fragment.save, Placement(fragment.segment, holders), out)
+        await nodes.close()
+
+    with contextlib.ExitStack() as stack:
+        asyncio.run(read())
+    assert out[:BLOCK_BYTES] == records[:BLOCK_BYTES]
 
 
 def test_a_fragment_damaged_on_its_way_is_refused(tmp_path: Path) -> None:

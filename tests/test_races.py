@@ -176,6 +176,18 @@ def test_a_late_rank_s_first_try_is_not_mixed_with_the_others_second(cluster: Cl
     cluster.assert_restores("run", 1)
 
 
+def test_a_late_rank_s_state_is_not_mixed_with_one_that_the_others_reached_after_a_rollback(healthy: Cluster) -> None:
+    with healthy.launch("rolled-back", 2, hosts=1, save_deadline=10) as job:
+        job.commit(1)
+        assert "rank 1" in outcome_of(job.begin(2, tensor_of(666), ranks=[0])).reason
+        assert job.ranks[1].steps() == [1]  # this answer comes behind the news of the abort
+        assert job.ranks[0].restore({}) == 1
+        assert "restores" in outcome_of(job.begin(2, ranks=[0]) + job.begin(2, tensor_of(666), ranks=[1])).reason
+        assert job.ranks[1].restore({}) == 1
+        job.commit(2)
+    healthy.assert_restores("rolled-back", 2)
+
+
 def test_after_a_rollback_from_200_to_100_a_commit_of_120_is_the_latest(healthy: Cluster) -> None:
     with healthy.launch("rollback", 2) as job:
         job.commit(100)

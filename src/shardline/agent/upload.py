@@ -54,8 +54,9 @@ class PendingSave:
 
     def describe(self) -> HostSave:
         late = sum(staging.staged.late for staging in self.stagings.values())
-        digest = None if self.packing is None else self.packing.digest
-        return HostSave(self.attempt, list(self.stagings), self.deadline - time.monotonic(), late, digest, self.report)
+        restores = {staging.staged.restores_done for staging in self.stagings.values()}
+        digest, seconds = None if self.packing is None else self.packing.digest, self.deadline - time.monotonic()
+        return HostSave(self.attempt, list(self.stagings), seconds, late, restores, digest, self.report)
 
 
 class Uploader:

@@ -1,7 +1,6 @@
 """What several verbs share."""
 
 import asyncio
-import contextlib
 import faulthandler
 import logging
 import resource
@@ -12,6 +11,8 @@ from typing import Annotated, Any
 import typer
 
 from shardline.wire.config import parse_address
+
+log = logging.getLogger(__name__)
 
 Store = Annotated[str, typer.Option(envvar="SHARDLINE_STORE", help="The coordinators: shardline://host:port,...")]
 Listen = Annotated[str, typer.Option(help="The host:port to listen on.")]
@@ -32,5 +33,11 @@ def run_server(main: Coroutine[Any, Any, None]) -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with contextlib.suppress(KeyboardInterrupt):
+    # Left to itself, the command line library would exit on an interrupt or a broken pipe without a word.
+    try:
         asyncio.run(main)
+    except KeyboardInterrupt:
+        log.info("Interrupted")
+    except BrokenPipeError:
+        log.exception("The server has failed")
+        raise

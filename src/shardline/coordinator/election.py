@@ -99,9 +99,9 @@ async def campaign(catalog: Catalog, client: Client, address: str) -> Mandate:
             claim = {_LEADER: address.encode(), _CHALLENGE: None}
             if expect and (revision := await in_thread(catalog.transact, expect, claim)):
                 return Mandate(catalog, revision)
-        except UnavailableError as error:
+        except Exception as error:  # whatever the catalog answers, a standby is of more use alive
             if last_trouble != str(error):
-                log.warning("The catalog is unavailable: %s", error)
+                log.warning("The catalog is unavailable: %s", error, exc_info=not isinstance(error, ShardlineError))
             last_trouble = str(error)
         await asyncio.sleep(_LOOK_SECONDS)
 

@@ -21,6 +21,7 @@ class Gathering:
         self._world_size = world_size
         self._late_until: float | None = now + _LATE_SECONDS
         self._staged: set[int] = set()
+        self._restores_done: set[int] = set()
         self._hosts: dict[bytes, list[int]] = {}
         """Ranks by the digest of their host's layout, which names the host whichever agent serves it."""
         self._host_of: dict[int, bytes] = {}
@@ -30,6 +31,11 @@ class Gathering:
         self.deadline = min(self.deadline, now + save.seconds_left)
         self._staged.update(save.ranks)
         self.has_latecomers |= save.latecomers > 0
+        self._restores_done |= save.restores_done
+        if self.has_latecomers and len(self._restores_done) > 1:
+            # A step's state changes only by a rollback, so this is how a late first try shows among second ones.
+            reason = "Some ranks missed an earlier try at this step, and have not made the same restores as the others."
+            self.refusal = self.refusal or Verdict(self.attempt, "failed", reason)
         if save.latecomers < len(save.ranks):
             self.expect_everyone()
         digest = save.layout_digest

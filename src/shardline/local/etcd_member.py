@@ -34,7 +34,8 @@ ETCD_OPTIONS = (
     "--pre-vote=true",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=10s",  # nothing reads history, and each change keeps a whole record in it
-    "--snapshot-count=1000",  # bounds the log that a member holds in memory, and that a new one replays
+    # Each snapshot is a chance to trim the log in memory, which etcd lets pass for 30 s after a member has rejoined.
+    "--snapshot-count=100",
     "--max-wals=2",
     "--strict-reconfig-check=false",  # it bars new members for 5 s after a start; we prove a quorum
     "--logger=zap",

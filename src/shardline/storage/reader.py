@@ -21,6 +21,7 @@ from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
 EXTENTS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 0.5
 _SILENT_SECONDS = 3.0
+_QUEUED_SECONDS_MAX = 10.0
 _SHUN_SECONDS = 10.0
 
 
@@ -117,12 +118,14 @@ class _Fetch:
             done, _ = await asyncio.wait(
                 self._pending.values(), timeout=patience or _SILENT_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
-            # Until half have come there is nothing to call slow against, and only utter silence counts.
+            # Until half have come there is nothing to call slow against, and only silence or a long queue counts.
             if len(self.records) > arrived and 2 * len(self.records) >= enough:
                 patience = max(_STRAGGLER_SECONDS_MIN, 2 * (time.monotonic() - started))
-            elif not done and (laggards := self._pending.keys() if patience else self._pending.keys() & self._unheard):
-                spares += 1
-                self._laggards.update(self.sources[index] for index in laggards)
+            elif not done:
+                is_overdue = patience or time.monotonic() - started > _QUEUED_SECONDS_MAX
+                if laggards := self._pending.keys() if is_overdue else self._pending.keys() & self._unheard:
+                    spares += 1
+                    self._laggards.update(self.sources[index] for index in laggards)
         return True
 
     async def close(self) -> set[str]:

@@ -21,6 +21,7 @@ class Staged(Message):
     deadline: float
     """On the host's monotonic clock."""
     late: bool
+    restores_done: int
     repeated: bool = False
     """An earlier agent was given it too, and may have reported it."""
 

@@ -53,6 +53,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     seconds_left: float
     latecomers: int
     """How many of them missed the attempt before. They may be alone in this one."""
+    restores_done: set[int]
+    """How many restores they had made when they staged it."""
     layout_digest: bytes | None = None
     """Given once every worker on the host has staged."""
     report: Report | None = None

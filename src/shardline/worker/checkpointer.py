@@ -130,7 +130,8 @@ class Checkpointer:
             return self._refuse(save, attempt, "failed", reason)
         deadline = started + self._save_deadline
         self._in_flight = _InFlight(attempt, save, deadline)
-        self._link.stage(api.Staged(attempt, copied.layout, copied.samples, deadline, is_late), copied.arena)
+        staged = api.Staged(attempt, copied.layout, copied.samples, deadline, is_late, self._member.restores_done)
+        self._link.stage(staged, copied.arena)
         return save
 
     def restore(self, state: State, step: int | None = None) -> int | None:
