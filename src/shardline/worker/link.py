@@ -113,6 +113,7 @@ class AgentLink:
             self._hang_up()
         self._thread.join()
         self._staged = None
+        del self._on_verdict  # a cycle with our owner, which would keep both until Python's next full collection
 
     def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
         """Only to the agent that sent the fill. Its successor would take it as leave to overwrite one of its own."""
