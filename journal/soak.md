@@ -77,3 +77,22 @@ On etcd the database is now flat (1.3 MB), and our own processes that lived are 
 - The soak did not flag that death, since a dead process is level. It should fail on one, and keep its logs.
 
 Since its ranks restore at once, it also no longer covers a lone rank that gives up waiting to share.
+
+## The member's memory, explained
+
+A heap profile of the member showed the Raft log: new entries came, and the old ones never went. Its log said why: `skip compaction since there is an
+inflight snapshot`. etcd trims its log only when it takes a snapshot, and not for 30 s after it has sent one to a member. Every restart of ours is a rejoin, so with
+a kill every 40 s and a snapshot every 1,000 writes, a run had three chances and often missed all. It was a real leak for as long as members keep restarting. I had
+blamed Go's collector, and then a connection for each call. Members now take a snapshot every 100 writes.
+
+| Six runs of each | Member's memory, quarter 4 over 2 | Workers' memory, MB more | Failed |
+|---|---|---|---|
+| A snapshot every 1,000 | +2.0 to +5.0% | not kept | none, narrowly |
+| Every 100 | -0.1 to +2.1% | up to 4.2 | two, on the workers' memory |
+| That, and a closed Checkpointer freed at once (4-core machines) | -1.3 to +1.4% | 1.6 to 2.6 | none |
+
+A closed `Checkpointer` was in a cycle with its link, so each of the soak's launches left 7 kB until Python's next full collection. On SQLite the last code passes too.
+
+**The coordinator's exit did not come back**, in those 18 runs or in 840 saves of mostly etcd kills and deposed leaders, so its cause is still unknown. Two ways to
+die are closed: any answer from the catalog other than "unavailable" used to end a standby, and an interrupt or a broken pipe ended a server without a word. The soak now
+fails on a dead server, names its exit status and keeps the logs.
