@@ -38,6 +38,7 @@ from shardline.plan.layout import Holdings, Layout
 from shardline.plan.restore import Pieces
 from shardline.wire import agent_api as api
 from shardline.wire import operator
+from shardline.wire.client import Client
 from shardline.wire.config import token_from_environment
 from shardline.wire.coordinator_api import IsLeading, LaunchId, Member, RestoreId
 from shardline.wire.local import SharedMemory
@@ -171,19 +172,25 @@ def order(pipes: list[Connection], *words: object) -> float:
 
 @contextmanager
 def heartbeats(store: LocalStore, figures: Figures) -> Iterator[None]:
-    """Ask the leader what its standby asks, ten times a second, and keep its slowest answer."""
+    """Ask the leader ten times a second if it leads: on a kept connection as its standby does, and on new ones."""
     token, stop = token_from_environment(), threading.Event()
-    leader = "shardline://" + operator.status(store.store, token, PATIENCE).leader
+    leader = operator.status(store.store, token, PATIENCE).leader
 
-    def ask() -> None:
-        while not stop.wait(0.1):
+    async def ask(figure: str, reconnects: bool) -> None:
+        client = Client(token)
+        while not stop.is_set():
             started = time.monotonic()
-            operator.ask(leader, token, IsLeading(), Done, 60)
-            figures["slowest_heartbeat_seconds"] = max(
-                figures.get("slowest_heartbeat_seconds", 0), time.monotonic() - started
-            )
+            await client.call(leader, IsLeading(), Done, silence_seconds=PATIENCE)
+            figures[figure] = max(figures.get(figure, 0), time.monotonic() - started)
+            if reconnects:
+                client.close()
+            await asyncio.sleep(0.1)
+        client.close()
 
-    thread = threading.Thread(target=ask)
+    async def ask_both_ways() -> None:
+        await asyncio.gather(ask("slowest_heartbeat_seconds", False), ask("slowest_new_client_seconds", True))
+
+    thread = threading.Thread(target=asyncio.run, args=[ask_both_ways()])
     thread.start()
     try:
         yield

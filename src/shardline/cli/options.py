@@ -2,9 +2,11 @@
 
 import asyncio
 import faulthandler
+import gc
 import logging
 import resource
 import socket
+import sys
 from collections.abc import Coroutine
 from typing import Annotated, Any
 
@@ -33,6 +35,10 @@ def run_server(main: Coroutine[Any, Any, None]) -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # Collections that walk every waiting connection make a server's work grow faster than its clients do.
+    gc.freeze()
+    gc.set_threshold(50_000)
+    sys.setswitchinterval(0.001)  # the event loop needs the GIL back after every system call
     # Left to itself, the command line library would exit on an interrupt or a broken pipe without a word.
     try:
         asyncio.run(main)

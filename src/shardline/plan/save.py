@@ -6,6 +6,8 @@ A save has one address space. Each host's uploads lie end to end in it, from the
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
+from typing import NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,9 +17,10 @@ from shardline.limits import PIECE_BYTES_MIN, SEGMENT_BYTES
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, Boxes, Ints, Mask, Tensor, run_starts, shapes_of, starts_of
 from shardline.plan.layout import Holdings, Layout, combine, cuts, owned_parts, sizes_of
 from shardline.plan.ranks import name_ranks
-from shardline.plan.tiling import ItemNumbers, find_flaw
+from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
 
 _WARNINGS_MAX = 8
+_BOXES_AT_ONCE = 1 << 15
 
 
 @dataclass(frozen=True)
@@ -166,10 +169,16 @@ def _describe_absent_replica(layout: Layout, copies: Holdings) -> str:
 def _check_tiling(layout: Layout, shapes: Ints, distinct_rows: Ints) -> None:
     # Not every rank needs to have a PerRank value, so those may have gaps.
     must_tile = np.array([tensor.dtype != PER_RANK for tensor in layout.tensors], np.bool_)
-    boxes = layout.boxes[distinct_rows[must_tile[layout.boxes.tensor[distinct_rows]]]]
-    flaw = find_flaw(boxes, shapes * must_tile[:, None])
-    if flaw is None:
-        return
+    rows = distinct_rows[must_tile[layout.boxes.tensor[distinct_rows]]]
+    # The rows are in order of tensor. A few tensors at a time stay in the cache, however large the job.
+    tensor_of_row, tiled_shapes = layout.boxes.tensor[rows], shapes * must_tile[:, None]
+    for first, stop in pairwise(np.unique([0, *tensor_of_row[::_BOXES_AT_ONCE], len(shapes)])):
+        boxes = layout.boxes[rows[slice(*np.searchsorted(tensor_of_row, [first, stop]))]]
+        if flaw := find_flaw(replace(boxes, tensor=boxes.tensor - first), tiled_shapes[first:stop]):
+            _raise_flaw(layout, boxes, Flaw(flaw.tensor + first, flaw.position))
+
+
+def _raise_flaw(layout: Layout, boxes: Holdings, flaw: Flaw) -> NoReturn:
     tensor = layout.tensors[flaw.tensor]
     covering = (boxes.tensor == flaw.tensor) & ((boxes.lo <= flaw.position) & (flaw.position < boxes.hi)).all(axis=1)
     item = f"index {flaw.position[: len(tensor.shape)]} of {tensor.shape}"

@@ -104,14 +104,13 @@ class Client:
     async def _connect(self, address: str, silence_seconds: float) -> Connection:
         host, port = parse_address(address)
         sock = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
-        try:
-            connection = Connection(sock, silence_seconds)
+        with contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(sock).setblocking(False)
             async with asyncio.timeout(silence_seconds):
                 await asyncio.get_running_loop().sock_connect(sock, (host, port))
+            connection = on_failure.enter_context(contextlib.closing(Connection(sock, silence_seconds)))
             await greet_server(connection, self._token, address)
-        except BaseException:
-            sock.close()
-            raise
+            on_failure.pop_all()
         return connection
 
 

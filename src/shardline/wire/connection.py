@@ -12,7 +12,7 @@ import struct
 import termios
 import time
 import zlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
@@ -24,7 +24,9 @@ from shardline.wire.tasks import in_thread
 M = TypeVar("M")
 
 _HEADER = struct.Struct("<IIQ")  # the message's size and CRC-32, the payload's size
-_THREAD_PATIENCE_MS = 5
+_THREAD_PATIENCE = struct.pack("ll", 0, 20_000)  # seconds and microseconds
+_READ_AHEAD_BYTES = 16 * KIB
+_DONT_WAIT, _WAIT_ALL = int(socket.MSG_DONTWAIT), int(socket.MSG_WAITALL)
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(Payload)
 
@@ -33,16 +35,26 @@ class Connection:
     """Any failure is an OSError, after which the connection must be closed."""
 
     def __init__(self, sock: socket.socket, silence_seconds: float) -> None:
-        sock.setblocking(False)
+        # One system call can then move a whole payload, and its thread needs the GIL only once.
+        sock.setblocking(True)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, _THREAD_PATIENCE)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, _THREAD_PATIENCE)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket = sock
+        self._loop = asyncio.get_running_loop()
+        self._ahead = bytearray()
+        self._reading: asyncio.Future[None] | None = None
+        self._is_listening = False
         self.silence_seconds = silence_seconds
         self.unread = 0
         """What is left of the last frame's payload."""
 
     async def send(self, message: Message, payload: memoryview | None = None) -> None:
         body = msgspec.msgpack.encode(message)
-        await self.write(memoryview(_HEADER.pack(len(body), zlib.crc32(body), len(payload or b"")) + body))
+        head = _HEADER.pack(len(body), zlib.crc32(body), len(payload or b"")) + body
+        if payload and len(payload) < BULK_BYTES:  # in one piece, so that the other end wakes once
+            head, payload = head + payload, None
+        await self.write(memoryview(head))
         if payload:
             await self.write(payload)
 
@@ -84,69 +96,103 @@ class Connection:
             await self.receive_payload(memoryview(bytearray(min(self.unread, BULK_BYTES))))
 
     async def write(self, data: memoryview) -> None:
-        await self._pump(lambda done: self._socket.send(data[done:]), len(data), select.POLLOUT)
+        await self._pump(lambda done, flags: self._socket.send(data[done:], flags), len(data), self._until_writable)
 
     async def read(self, size: int) -> bytearray:
-        data = bytearray(size)
-        await self._read_into(memoryview(data))
+        if size > _READ_AHEAD_BYTES:
+            await self._read_into(memoryview(data := bytearray(size)))
+            return data
+        while len(self._ahead) < size:
+            await self._until_read_ahead()
+        data = self._ahead[:size]
+        del self._ahead[:size]
         return data
 
     def is_stale(self) -> bool:
         """An idle connection has something to read only if the peer has hung up."""
-        return self._poll(select.POLLIN, 0)
+        return bool(self._ahead) or self._is_ready(select.POLLIN)
 
     def close(self) -> None:
+        self._stop_listening()
         self._socket.close()
 
     async def _read_into(self, into: memoryview) -> None:
-        await self._pump(lambda done: self._socket.recv_into(into[done:]), len(into), select.POLLIN)
+        def move(done: int, flags: int) -> int:
+            if not self._ahead:
+                return self._socket.recv_into(into[done:], 0, flags)
+            count = min(len(self._ahead), len(into) - done)
+            into[done : done + count] = self._ahead[:count]
+            del self._ahead[:count]
+            return count
 
-    async def _pump(self, move: Callable[[int], int], size: int, event: int) -> None:
+        await self._pump(move, len(into), self._until_read_ahead)
+
+    async def _pump(self, move: Callable[[int, int], int], size: int, wait: Callable[[], Awaitable[None]]) -> None:
         done = 0
         while done < size:
-            if size - done >= BULK_BYTES:
-                done = await in_thread(self._move, move, done, size, event, _THREAD_PATIENCE_MS)
-            else:
-                done = self._move(move, done, size, event, 0)
-            if done < size:
-                await self._until_ready(event)
-
-    def _move(self, move: Callable[[int], int], done: int, size: int, event: int, patience_ms: int) -> int:
-        # The bound on rounds lets a cancelled transfer end soon, even if its peer trickles.
-        for _ in range(64):
             try:
-                moved = move(done)
+                if size - done >= BULK_BYTES and not self._ahead:
+                    self._stop_listening()
+                    moved = await in_thread(move, done, _WAIT_ALL)
+                else:
+                    moved = move(done, _DONT_WAIT)
             except BlockingIOError:
-                if patience_ms and self._poll(event, patience_ms):
-                    continue
-                break
+                await wait()
+                continue
             if not moved:
                 raise ConnectionResetError("the connection was closed")
             done += moved
-            if done == size:
-                break
-        return done
 
-    def _poll(self, event: int, milliseconds: int) -> bool:
-        poller = select.poll()
-        poller.register(self._socket, event)
-        return bool(poller.poll(milliseconds))
+    async def _until_read_ahead(self) -> None:
+        if not self._is_listening:
+            self._loop.add_reader(self._socket.fileno(), self._on_readable)
+            self._is_listening = True
+        self._reading = self._loop.create_future()
+        await self._wait(self._reading, select.POLLIN)
 
-    async def _until_ready(self, event: int) -> None:
-        loop = asyncio.get_running_loop()
-        woken = loop.create_future()
-
-        def wake(is_ready: bool) -> None:
-            if not woken.done():
-                woken.set_result(is_ready)
-
-        reading, fd = event == select.POLLIN, self._socket.fileno()
-        (loop.add_reader if reading else loop.add_writer)(fd, wake, True)
-        timer = loop.call_later(self.silence_seconds, wake, False)
+    def _on_readable(self) -> None:
+        """Stays registered from one message to the next, since registering costs more than most messages do."""
+        if self._reading is None or self._reading.done():
+            self._stop_listening()
+            return
         try:
+            if not (data := self._socket.recv(_READ_AHEAD_BYTES, _DONT_WAIT)):
+                raise ConnectionResetError("the connection was closed")
+            self._ahead += data
+            self._reading.set_result(None)
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            self._reading.set_exception(error)
+
+    def _stop_listening(self) -> None:
+        if self._is_listening:
+            self._loop.remove_reader(self._socket.fileno())
+            self._is_listening = False
+
+    async def _until_writable(self) -> None:
+        writing = self._loop.create_future()
+        self._loop.add_writer(self._socket.fileno(), lambda: None if writing.done() else writing.set_result(None))
+        try:
+            await self._wait(writing, select.POLLOUT)
+        finally:
+            self._loop.remove_writer(self._socket.fileno())
+
+    async def _wait(self, waiting: asyncio.Future[None], event: int) -> None:
+        def give_up() -> None:
             # Look once more: if it was this process that stood still, the peer is not to blame.
-            if not await woken and not self._poll(event, 0):
-                raise TimeoutError(f"no answer for {self.silence_seconds:g} s")
+            if not waiting.done() and self._is_ready(event):
+                waiting.set_result(None)
+            elif not waiting.done():
+                waiting.set_exception(TimeoutError(f"no answer for {self.silence_seconds:g} s"))
+
+        timer = self._loop.call_later(self.silence_seconds, give_up)
+        try:
+            await waiting
         finally:
             timer.cancel()
-            (loop.remove_reader if reading else loop.remove_writer)(fd)
+
+    def _is_ready(self, event: int) -> bool:
+        poller = select.poll()
+        poller.register(self._socket, event)
+        return bool(poller.poll(0))

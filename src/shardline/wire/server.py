@@ -1,6 +1,7 @@
 """Serves requests, one at a time on each connection."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 from collections.abc import Awaitable, Callable
@@ -61,8 +62,7 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
     decoder = msgspec.msgpack.Decoder(requests)
 
     async def serve_one(sock: socket.socket) -> None:
-        try:
-            connection = Connection(sock, TRANSFER_SECONDS)
+        with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
             await greet_client(connection, token)
             while True:
                 connection.silence_seconds = IDLE_SECONDS
@@ -75,7 +75,5 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
                 if reply is not None:
                     await connection.discard_payload()
                     await connection.send(reply)
-        except OSError as error:
-            log.debug("A connection ended: %s", error)
 
     await accept_forever(listener, serve_one)
