@@ -41,7 +41,7 @@ from shardline.wire import operator
 from shardline.wire.client import Client
 from shardline.wire.config import token_from_environment
 from shardline.wire.coordinator_api import IsLeading, LaunchId, Member, RestoreId
-from shardline.wire.local import SharedMemory
+from shardline.wire.local import Arena
 from shardline.wire.messages import Done, Message
 
 TENSORS, WORKERS_PER_HOST, PATIENCE = 300, 8, 600.0
@@ -75,11 +75,11 @@ class Host:
         self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
         self.layouts = [layout_of(rank, world_size, writers) for rank in self.ranks]
         self.world_size = world_size
-        self.services = Services(store, token_from_environment(), f"host-{number}:1")
+        self.services = Services(store, token_from_environment(), f"host-{number}:1", is_warm=False)
         self.launch = HostLaunch(launch, self.services)
         self.mailbox = Mailbox()
         self.link = cast(Link, self.mailbox)
-        self.arena = SharedMemory.create("arena", 64 * TENSORS)
+        self.arena = Arena.create("arena", 64 * TENSORS)
 
     async def join(self) -> None:
         members = [Member(rank + 1, rank, self.world_size, False, 3) for rank in self.ranks]

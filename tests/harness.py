@@ -114,7 +114,9 @@ class Job:
 
 
 class Cluster:
-    def __init__(self, folder: Path, **options: Any) -> None:
+    def __init__(self, folder: Path, warm: bool = False, **options: Any) -> None:
+        """Restores are cold unless a test asks, or agents' memory would hide what is wrong with the nodes."""
+        self._warm = warm
         self.local = LocalStore(folder, **options)
         self._folder = folder
         self._hosts: set[str] = set()
@@ -124,7 +126,7 @@ class Cluster:
         self._cleanup.callback(self._remove_data)
         self._cleanup.enter_context(self.local)
         self.store = self.local.store
-        self.env = self.local.env | {"SHARDLINE_LOG_DIR": str(self._folder / "logs")}
+        self.env = self.local.env | {"SHARDLINE_LOG_DIR": str(self._folder / "logs"), "SHARDLINE_WARM": str(self._warm)}
         self.token = self.env["SHARDLINE_TOKEN"]
         self._cleanup.enter_context(mock.patch.dict(os.environ, self.env))
         self._cleanup.callback(self.stop_agents)

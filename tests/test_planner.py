@@ -33,15 +33,14 @@ from shardline.worker.state import Box, layout_of
 
 def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     """Two ranks to a host. Return the index, and the segments by number."""
-    staged = [Stager(rank, len(states)).stage(state, time.monotonic() + 600) for rank, state in enumerate(states)]
-    copies = [each for each in staged if each]
+    copies = [Stager(rank, len(states)).plan(state) for rank, state in enumerate(states)]
     hosts = [list(range(len(states)))[first : first + 2] for first in range(0, len(states), 2)]
     packings = [Packing(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
     plan = plan_save([unpack_layout(packing.layout) for packing in packings])
     segments, samples = {}, b""
     for ranks, packing, share in zip(hosts, packings, plan.shares, strict=True):
         arenas = [copies[rank].arena for rank in ranks]
-        samples += packing.samples([copies[rank].samples for rank in ranks])
+        samples += packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
         for number, spans in enumerate(packing.segments(arenas, share.uploads), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())
     assert compare_copies(plan.tensors, plan.twins, np.frombuffer(samples, np.uint64)) == []
@@ -63,7 +62,7 @@ def test_any_layout_restores_any_other(case: Case) -> None:
     assert sum(map(len, segments.values())) == sum(whole.nbytes for whole in case.tensors.values())
 
     fillings = [Filling(state, rank, len(case.readers), 1) for rank, state in enumerate(case.readers)]
-    plans, _ = look_up(index, [unpack_layout(filling.layout) for filling in fillings])
+    plans, _ = look_up(index, [filling.layout for filling in fillings])
     window = SharedMemory.create("test", SEGMENT_BYTES)
     for filling, pieces in zip(fillings, plans, strict=True):
         filling.begin(Plan(pack_table(pieces)), window)

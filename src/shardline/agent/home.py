@@ -1,13 +1,15 @@
-"""Reads extents from storage once, and serves them to the other hosts."""
+"""Serves extents to the other hosts: from the memory where they were staged, or read from storage once."""
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from shardline.errors import InvalidInputError, UnavailableError
-from shardline.format.segments import Segment, runs_of
+from shardline.agent.keeper import Keeper
+from shardline.errors import DataLossError, InvalidInputError, UnavailableError
+from shardline.format.segments import Segment, are_intact, runs_of
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
 from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS
 from shardline.storage.reader import SegmentReader
@@ -36,29 +38,36 @@ class _Held:
 
 
 class Home:
-    def __init__(self, reader: SegmentReader, traffic: AgentTraffic) -> None:
+    def __init__(self, reader: SegmentReader, keeper: Keeper, traffic: AgentTraffic) -> None:
+        self._keeper = keeper
         self._reader = reader
         self._traffic = traffic
         self._held: dict[_Key, _Held] = {}
         self._held_bytes = 0
 
     async def serve(self, request: GetBlocks, connection: Connection) -> None:
-        held = self._find(request)
-        while not held.checksums.done() and not (await asyncio.wait([held.checksums], timeout=_LOADING_SECONDS))[0]:
-            if time.monotonic() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
-                raise UnavailableError("this host gets no word from storage")
-            await connection.send(Queued())
-        data, checksums = self._take(request, held)
+        data, checksums = await self.read(request, lambda: connection.send(Queued()))
         if request.strips is not None:
-            data, checksums = await maybe_in_thread(len(data) // 8, _cut, request, request.strips, data)
+            data, checksums = await maybe_in_thread(len(data) // 8, _cut, request, request.strips, data, checksums)
         await connection.send(Served(checksums), data)
         self._traffic.bytes_out += len(data)
 
-    async def read(self, request: GetBlocks) -> tuple[memoryview, bytes]:
-        """For this host's own workers."""
+    async def read(
+        self, request: GetBlocks, reassure: Callable[[], Awaitable[None]] | None = None
+    ) -> tuple[memoryview, bytes]:
+        """Return the wanted blocks and their checksums. Only a peer needs `reassure`, and has elsewhere to go."""
+        segment, extent = request.placement.segment, request.extent
+        if not (segment.has(extent) and segment.has(request.wanted) and set(request.wanted) <= set(extent)):
+            raise InvalidInputError("The segment has no such extent.")
+        if warm := await self._keeper.read(request.save, segment, request.wanted):
+            return warm
         held = self._find(request)
-        await asyncio.wait([held.checksums])
-        return self._take(request, held)
+        while not held.checksums.done() and not (await asyncio.wait([held.checksums], timeout=_LOADING_SECONDS))[0]:
+            if reassure:
+                if time.monotonic() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
+                    raise UnavailableError("this host gets no word from storage")
+                await reassure()
+        return await self._take(request, held)
 
     def forget_idle(self) -> None:
         """Some readers never come: they want none of this extent of the lot, or have died."""
@@ -68,8 +77,6 @@ class Home:
 
     def _find(self, request: GetBlocks) -> _Held:
         segment, extent = request.placement.segment, request.extent
-        if not (segment.has(extent) and segment.has(request.wanted) and set(request.wanted) <= set(extent)):
-            raise InvalidInputError("The segment has no such extent.")
         key = segment, request.extent
         if key not in self._held:
             data = np.empty(segment.plain_size(extent), np.uint8).data
@@ -84,14 +91,16 @@ class Home:
         self._traffic.bytes_in += len(out)
         return checksums.tobytes()
 
-    def _take(self, request: GetBlocks, held: _Held) -> tuple[memoryview, bytes]:
+    async def _take(self, request: GetBlocks, held: _Held) -> tuple[memoryview, bytes]:
         key = request.placement.segment, request.extent
         held.unserved, held.last_used = held.unserved - 1, time.monotonic()
         self._drop_if_spent(key, held)
         checksums = held.checksums.result()
-        runs = [run for run, _ in runs_of([request.extent.index(block) for block in request.wanted])]
+        runs = [run for run, _ in runs_of(np.searchsorted(request.extent, request.wanted).tolist())]
         parts = [held.data[run.start * BLOCK_BYTES : run.stop * BLOCK_BYTES] for run in runs]
-        data = parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
+        data = (
+            parts[0] if len(parts) == 1 else (await maybe_in_thread(sum(map(len, parts)), np.concatenate, parts)).data
+        )
         return data, b"".join(checksums[8 * run.start : 8 * run.stop] for run in runs)
 
     def _make_room(self, most: int) -> None:
@@ -109,8 +118,10 @@ class Home:
         self._held_bytes -= len(self._held.pop(key).data)
 
 
-def _cut(request: GetBlocks, strips: bytes, data: memoryview) -> tuple[memoryview, bytes]:
+def _cut(request: GetBlocks, strips: bytes, data: memoryview, checksums: bytes) -> tuple[memoryview, bytes]:
     segment, blocks = request.placement.segment, request.wanted
+    if not are_intact(segment, blocks, data, checksums):  # the reader cannot check strips against the writer
+        raise DataLossError("This host's blocks fail their checksums.")
     cutter = Cutter(segment, blocks, unpack_strips(strips))
     if cutter.size > len(data):
         raise InvalidInputError("The strips are larger than their blocks.")

@@ -9,7 +9,7 @@ from shardline.format.tables import pack_layout, unpack_layout
 from shardline.limits import SEGMENT_BYTES
 from shardline.plan.boxes import Ints, Mask, expand, starts_of
 from shardline.plan.layout import Layout, arena_offsets, combine, owned_parts, packing_order, sizes_of
-from shardline.wire.local import SharedMemory
+from shardline.wire.local import Arena
 
 
 class Packing:
@@ -33,10 +33,10 @@ class Packing:
     def samples(self, by_worker: Sequence[bytes]) -> bytes:
         return np.frombuffer(b"".join(by_worker), np.uint64)[self._order].tobytes()
 
-    def segments(self, arenas: Sequence[SharedMemory], uploads: Mask) -> list[Ints]:
+    def segments(self, arenas: Sequence[Arena], uploads: Mask) -> list[Ints]:
         """Return each segment as rows of (pointer, size)."""
         worker, offset, size = self._worker[uploads], self._offset[uploads], self._size[uploads]
-        if (offset + size > np.array([len(arena.view) for arena in arenas])[worker]).any():
+        if (offset + size > np.array([arena.capacity for arena in arenas])[worker]).any():
             raise ValueError("A worker's arena is smaller than its layout.")
         start, pointers = starts_of(size), [arena.pointer for arena in arenas]
         first, last = start // SEGMENT_BYTES, (start + size - 1) // SEGMENT_BYTES

@@ -13,7 +13,7 @@ from shardline.agent.source import Source, look_up
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
-from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SEGMENT_BYTES
 from shardline.plan.restore import PieceFinder, Pieces, span_of
 from shardline.plan.sharing import Trip
 from shardline.storage.reader import EXTENTS_AT_ONCE
@@ -25,6 +25,7 @@ from shardline.wire.tasks import Pulse, run_all
 
 T = TypeVar("T")
 
+_BATCH_BLOCKS_MAX = 32
 _LAGGARD_SECONDS = 10.0
 _RETRY_SECONDS = 0.5
 _DATA_LOSS_TRIES = 5
@@ -160,7 +161,7 @@ class Delivery:
 
 def _batches(trips: list[Trip]) -> Iterator[list[Trip]]:
     """Small trips share a slot of the window, since waking eight workers costs more than copying them does."""
-    most = min(EXTENT_BLOCKS // 2, sum(len(trip.wanted) for trip in trips) // (4 * EXTENTS_AT_ONCE))
+    most = min(_BATCH_BLOCKS_MAX, sum(len(trip.wanted) for trip in trips) // (4 * EXTENTS_AT_ONCE))
     batch: list[Trip] = []
     blocks = 0
     for trip in trips:

@@ -15,10 +15,11 @@ from shardline.agent.upload import Staging
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.wire import agent_api as api
+from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import LaunchId, RestoreId
-from shardline.wire.local import LISTENER_VARIABLE, SharedMemory, agent_address, unix_socket
-from shardline.wire.messages import Failure
-from shardline.wire.peer_api import GetBlocks
+from shardline.wire.local import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
+from shardline.wire.messages import Failure, Message
+from shardline.wire.peer_api import GetBlocks, IsKept, Kept
 from shardline.wire.server import accept_forever, serve
 from shardline.wire.tasks import Background
 
@@ -37,10 +38,11 @@ def claim_host(store: str, host: str, token: str) -> socket.socket:
 
 
 class Agent:
-    def __init__(self, store: str, token: str, peer_listener: socket.socket | None) -> None:
+    def __init__(self, store: str, token: str, peer_listener: socket.socket | None, is_warm: bool) -> None:
         self._token = token
         self._peer_listener = peer_listener
-        self._services = Services(store, token, "{}:{}".format(*peer_listener.getsockname()) if peer_listener else "")
+        peer_address = "{}:{}".format(*peer_listener.getsockname()) if peer_listener else ""
+        self._services = Services(store, token, peer_address, is_warm)
         self._batches = calls.Batches(self._services)
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = Background()
@@ -49,12 +51,19 @@ class Agent:
     async def run(self, listener: socket.socket, idle_seconds: float) -> None:
         self._background.spawn(accept_forever(listener, self._serve))
         if self._peer_listener:
-            self._background.spawn(serve(self._peer_listener, self._token, GetBlocks, self._services.home.serve))
+            self._background.spawn(serve(self._peer_listener, self._token, GetBlocks | IsKept, self._serve_peer))
         while self._launches or time.monotonic() - self._last_busy < idle_seconds:
             await asyncio.sleep(1)
             self._services.home.forget_idle()
+            self._services.keeper.forget_spent(self._launches, idle_seconds)
             self._services.client.close_unused()
         await self._background.close()
+
+    async def _serve_peer(self, request: GetBlocks | IsKept, connection: Connection) -> Message | None:
+        if isinstance(request, IsKept):
+            return Kept(self._services.keeper.has(request.save))
+        await self._services.home.serve(request, connection)
+        return None
 
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(Link(sock)) as link:
@@ -92,7 +101,7 @@ class Conversation:
         self._batches = batches
         self._launch = launch
         self._worker = worker
-        self._arena: SharedMemory | None = None
+        self._arena: Arena | None = None
         self._reader: Reader | None = None
         self._answering: asyncio.Task[None] | None = None
         self._background = Background()
@@ -102,7 +111,7 @@ class Conversation:
         match message:
             case api.Staged() if memory:
                 if self._arena is None or self._arena.inode != memory.inode:  # a new mapping faults every page again
-                    self._arena = memory.mapped()
+                    self._arena = Arena.of(memory)
                 launch.stage(worker, Staging(worker.link, message, self._arena))
             case api.Refused(verdict):
                 launch.refuse(verdict)

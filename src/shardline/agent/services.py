@@ -4,6 +4,7 @@ import contextlib
 import socket
 
 from shardline.agent.home import Home
+from shardline.agent.keeper import Keeper
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import coding_buffers
@@ -14,14 +15,16 @@ from shardline.wire.server import listen
 
 
 class Services:
-    def __init__(self, store: str, token: str, peer_address: str) -> None:
+    def __init__(self, store: str, token: str, peer_address: str, is_warm: bool) -> None:
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
+        self.keeper_address = peer_address if is_warm else ""
+        self.keeper = Keeper()
         self.client = Client(token)
         self.leader = Leader(self.client, store)
         self.reader = SegmentReader(self.client)
         self.traffic = AgentTraffic()
-        self.home = Home(self.reader, self.traffic)
+        self.home = Home(self.reader, self.keeper, self.traffic)
         self.coding_buffers = coding_buffers()
 
 

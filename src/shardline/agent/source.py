@@ -66,9 +66,12 @@ class Source:
     async def fetch(self, trip: Trip, out: memoryview) -> None:
         """Put the trip's blocks in `out`, checked: at least the bytes of them that are wanted."""
         placement, blocks = self._placements[trip.segment], tuple(trip.wanted.tolist())
+        homes, readers = [placement.keeper] if placement.keeper else [], 1
         if trip.lot != NO_LOT:
-            homes = [self._homes.addresses[host] for host in self._homes.candidates[trip.lot]]
-            extent, readers = tuple(trip.extent.tolist()), int(self._lots.readers[trip.lot])
+            homes += [self._homes.addresses[host] for host in self._homes.candidates[trip.lot]]
+            readers = int(self._lots.readers[trip.lot])
+        if homes and self._services.peer_address:
+            extent = tuple(trip.extent.tolist())
             request = GetBlocks(self._save, placement, extent, readers, self._homes.share_bytes, blocks)
             base = trip.segment * SEGMENT_BYTES
             pieces = self._pieces[self._finder.within(*span_of(base, blocks))]

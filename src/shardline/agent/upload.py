@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from shardline.agent.keeper import StagedSegment
 from shardline.agent.link import Link
 from shardline.agent.packing import Packing
 from shardline.agent.services import Services
@@ -16,14 +17,14 @@ from shardline.limits import RETRY_SECONDS
 from shardline.storage.writer import SEGMENTS_AT_ONCE, SegmentWriter
 from shardline.wire.agent_api import Staged
 from shardline.wire.coordinator_api import GetShare, HostSave, HostShare, LaunchId, NodeSet, Report, Upload
-from shardline.wire.local import SharedMemory
+from shardline.wire.local import Arena
 from shardline.wire.tasks import run_all
 
 
 class Staging(NamedTuple):
     link: Link
     staged: Staged
-    arena: SharedMemory
+    arena: Arena
 
 
 class PendingSave:
@@ -69,12 +70,15 @@ class Uploader:
     async def upload(self, upload: Upload, packing: Packing, stagings: list[Staging]) -> Report:
         share = await self._share(GetShare(self._launch, upload.plan_digest, packing.digest))
         uploads = np.unpackbits(np.frombuffer(share.uploads, np.uint8), count=len(packing)).astype(np.bool_)
-        segments = packing.segments([staging.arena for staging in stagings], uploads)
-        save = SaveId(self._launch.run, upload.serial)
+        arenas, save = [staging.arena for staging in stagings], SaveId(self._launch.run, upload.serial)
+        segments = packing.segments(arenas, uploads)
         writer = SegmentWriter(self._services.client, self._services.coding_buffers, save, self._nodes)
         writes = (writer.write(spans, number) for number, spans in enumerate(segments, share.first_segment))
-        stored = await run_all(writes, SEGMENTS_AT_ONCE)
-        return Report(upload, stored, packing.samples([staging.staged.samples for staging in stagings]))
+        written = zip(await run_all(writes, SEGMENTS_AT_ONCE), segments, strict=True)
+        stored = {segment: StagedSegment(spans, checksums) for (segment, checksums), spans in written}
+        if keeper := self._services.keeper_address:
+            self._services.keeper.keep(self._launch, save, arenas, stored)
+        return Report(upload, list(stored), packing.samples([staging.staged.samples for staging in stagings]), keeper)
 
     async def _share(self, request: GetShare) -> HostShare:
         while self._last_share is None or self._last_share[0] != request:

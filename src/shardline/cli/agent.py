@@ -25,6 +25,10 @@ def agent(
             help="Where to serve blocks to other hosts: a range such as 7200-7299, 0 for any port, or off.",
         ),
     ] = "0",
+    warm: Annotated[
+        bool,
+        typer.Option(envvar="SHARDLINE_WARM", help="Keep the last save in memory, and serve it to the next launch."),
+    ] = True,
 ) -> None:
     """Run a host's agent. Workers start one by themselves if there is none."""
     token = token_from_environment()
@@ -34,4 +38,4 @@ def agent(
             peer_listener = listen_for_peers(store, peer_ports)
         except UnavailableError as error:  # sharing only ever saves time
             typer.echo(f"This host will read everything from storage. {error}", err=True)
-    run_server(Agent(store, token, peer_listener).run(listener, idle_seconds))
+    run_server(Agent(store, token, peer_listener, warm).run(listener, idle_seconds))

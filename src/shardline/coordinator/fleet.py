@@ -24,6 +24,7 @@ from shardline.wire.tasks import Background, Pulse, wait_for_event
 log = logging.getLogger(__name__)
 
 _SURVEY_SECONDS = 0.5
+_HESITANT_SECONDS = 3 * _SURVEY_SECONDS
 _STRAGGLER_SECONDS = 0.1
 
 
@@ -48,6 +49,11 @@ class NodeState:
     takes_notes: bool = True
     surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
+
+    @property
+    def is_hesitant(self) -> bool:
+        """Not down yet, but not worth waiting for either."""
+        return time.monotonic() - self.last_seen > _HESITANT_SECONDS
 
     def holds(self, note: Note) -> bool:
         return self.note_versions.get(note.key, 0) >= note.version
@@ -85,9 +91,12 @@ class Fleet:
         await self.changed.until(lambda: sum(node.holds(note) for node in self.nodes.values()) >= count, seconds)
 
     async def until_all_hold(self, note: Note, seconds: float) -> None:
-        await self.changed.until(lambda: all(node.holds(note) for node in self.up() if node.takes_notes), seconds)
+        def is_nobody_worth_waiting_for() -> bool:
+            return all(node.holds(note) or node.is_hesitant or not node.takes_notes for node in self.up())
 
-    def placement(self, save: SaveId, segment: Segment) -> Placement:
+        await self.changed.until(is_nobody_worth_waiting_for, seconds)
+
+    def placement(self, save: SaveId, segment: Segment, keeper: str = "") -> Placement:
         """Every copy that is worth a try: damaged ones are intact in most blocks, and nodes come back."""
         ranked = [
             (not node.up, is_damaged, index, node.address)
@@ -96,7 +105,7 @@ class Fleet:
             for is_damaged, listing in enumerate((holding.intact, holding.damaged))
             for index in listing.get(segment.id, ())
         ]
-        return Placement(segment, [(index, address) for _, _, index, address in sorted(ranked)])
+        return Placement(segment, [(index, address) for _, _, index, address in sorted(ranked)], keeper)
 
     async def confirm(self, save: SaveId, segments: Collection[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of them."""

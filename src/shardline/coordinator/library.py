@@ -42,8 +42,9 @@ class Library:
     async def store(self, save: SaveId, manifest: Manifest) -> tuple[Segment, ...]:
         data = memoryview(pack_manifest(manifest))
         writer = SegmentWriter(self._client, self._buffers, save, self.nodes)
+        writer.avoid(node.address for node in self._fleet.up() if node.is_hesitant)
         parts = [data[start : start + SEGMENT_BYTES] for start in range(0, len(data), SEGMENT_BYTES)]
-        stored = tuple([await writer.write(spans_of(part), number) for number, part in enumerate(parts)])
+        stored = tuple([(await writer.write(spans_of(part), number)).segment for number, part in enumerate(parts)])
         self._remember(save, manifest)
         return stored
 

@@ -11,12 +11,14 @@ from typing import Any
 from shardline.coordinator import rules
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet
+from shardline.coordinator.keepers import Keepers
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.session import Session
 from shardline.errors import CatalogLostError, UnavailableError
-from shardline.format.records import check_run_name
+from shardline.format.manifest import Manifest
+from shardline.format.records import SaveId, check_run_name
 from shardline.wire import coordinator_api as api
 from shardline.wire.client import Client
 from shardline.wire.messages import Done, Message
@@ -63,6 +65,7 @@ class Reign:
         self._fleet = Fleet(client, self._background)
         self._ledger = Ledger(mandate, self._fleet)
         self._library = Library(client, self._ledger, self._fleet)
+        self._keepers = Keepers(client, self._background)
         self._sessions: dict[api.LaunchId, Session] = {}
         self._began = time.monotonic()
         self._is_loaded = self._is_serving = self._is_lost = False
@@ -113,11 +116,12 @@ class Reign:
             case api.Want(restore):
                 return await self._session(restore.launch).want(request)
             case api.GetPages(save, numbers):
-                index = (await self._library.manifest(save)).index
+                index = (await self._manifest(save)).index
                 return api.Pages([index.pages[number] for number in numbers], None if numbers else index.root)
             case api.Locate(save, numbers):
-                segments = await self._library.data_segments(save)
-                return api.Placements([self._fleet.placement(save, segments[number]) for number in numbers])
+                segments = (await self._manifest(save)).segments
+                pairs = zip(numbers, await self._keepers.of(save, numbers), strict=True)
+                return api.Placements([self._fleet.placement(save, segments[each], keeper) for each, keeper in pairs])
         await self._mandate.confirm()
         match request:
             case api.ListSteps(run):
@@ -126,6 +130,11 @@ class Reign:
                 kept = [(name, each) for name, run in sorted(self._ledger.runs.items()) for each in run.checkpoints]
                 return api.Checkpoints([await self._library.describe(name, each) for name, each in kept])
         return self._status()
+
+    async def _manifest(self, save: SaveId) -> Manifest:
+        manifest = await self._library.manifest(save)
+        self._keepers.begin_asking(save, manifest.keepers)
+        return manifest
 
     async def _govern(self) -> None:
         ledger, fleet = self._ledger, self._fleet

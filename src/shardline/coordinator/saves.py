@@ -152,7 +152,8 @@ class Saves:
 
         save = SaveId(self._launch.run, upload.serial)
         segments = [segment for report in reports for segment in report.segments]
-        manifest = await self._library.store(save, Manifest(segments, prepared.index))
+        keepers = [(report.keeper, len(report.segments)) for report in reports]
+        manifest = await self._library.store(save, Manifest(segments, prepared.index, keepers))
         await self._confirm(save, [*segments, *manifest])
         checkpoint = Checkpoint(save.serial, upload.attempt.step, launch.epoch, launch.world_size, sum(sizes), manifest)
         keep_last = self._roster.keep_last()

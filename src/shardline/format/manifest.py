@@ -62,6 +62,8 @@ class Manifest(msgspec.Struct, array_like=True):
     segments: list[Segment]
     """Segment i holds the addresses from i * SEGMENT_BYTES."""
     index: Index
+    keepers: list[tuple[str, int]] = []
+    """For each host in turn: where it may still serve its segments from memory, and how many they are."""
 
 
 def build_index(tensors: Sequence[Tensor], chunks: Chunks) -> Index:

@@ -10,6 +10,7 @@ own fragment. Checksums are CRC-64, seeded with the segment's random id and the 
 """
 
 import ctypes
+import math
 import operator
 import struct
 from collections.abc import Iterator, Mapping, Sequence
@@ -23,8 +24,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SEGMENT_BYTES
+from shardline.native.copy import Copies
 from shardline.native.library import Memory, isal, kernels, pointer_to
-from shardline.plan.boxes import Ints, Mask
+from shardline.plan.boxes import Ints, Mask, expand, starts_of
 
 _TRAILER_BYTES = 16
 K_MAX, M_MAX = 8, 2
@@ -60,6 +62,10 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
         last = self.record_offset(blocks[-1] + 1) - self.record_offset(blocks[-1])
         return (len(blocks) - 1) * self._record_size(BLOCK_BYTES) + last
 
+    def record_ranges(self, blocks: Blocks) -> list[tuple[int, int]]:
+        """Where their records are in a fragment, as pairs of offset and size."""
+        return [(self.record_offset(run.start), self.records_size(run)) for run, _ in runs_of(blocks)]
+
     def plain_size(self, blocks: Blocks) -> int:
         return (len(blocks) - 1) * BLOCK_BYTES + min(BLOCK_BYTES, self.size - blocks[-1] * BLOCK_BYTES)
 
@@ -87,6 +93,24 @@ def encode(segment: Segment, spans: Ints, fragments: Sequence[memoryview]) -> No
     tables = _tables(segment.k, tuple(range(segment.k)), tuple(range(segment.k, segment.width)))
     consumed = np.array(spans, np.int64, order="C")
     kernels.encode_segment(_header(segment), segment.m, tables, _at(consumed), _pointers(fragments))
+
+
+def checksums_in(segment: Segment, fragment: memoryview) -> NDArray[np.uint64]:
+    """Those of the whole blocks, which every fragment has."""
+    ends = np.minimum((np.array(segment.blocks) + 1) * segment.record_offset(1), segment.fragment_size)
+    return np.frombuffer(np.asarray(fragment)[ends[:, None] - _TRAILER_BYTES + np.arange(8)], np.uint64)
+
+
+def gather(segment: Segment, spans: Ints, blocks: Blocks, out: memoryview) -> None:
+    """Copy these blocks out of the spans that `encode` was given."""
+    _require(int(spans[:, 1].sum()) == segment.size and segment.has(blocks) and len(out) == segment.plain_size(blocks))
+    starts = starts_of(spans[:, 1])
+    lo, hi, place = np.array([(run.start, run.stop, before) for run, before in runs_of(blocks)]).T * BLOCK_BYTES
+    first = np.searchsorted(starts, lo, "right") - 1
+    run, span = expand(first, np.searchsorted(starts, hi) - first)
+    start, stop = np.maximum(lo[run], starts[span]), np.minimum(hi[run], starts[span] + spans[span, 1])
+    sources, targets = spans[span, 0] + start - starts[span], pointer_to(out) + place[run] + start - lo[run]
+    Copies(np.column_stack([sources, targets, stop - start])).run(math.inf)
 
 
 def runs_of(blocks: Blocks) -> Iterator[tuple[range, int]]:

@@ -1,19 +1,16 @@
 """File I/O past the page cache, where the file system allows it.
 
-A fragment is written once and read at most about once, so caching it only costs: filling fresh pages takes
-twenty times the CPU of the write itself.
+Most fragments are written and never read, and filling fresh pages takes twenty times the CPU of the write itself.
+And a check for rot must see the disk.
 """
 
 import errno
 import fcntl
 import os
-from collections.abc import Sequence
-from pathlib import Path
 
 from shardline.native.library import pointer_to
 
 ALIGNMENT = 4096
-SLACK_BYTES = 4 * ALIGNMENT
 
 
 def write_all(fd: int, data: memoryview) -> None:
@@ -29,40 +26,19 @@ def write_all(fd: int, data: memoryview) -> None:
             aligned = 0  # this disk wants another alignment
 
 
-def read_ranges(path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> memoryview:
-    """Return the part of `buffer` that holds these pairs of offset and size end to end, as far as the file has them.
-
-    The buffer must be aligned, and have `SLACK_BYTES` to spare.
-    """
-    fd = os.open(path, os.O_RDONLY)
+def read_all(fd: int, pages: memoryview) -> int:
+    """Return how many bytes the file had for these whole, aligned pages."""
+    _set_direct(fd, True)
     try:
-        _set_direct(fd, True)
-        start = end = ranges[0][0] % ALIGNMENT
-        for offset, size in ranges:
-            # Whole pages go to an aligned place. Only the first range can then stay where it is.
-            skipped, place = offset % ALIGNMENT, _round_up(end) if end > start else 0
-            count = _read_pages(fd, buffer[place : place + _round_up(skipped + size)], offset - skipped) - skipped
-            if count < size:
-                break
-            if place:
-                buffer[end : end + size] = buffer[place + skipped : place + skipped + size]
-            end += size
-        return buffer[start:end]
-    finally:
-        os.close(fd)
-
-
-def _read_pages(fd: int, pages: memoryview, offset: int) -> int:
-    try:
-        return os.preadv(fd, [pages], offset)
+        return os.preadv(fd, [pages], 0)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
         _set_direct(fd, False)
-        return os.preadv(fd, [pages], offset)
+        return os.preadv(fd, [pages], 0)
 
 
-def _round_up(size: int) -> int:
+def round_up(size: int) -> int:
     return -(-size // ALIGNMENT) * ALIGNMENT
 
 

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import random
 import socket
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from shardline.errors import InvalidInputError, ShardlineError
-from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode, spans_of
+from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode, spans_of
 from shardline.limits import MIB, SEGMENT_BYTES
-from shardline.node.direct import SLACK_BYTES
+from shardline.node.direct import round_up
 from shardline.node.disk import Disk
 from shardline.node.turnstile import Turnstile, reassuring
 from shardline.storage.buffers import Buffers, carve
@@ -25,7 +26,7 @@ from shardline.wire.tasks import in_thread, wait_for_event
 
 Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
 
-_PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 128
+_PUTS_AT_ONCE = 64
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
 _SCRUB_BYTES_PER_SECOND_IDLE, _SCRUB_BYTES_PER_SECOND_BUSY = 32 * MIB, 4 * MIB
@@ -40,9 +41,8 @@ class Node:
         self._reader = SegmentReader(self._client)
         self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX)
         self._disk = Disk(folder)
-        self._buffers = Buffers(_PUTS_AT_ONCE, FRAGMENT_BYTES_MAX + SLACK_BYTES)
-        self._inbound = Turnstile(self._buffers)
-        self._outbound = Turnstile(Buffers(_GETS_AT_ONCE, EXTENT_RECORDS_BYTES_MAX + SLACK_BYTES))
+        self._buffers = Buffers(_PUTS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX))
+        self._inbound, self._outbound = Turnstile(), Turnstile()
         self._traffic = api.Traffic()
         self._has_trash = asyncio.Event()
 
@@ -78,7 +78,7 @@ class Node:
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
         self._traffic.data_requests += 1
-        async with self._inbound.enter(connection) as (buffer, end_turn):
+        async with self._inbound.enter(connection) as end_turn, self._borrow(connection) as buffer:
             await connection.fetch_payload(buffer[:size])
             end_turn()
             self._traffic.bytes_in += size
@@ -88,12 +88,24 @@ class Node:
         if not fragment.segment.has(blocks):
             raise InvalidInputError("The segment has no such extent.")
         self._traffic.data_requests += 1
-        async with self._outbound.enter(connection) as (buffer, end_turn):
-            records = await in_thread(self._disk.read_records, fragment, blocks, buffer)
-            await connection.send(Done(), records)
-            self._traffic.bytes_out += len(records)
+        ranges = fragment.segment.record_ranges(blocks)
+        async with self._outbound.enter(connection) as end_turn:
+            with await in_thread(self._disk.open, fragment, ranges) as file:
+                try:
+                    await connection.send_file(Done(), file.fileno(), ranges)
+                except OSError as error:
+                    self._disk.note_failed_read(fragment, error)
+                    raise
+            self._traffic.bytes_out += fragment.segment.records_size(blocks)
             await connection.until_delivered(lambda: self._outbound.has_queue)
             end_turn()
+
+    @contextlib.asynccontextmanager
+    async def _borrow(self, connection: Connection) -> AsyncIterator[memoryview]:
+        async with contextlib.AsyncExitStack() as stack:
+            async with reassuring(connection) if self._buffers.are_all_lent else contextlib.nullcontext():
+                buffer = await stack.enter_async_context(self._buffers.borrow())
+            yield buffer
 
     async def _inspect(self, fragment: api.Fragment) -> None:
         async with self._buffers.borrow() as buffer:

@@ -12,7 +12,6 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable
 
 from shardline.limits import QUEUED_SECONDS
-from shardline.storage.buffers import Buffers
 from shardline.wire.connection import Connection
 from shardline.wire.messages import Queued
 from shardline.wire.tasks import cancel_all
@@ -23,8 +22,7 @@ _TIMES_TYPICAL = 4
 
 
 class Turnstile:
-    def __init__(self, buffers: Buffers) -> None:
-        self._buffers = buffers
+    def __init__(self) -> None:
         self._turns = asyncio.Semaphore(_AT_ONCE)
         self._durations: deque[float] = deque([_TURN_SECONDS_MIN], maxlen=16)
 
@@ -33,15 +31,14 @@ class Turnstile:
         return self._turns.locked()
 
     @contextlib.asynccontextmanager
-    async def enter(self, connection: Connection) -> AsyncIterator[tuple[memoryview, Callable[[], None]]]:
-        """Yield a buffer, and a function that gives up the turn early. A client that stalls loses its turn anyway."""
-        async with contextlib.AsyncExitStack() as stack:
-            must_wait = self.has_queue or self._buffers.are_all_lent
+    async def enter(self, connection: Connection) -> AsyncIterator[Callable[[], None]]:
+        """Yield a function that gives up the turn early. A client that stalls loses its turn anyway."""
+        with contextlib.ExitStack() as stack:
+            must_wait = self.has_queue
             async with reassuring(connection) if must_wait else contextlib.nullcontext():
                 await self._turns.acquire()
                 turn = _Turn(self._turns, max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(self._durations)))
                 stack.callback(turn.release)
-                buffer = await stack.enter_async_context(self._buffers.borrow())
             if must_wait and connection.is_stale():
                 raise ConnectionResetError("the client has turned to another node")
 
@@ -49,7 +46,7 @@ class Turnstile:
                 self._durations.append(time.monotonic() - turn.began)
                 turn.release()
 
-            yield buffer, finish
+            yield finish
 
 
 class _Turn:

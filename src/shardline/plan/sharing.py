@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SEGMENT_BYTES
 from shardline.plan.boxes import Ints, Table, expand, product, run_starts, starts_of
 from shardline.plan.restore import Pieces
 
@@ -21,6 +21,9 @@ STRIPS_FRACTION_MAX = 1 / 3
 """A host that wants more than this of some blocks is sent them whole."""
 
 _SEGMENT_BLOCKS = SEGMENT_BYTES // BLOCK_BYTES
+_SMALL_EXTENT_BYTES = 4 * MIB
+_TRIPS_MIN = 64
+"""Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _LOTS_PER_HOST = (2, 16)
 """More lots even the load out, above all when a home is lost, but each is a request from all of its readers."""
 _REREAD_FRACTION = 0.02
@@ -95,10 +98,14 @@ def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> list[Trip]
     (_, wanted), (row, in_lots) = _blocks_of(wants), _blocks_of(lots)
     is_wanted = np.isin(in_lots, wanted, assume_unique=True)
     alone = wanted[~np.isin(wanted, in_lots, assume_unique=True)]
-    trips = [(rng.random(), _trip(alone[part], NO_LOT, alone[part])) for part in _extents(alone, 0 * alone)]
+    most = EXTENT_BLOCKS
+    while most * _TRIPS_MIN > len(wanted) and most * BLOCK_BYTES > _SMALL_EXTENT_BYTES:
+        most //= 2
+    trips = [(rng.random(), _trip(alone[part], NO_LOT, alone[part])) for part in _extents(alone, 0 * alone, most)]
     # All hosts go through all lots side by side, in random order within a round. So no home is
     # everybody's first, and each extent is asked for by all at about the same time, and can be dropped.
-    for _, group in groupby(_extents(in_lots, lots.number[row]), lambda part: lots.number[row[part.start]]):
+    lot = lots.number[row]
+    for _, group in groupby(_extents(in_lots, lot, EXTENT_BLOCKS), lambda part: lot[part.start]):
         parts = list(group)
         for position, part in enumerate(parts):
             if len(blocks := in_lots[part][is_wanted[part]]):
@@ -110,10 +117,10 @@ def _blocks_of(runs: Runs) -> tuple[Ints, Ints]:
     return expand(runs.start // BLOCK_BYTES, (runs.stop - runs.start) // BLOCK_BYTES)
 
 
-def _extents(blocks: Ints, lot: Ints) -> Iterator[slice]:
+def _extents(blocks: Ints, lot: Ints, most: int) -> Iterator[slice]:
     firsts = np.flatnonzero(run_starts(lot, blocks // _SEGMENT_BLOCKS)).tolist()
     for first, stop in pairwise([*firsts, len(blocks)]):
-        yield from (slice(start, min(start + EXTENT_BLOCKS, stop)) for start in range(first, stop, EXTENT_BLOCKS))
+        yield from (slice(start, min(start + most, stop)) for start in range(first, stop, most))
 
 
 def _trip(wanted: Ints, lot: int, extent: Ints) -> Trip:
@@ -141,7 +148,7 @@ def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
 def _cut_into_lots(shared: Runs, load: Ints, hosts: int) -> tuple[Runs, Ints, Ints]:
     """Cut so that no lot is large in bytes or in load. Positions count along the stretches laid end to end."""
     position, loads = (np.concatenate([[0], np.cumsum(each)]) for each in (shared.stop - shared.start, load))
-    count = hosts * int(np.clip(position[-1] // (hosts * EXTENT_BYTES), *_LOTS_PER_HOST))
+    count = hosts * int(np.clip(position[-1] // (hosts * _SMALL_EXTENT_BYTES), *_LOTS_PER_HOST))
     weight = position / position[-1] + loads / loads[-1]
     cuts = np.round(np.interp(np.linspace(0, 2, count + 1), weight, position) / BLOCK_BYTES) * BLOCK_BYTES
     gaps = position[1:-1][shared.start[1:] != shared.stop[:-1]]

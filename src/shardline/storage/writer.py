@@ -3,11 +3,15 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Segment, encode
+from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Segment, checksums_in, encode
 from shardline.limits import TRANSFER_SECONDS
 from shardline.plan.boxes import Ints
 from shardline.storage.buffers import Buffers, carve
@@ -29,6 +33,11 @@ _LOOK_SECONDS = 0.25
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
+class Written(NamedTuple):
+    segment: Segment
+    checksums: NDArray[np.uint64]
+
+
 def coding_buffers() -> Buffers:
     return Buffers(SEGMENTS_AT_ONCE, (1 + M_MAX) * FRAGMENT_BYTES_MAX)
 
@@ -44,7 +53,11 @@ class SegmentWriter:
         self._failed: dict[str, str] = {}
         self._slow_until: dict[str, float] = {}
 
-    async def write(self, spans: Ints, number: int) -> Segment:
+    def avoid(self, nodes: Iterable[str]) -> None:
+        """For a while, and only where the stripe can do without them."""
+        self._slow_until.update(dict.fromkeys(nodes, time.monotonic() + _SHUN_SECONDS))
+
+    async def write(self, spans: Ints, number: int) -> Written:
         """Return once the segment would survive the loss of any node. `number` rotates its placement."""
         give_up = None
         async with self._buffers.borrow() as buffer:
@@ -56,7 +69,7 @@ class SegmentWriter:
                     fragments = carve(buffer, segment.width, segment.fragment_size)
                     await in_thread(encode, segment, spans, fragments)
                     if await self._spread(segment, fragments, nodes):
-                        return segment
+                        return Written(segment, checksums_in(segment, fragments[0]))
                     continue  # with fewer nodes than before
                 give_up = give_up or time.monotonic() + _OUTAGE_SECONDS
                 if time.monotonic() > give_up:
@@ -105,7 +118,7 @@ class SegmentWriter:
             if durable > segment.k:
                 enough_at = enough_at or now
                 if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - started):
-                    self._slow_until.update({puts[put]: now + _SHUN_SECONDS for put in pending})
+                    self.avoid(puts[put] for put in pending)
                     return
             elif durable >= max(2, segment.width / 2):
                 half_at = half_at or now

@@ -79,10 +79,12 @@ class Client:
             idle.append((connection, time.monotonic()))
 
     def close(self) -> None:
-        for idle in self._idle.values():
-            for connection, _ in idle:
-                connection.close()
-        self._idle.clear()
+        for address in list(self._idle):
+            self.hang_up(address)
+
+    def hang_up(self, address: str) -> None:
+        for connection, _ in self._idle.pop(address, ()):
+            connection.close()
 
     def close_unused(self) -> None:
         """A restore leaves a connection to each of hundreds of peers."""

@@ -44,6 +44,8 @@ class Report(msgspec.Struct):
     upload: Upload
     segments: list[Segment]
     samples: bytes
+    keeper: str
+    """Where the host will serve them from memory, if it will."""
 
 
 class HostSave(msgspec.Struct, omit_defaults=True):
@@ -151,6 +153,8 @@ class Placement(msgspec.Struct, array_like=True):
     segment: Segment
     holders: list[tuple[int, str]]
     """Pairs of fragment index and node address, the most promising first."""
+    keeper: str = ""
+    """An agent that had the segment in memory a moment ago."""
 
 
 class Placements(Message):

@@ -11,7 +11,7 @@ import struct
 import time
 from collections import deque
 from pathlib import Path
-from typing import Generic, TypeVar
+from typing import Generic, Self, TypeVar
 
 import msgspec
 
@@ -30,6 +30,7 @@ LISTENER_VARIABLE = "SHARDLINE_AGENT_LISTENER"
 
 _PACKET_BYTES_MAX = 48 * KIB
 _SPILLED = b"\xc1"  # the one byte that msgpack never starts with
+_GENERATION = struct.Struct("q")
 _OUTBOX_MAX = 4096
 _AGENT_START_SECONDS = 30.0
 
@@ -42,12 +43,12 @@ class SharedMemory:
         self.inode = os.fstat(fd).st_ino
 
     @classmethod
-    def create(cls, purpose: str, size: int) -> "SharedMemory":
+    def create(cls, purpose: str, size: int) -> Self:
         memory = cls(os.memfd_create(f"shardline-{purpose}"))
         os.ftruncate(memory.fd, max(size, 1))
         return memory.mapped()
 
-    def mapped(self) -> "SharedMemory":
+    def mapped(self) -> Self:
         self.view = memoryview(mmap.mmap(self.fd, 0))
         self.pointer = pointer_to(self.view)
         return self
@@ -55,6 +56,25 @@ class SharedMemory:
     def __del__(self) -> None:
         with contextlib.suppress(OSError):
             os.close(self.fd)
+
+
+class Arena(SharedMemory):
+    """Where a worker stages. Its last bytes count the copies begun, so that an agent can tell what it still holds."""
+
+    @classmethod
+    def of(cls, memory: SharedMemory) -> Self:
+        return cls(os.dup(memory.fd)).mapped()
+
+    @property
+    def capacity(self) -> int:
+        return len(self.view) - _GENERATION.size
+
+    @property
+    def generation(self) -> int:
+        return int(_GENERATION.unpack_from(self.view, self.capacity)[0])
+
+    def begin_overwriting(self) -> None:
+        _GENERATION.pack_into(self.view, self.capacity, self.generation + 1)
 
 
 class Channel(Generic[M]):

@@ -25,3 +25,13 @@ class GetBlocks(Message):
 class Served(Message):
     checksums: bytes
     """The writer's for each block, or the home's for the strips."""
+
+
+class IsKept(Message):
+    """From the coordinator: does this host still have in memory what it uploaded of a save? Answered by `Kept`."""
+
+    save: SaveId
+
+
+class Kept(Message):
+    is_kept: bool

@@ -11,8 +11,11 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, Self, TypeVar
 
+import msgspec
+
 from shardline.errors import InvalidInputError, NotFoundError, StagingError
-from shardline.format.records import Attempt, Checkpoint, Status, Verdict, check_run_name
+from shardline.format.records import Attempt, Checkpoint, Verdict, check_run_name
+from shardline.format.tables import pack_layout
 from shardline.limits import WORLD_SIZE_MAX
 from shardline.wire import agent_api as api
 from shardline.wire.config import parse_store, token_from_environment
@@ -21,7 +24,7 @@ from shardline.worker.attempts import Attempts
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Save, log_trouble
-from shardline.worker.staging import Stager
+from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
 
 C = TypeVar("C")
@@ -92,6 +95,8 @@ class Checkpointer:
         self._stager = Stager(self.rank, self.world_size)
         self._attempts = Attempts()
         self._in_flight: _InFlight | None = None
+        self._copy_is_over = threading.Event()
+        self._copy_is_over.set()
         self._lock = threading.Lock()
         self._is_closed = False
         hello = api.Hello(LaunchId(run, launch), self._member)
@@ -108,30 +113,35 @@ class Checkpointer:
         if not self._member.read_only and self._in_flight is None:
             self._stager.prepare(state)
 
-    def save(self, step: int, state: State) -> Save:
-        """Copy the state and return. A state that cannot be saved raises; trouble in the store is an outcome."""
+    def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
+        """Copy the state and return. A state that cannot be saved raises; trouble in the store is an outcome.
+
+        With `overlap` it returns at once, and another thread copies. Plain values are taken now, but leave the
+        arrays alone until `Save.wait_staged()` has returned.
+        """
         started = time.monotonic()
         self._require_open()
         if self._member.read_only:
             raise InvalidInputError(f"This launch of run {self.run!r} is read-only, and cannot save.")
-        save = Save(_integer("step", step, _INT64))
+        step = _integer("step", step, _INT64)
         with self._lock:
-            (attempt, is_late), in_flight = self._attempts.begin(save.step), self._in_flight
+            (attempt, is_late), in_flight = self._attempts.begin(step), self._in_flight
         if in_flight:
-            reason = f"On rank {self.rank}, the save of step {in_flight.save.step} was still in flight."
-            return self._refuse(save, attempt, "skipped", reason)
+            return self._skip(attempt, in_flight.save)
         try:
-            copied = self._stager.stage(state, started + self._stall_limit)
+            copy = self._stager.plan(state)
         except BaseException as error:  # the other ranks must not wait for this one
             self._link.refuse(Verdict(attempt, "failed", f"On rank {self.rank}: {error or type(error).__name__}"))
             raise
-        if copied is None:
-            reason = f"On rank {self.rank}, the local copy overran the stall_limit of {self._stall_limit:g} s."
-            return self._refuse(save, attempt, "failed", reason)
-        deadline = started + self._save_deadline
+        self._copy_is_over = threading.Event()
+        save, deadline = Save(step, self._copy_is_over), started + self._save_deadline
         self._in_flight = _InFlight(attempt, save, deadline)
-        staged = api.Staged(attempt, copied.layout, copied.samples, deadline, is_late, self._member.restores_done)
-        self._link.stage(staged, copied.arena)
+        staged = api.Staged(attempt, copy.layout, b"", deadline, is_late, self._member.restores_done)
+        stage = partial(self._stage, copy, staged, started + self._stall_limit)
+        if overlap:
+            threading.Thread(target=stage, name="shardline-copy").start()
+        else:
+            stage()
         return save
 
     def restore(self, state: State, step: int | None = None) -> int | None:
@@ -142,6 +152,7 @@ class Checkpointer:
         self._require_open()
         step = None if step is None else _integer("step", step, _INT64)
         number = self._member.restores_done
+        self._copy_is_over.wait()
         try:
             checkpoint = self._ask(lambda call: api.Resolve(call, number, step), api.Resolved).pin.checkpoint
             if checkpoint:
@@ -171,6 +182,7 @@ class Checkpointer:
             return
         self._is_closed = True
         try:
+            self._copy_is_over.wait()
             if in_flight := self._in_flight:
                 with contextlib.suppress(TimeoutError):
                     in_flight.save.wait(in_flight.deadline + _VERDICT_SECONDS - time.monotonic())
@@ -189,7 +201,11 @@ class Checkpointer:
 
     def _fill(self, state: State, number: int, checkpoint: Checkpoint) -> None:
         filling = Filling(state, self.rank, self.world_size, checkpoint.world_size)
-        read = partial(api.Read, number=number, serial=checkpoint.serial, layout=filling.layout, timeout=self._timeout)
+        if not self._member.read_only and self._in_flight is None:
+            with contextlib.suppress(StagingError):  # `prepare` will say so
+                self._stager.begin_preparing(filling.layout)
+        layout = pack_layout(filling.layout)
+        read = partial(api.Read, number=number, serial=checkpoint.serial, layout=layout, timeout=self._timeout)
         answers = self._link.ask(read, self._timeout)
         for content, window in answers:
             match content:
@@ -205,8 +221,23 @@ class Checkpointer:
         answers = self._link.ask(make, timeout or self._timeout)
         return next(content for content, _ in answers if isinstance(content, kind))
 
-    def _refuse(self, save: Save, attempt: Attempt, status: Status, reason: str) -> Save:
-        verdict = Verdict(attempt, status, reason)
+    def _stage(self, copy: Copy, staged: api.Staged, copy_deadline: float) -> None:
+        samples, why = None, "was interrupted"
+        try:
+            samples, why = copy.make(copy_deadline), f"overran the stall_limit of {self._stall_limit:g} s"
+        finally:
+            with self._lock:
+                if samples is None:
+                    verdict = Verdict(staged.attempt, "failed", f"On rank {self.rank}, the local copy {why}.")
+                    self._link.refuse(verdict)
+                    self._conclude(verdict)
+                else:
+                    self._link.stage(msgspec.structs.replace(staged, samples=samples), copy.arena)
+                self._copy_is_over.set()
+
+    def _skip(self, attempt: Attempt, in_flight: Save) -> Save:
+        reason = f"On rank {self.rank}, the save of step {in_flight.step} was still in flight."
+        verdict, save = Verdict(attempt, "skipped", reason), Save(attempt.step, self._copy_is_over)
         self._link.refuse(verdict)
         log_trouble(verdict)
         save._settle(verdict)
@@ -214,13 +245,18 @@ class Checkpointer:
 
     def _on_verdict(self, verdict: Verdict) -> None:
         with self._lock:
-            in_flight = self._in_flight
-            if in_flight is None or in_flight.attempt != verdict.attempt:
-                return self._attempts.learn(verdict.attempt)
+            # A save that is still being copied hears its verdict again once it is staged.
+            if self._in_flight and self._in_flight.attempt == verdict.attempt and self._copy_is_over.is_set():
+                self._conclude(verdict)
+            else:
+                self._attempts.learn(verdict.attempt)
+
+    def _conclude(self, verdict: Verdict) -> None:
+        """Under the lock, so that a save is skipped exactly while the last has no outcome."""
+        assert self._in_flight
+        save, self._in_flight = self._in_flight.save, None
         log_trouble(verdict)
-        with self._lock:  # as one step, so that a save is skipped exactly while the last has no outcome
-            self._in_flight = None
-            return in_flight.save._settle(verdict)
+        save._settle(verdict)
 
     def _require_open(self) -> None:
         if self._is_closed:

@@ -7,7 +7,7 @@ import numpy as np
 
 from shardline.errors import InvalidInputError, ShardlineError
 from shardline.format.segments import runs_of
-from shardline.format.tables import pack_layout, unpack_table
+from shardline.format.tables import unpack_table
 from shardline.format.values import unpack_value
 from shardline.limits import BLOCK_BYTES
 from shardline.native.copy import Copies
@@ -34,8 +34,7 @@ class Filling:
         self._first_value = len(self._arrays)
         # How large a value is comes with the plan.
         self._arrays += [np.empty((), "V0")] * (len(flat.boxes) - self._first_value)
-        self._layout, self._box_of_row = layout_of(flat.boxes, rank)
-        self.layout = pack_layout(self._layout)
+        self.layout, self._box_of_row = layout_of(flat.boxes, rank)
 
     def begin(self, plan: Plan, window: SharedMemory) -> None:
         pieces = unpack_table(Pieces, plan.pieces)
@@ -43,7 +42,7 @@ class Filling:
         for piece in np.flatnonzero(boxes >= self._first_value):
             self._arrays[boxes[piece]] = np.empty((), f"V{pieces.itemsize[piece]}")
         arrays = [self._arrays[box] for box in self._box_of_row]
-        wanted = self._layout.boxes.widened(max(self._layout.boxes.dimensions, pieces.counts.shape[1]))
+        wanted = self.layout.boxes.widened(max(self.layout.boxes.dimensions, pieces.counts.shape[1]))
         pointers, strides = locate(arrays, wanted.dimensions)
         axes = slice(pieces.counts.shape[1])
         extents, strides = (wanted.hi - wanted.lo)[pieces.box, axes], strides[pieces.box, axes]

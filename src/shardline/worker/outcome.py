@@ -19,10 +19,15 @@ class Outcome:
 
 
 class Save:
-    def __init__(self, step: int) -> None:
+    def __init__(self, step: int, copy_is_over: threading.Event) -> None:
         self.step = step
+        self._copy_is_over = copy_is_over
         self._outcome: Outcome | None = None
         self._is_over = threading.Event()
+
+    def wait_staged(self) -> None:
+        """Return when the state may be changed again: within `stall_limit` of the call to `save`."""
+        self._copy_is_over.wait()
 
     def wait(self, timeout: float | None = None) -> Outcome:
         """Raise `TimeoutError` while the outcome is unknown. The save may then still commit."""

@@ -1,25 +1,40 @@
 """The local copy: the only part of a save that training waits for."""
 
 import mmap
+import threading
 from typing import NamedTuple
 
 import numpy as np
 
-from shardline.errors import InvalidInputError
+from shardline.errors import InvalidInputError, StagingError
 from shardline.format.tables import pack_layout
 from shardline.format.values import pack_value
+from shardline.limits import MIB
+from shardline.memory import available_bytes
 from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, c_strides, dot
-from shardline.plan.layout import arena_offsets, owned_parts, sizes_of
-from shardline.wire.local import SharedMemory
-from shardline.worker.memory import allocate_arena
+from shardline.plan.layout import Layout, arena_offsets, owned_parts, sizes_of
+from shardline.wire.local import Arena
 from shardline.worker.state import Array, Box, Flat, State, layout_of, locate
 
+_SPARE_BYTES = 64 * mmap.PAGESIZE
+"""Lets plain values grow."""
 
-class Copied(NamedTuple):
-    arena: SharedMemory
+
+class Copy(NamedTuple):
+    """A local copy that is all worked out. Making it needs the GIL only at its ends."""
+
+    arena: Arena
     layout: bytes
-    samples: bytes
+    parts: Copies
+    whole_boxes: Copies
+    arrays: list[Array]
+    """Kept alive, since the copies know only their addresses."""
+
+    def make(self, deadline: float) -> bytes | None:
+        """Return samples of the whole boxes, or None if the copy was not done by the deadline."""
+        self.arena.begin_overwriting()
+        return self.whole_boxes.sample().tobytes() if self.parts.run(deadline) else None
 
 
 class _Recipe:
@@ -50,38 +65,50 @@ class Stager:
         self._rank = rank
         self._world_size = world_size
         self._recipe: _Recipe | None = None
-        self._arena: SharedMemory | None = None
+        self._arena: Arena | None = None
         self._is_touched = False
+        self._touching: threading.Thread | None = None
+
+    def begin_preparing(self, layout: Layout) -> None:
+        """Get the memory ready in the background, for a state of about this layout."""
+        self._touch(self._arena_of(arena_offsets(sizes_of(owned_parts(layout)))[1]))
 
     def prepare(self, state: State) -> None:
-        _, _, arena = self._get_ready(state)
-        if not self._is_touched:  # the first write to a page costs many times the copy
-            np.frombuffer(arena.view, np.uint8)[:: mmap.PAGESIZE] = 0
-            self._is_touched = True
+        self._touch(self._get_ready(state)[2])
+        self._finish_touching()
 
-    def stage(self, state: State, deadline: float) -> Copied | None:
-        """Return None if the copy was not done by the deadline."""
+    def plan(self, state: State) -> Copy:
         flat, recipe, arena = self._get_ready(state)
-        parts, whole = recipe.copies(flat.arrays, arena.pointer)
-        samples = whole.sample()
-        if not parts.run(deadline):
-            return None
         self._is_touched = True
-        return Copied(arena, recipe.packed_layout, samples.tobytes())
+        return Copy(arena, recipe.packed_layout, *recipe.copies(flat.arrays, arena.pointer), flat.arrays)
 
     def release(self) -> None:
+        self._finish_touching()
         self._arena = None
 
-    def _get_ready(self, state: State) -> tuple[Flat, _Recipe, SharedMemory]:
+    def _get_ready(self, state: State) -> tuple[Flat, _Recipe, Arena]:
         flat = self._flatten(state)
         if self._recipe is None or self._recipe.boxes != flat.boxes:
             self._recipe = _Recipe(flat.boxes, self._rank)
-        if self._arena is None or len(self._arena.view) < self._recipe.size:
+        return flat, self._recipe, self._arena_of(self._recipe.size)
+
+    def _arena_of(self, size: int) -> Arena:
+        self._finish_touching()
+        if self._arena is None or self._arena.capacity < size:
             self.release()
-            # The spare pages let plain values grow, and take no memory until they do.
-            self._arena = allocate_arena(self._recipe.size + 64 * mmap.PAGESIZE, self._rank)
-            self._is_touched = False
-        return flat, self._recipe, self._arena
+            self._arena, self._is_touched = _allocate(size + _SPARE_BYTES, self._rank), False
+        return self._arena
+
+    def _touch(self, arena: Arena) -> None:
+        """The first write to a page costs many times the copy."""
+        if not self._is_touched:
+            pages = np.frombuffer(arena.view, np.uint8, arena.capacity)[:: mmap.PAGESIZE]
+            self._touching, self._is_touched = threading.Thread(target=np.copyto, args=(pages, 0)), True
+            self._touching.start()
+
+    def _finish_touching(self) -> None:
+        if self._touching:
+            self._touching.join()
 
     def _flatten(self, state: State) -> Flat:
         flat = Flat(state)
@@ -95,3 +122,14 @@ class Stager:
             flat.boxes.append(Box(slot.name, slot.kind, whole, offset, shape, len(data)))
             flat.arrays.append(np.frombuffer(data, f"V{len(data)}").reshape(shape))
         return flat
+
+
+def _allocate(size: int, rank: int) -> Arena:
+    """The kernel would grant any size, and kill a process once the pages were touched. So look first."""
+    needs = f"Rank {rank} needs {size / MIB:,.0f} MiB of shared memory for staging"
+    if size > (available := available_bytes()):
+        raise StagingError(f"{needs}, and only {available / MIB:,.0f} MiB of memory are available.")
+    try:
+        return Arena.create("arena", size)
+    except OSError as error:
+        raise StagingError(f"{needs}, and cannot get that memory: {error.strerror}.") from error

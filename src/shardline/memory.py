@@ -1,23 +1,13 @@
-"""Gets shared memory without risking the out-of-memory killer."""
+"""How much memory can be taken without risking the out-of-memory killer."""
 
 import contextlib
 from pathlib import Path
 
-from shardline.errors import StagingError
-from shardline.limits import KIB, MIB
-from shardline.wire.local import SharedMemory
+from shardline.limits import KIB
 
 
-def allocate_arena(size: int, rank: int) -> SharedMemory:
-    """The kernel would grant any size, and kill a process once the pages were touched. So look first."""
-    needs = f"Rank {rank} needs {size / MIB:,.0f} MiB of shared memory for staging"
-    available = min(_free_in_machine(), _free_in_cgroup())
-    if size > available:
-        raise StagingError(f"{needs}, and only {available / MIB:,.0f} MiB of memory are available.")
-    try:
-        return SharedMemory.create("arena", size)
-    except OSError as error:
-        raise StagingError(f"{needs}, and cannot get that memory: {error.strerror}.") from error
+def available_bytes() -> float:
+    return min(_free_in_machine(), _free_in_cgroup())
 
 
 def _free_in_machine() -> float:
