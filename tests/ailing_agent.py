@@ -25,14 +25,15 @@ class Tampering:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
 
-    async def send(self, message: Any, payload: memoryview | None = None) -> None:
+    async def send(self, message: Any, *parts: memoryview) -> None:
+        payload = memoryview(bytearray().join(parts))
         if payload and isinstance(message, Served):
-            payload = memoryview(bytearray(payload))
             payload[len(payload) // 2] ^= 1
         await self._connection.send(message, payload)
 
 
-async def trickle(write: Any, data: memoryview) -> None:
+async def trickle(write: Any, *parts: memoryview) -> None:
+    data = memoryview(b"".join(parts))
     for start in range(0, len(data), 1024):
         await write(data[start : start + 1024])
         await asyncio.sleep(0.1)

@@ -11,7 +11,17 @@ from hypothesis import strategies as st
 
 from shardline import VersionError
 from shardline.format.manifest import Index, Manifest, Root, pack_manifest, unpack_manifest
-from shardline.format.segments import Segment, check, decode, encode, salvage, spans_of
+from shardline.format.segments import (
+    Segment,
+    are_intact,
+    check,
+    checksums_in,
+    decode,
+    encode,
+    gather,
+    salvage,
+    spans_of,
+)
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES
 from shardline.storage.placement import choose_code
@@ -34,6 +44,17 @@ def test_any_k_fragments_give_any_blocks(size: int, k: int, m: int, choice: st.D
         out = bytearray(segment.plain_size(blocks))
         assert decode(segment, blocks, records, memoryview(out)).intact.all()
         assert out == b"".join(data[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in blocks)
+
+
+@given(st.integers(1, 5 * BLOCK_BYTES), st.integers(1, 8), st.data())
+def test_blocks_gathered_from_memory_pass_the_stored_checksums(size: int, k: int, choice: st.DataObject) -> None:
+    segment, data, fragments = coded(size, k, 2)
+    blocks = sorted(choice.draw(st.sets(st.sampled_from(segment.blocks), min_size=1)))
+    edges = sorted({0, size} | choice.draw(st.sets(st.integers(0, size))))
+    parts = [bytearray(data[start:stop]) for start, stop in itertools.pairwise(edges)]
+    out = memoryview(bytearray(segment.plain_size(blocks)))
+    gather(segment, np.vstack([spans_of(part) for part in parts]), blocks, out)
+    assert are_intact(segment, blocks, out, checksums_in(segment, fragments[0])[blocks].tobytes())
 
 
 @given(st.integers(0, 5), st.data())

@@ -10,7 +10,7 @@ SEGMENT_BYTES = 32 * MIB
 
 PIECE_BYTES_MIN = 1 * MIB
 """A replicated shard is cut no finer than this among its holders: every piece is work for every reader."""
-EXTENT_BYTES = 16 * MIB
+EXTENT_BYTES = 32 * MIB
 """The most that a restore fetches in one go: any blocks of one segment, adjacent or not."""
 EXTENT_BLOCKS = EXTENT_BYTES // BLOCK_BYTES
 

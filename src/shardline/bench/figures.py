@@ -6,7 +6,16 @@ from shardline.errors import ShardlineError
 
 Figures = dict[str, float]
 
-SUMMED = {"held_bytes", "chunks", "delivered_bytes", "agents_cpu_seconds", "agents", "agents_bytes", "peer_bytes"}
+SUMMED = {
+    "held_bytes",
+    "chunks",
+    "delivered_bytes",
+    "agents_cpu_seconds",
+    "agents",
+    "agents_bytes",
+    "peer_bytes",
+    "all_loops_loss",
+}
 
 
 class BenchError(ShardlineError):

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from enum import StrEnum
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Self
@@ -18,6 +19,17 @@ from shardline.bench.rank import Launch, Rank
 from shardline.bench.workload import Layout, Workload
 from shardline.local import LocalStore
 from shardline.wire.local import agent_pid, stop_agent
+
+
+class Trainer(StrEnum):
+    """What the workers do around a save."""
+
+    IDLE = "idle"
+    OVERLAPPING = "overlapping"
+    BUSY = "busy"
+
+
+_SAVES = {Trainer.IDLE: Rank.save, Trainer.OVERLAPPING: Rank.save_overlapped, Trainer.BUSY: Rank.save_while_busy}
 
 
 @dataclass(frozen=True)
@@ -34,6 +46,7 @@ class Settings:
     keep_last: int = 3
     seed: int = 0
     timeout: float = 600
+    trainer: Trainer = Trainer.IDLE
 
 
 class Job:
@@ -69,7 +82,7 @@ class Job:
                     saved |= crew.take(Rank.join) | crew.take(Rank.prepare)
                 saved |= crew.take(Rank.plain_copy)
                 self._progress(f"Saving step {step} from {writers} workers")
-                saves.append(saved | self._measure(crew, Rank.save, step))
+                saves.append(saved | self._measure(crew, _SAVES[settings.trainer], step))
         return saves
 
     def restore(self, layout: Layout) -> Figures:
@@ -129,7 +142,7 @@ class Job:
         agents = [pid for host in self._hosts.values() if (pid := agent_pid(self._store, host))]
         figures: Figures = {}
         with ExitStack() as stack:
-            if self._local and step is Rank.save:
+            if self._local and step is not Rank.restore:
                 stack.enter_context(meters.new_files(figures, self._local))
             if step is Rank.restore:
                 stack.enter_context(meters.peer_bytes(figures, self._store, list(self._hosts.values())))

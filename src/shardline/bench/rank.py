@@ -1,12 +1,14 @@
 """One worker of the synthetic job. Each public method is a step that all ranks take together."""
 
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
-from time import perf_counter
+from time import perf_counter, thread_time
 from typing import Any
 
 import numpy as np
 
-from shardline import Checkpointer, Shard
+from shardline import Checkpointer, Save, Shard
 from shardline.bench import content
 from shardline.bench.figures import BenchError, Figures
 from shardline.bench.workload import Layout, Workload
@@ -73,16 +75,43 @@ class Rank:
         """The floor under a stall: this rank's fair share, in one piece, into memory already touched."""
         start = perf_counter()
         np.copyto(self._target, self._source)
-        return {"copy_seconds": perf_counter() - start}
+        self._copy_seconds = perf_counter() - start
+        return {"copy_seconds": self._copy_seconds}
 
     def save(self, step: int) -> Figures:
         start = perf_counter()
         save = self._checkpointer.save(step, self._state)
-        stall = perf_counter() - start
-        outcome = save.wait(self._launch.timeout)
-        if outcome.status != "committed":
-            raise BenchError(f"save {step} was not committed but {outcome.status}: {outcome.reason}")
-        return {"stall_seconds": stall, "commit_seconds": perf_counter() - start}
+        return {"stall_seconds": perf_counter() - start} | self._commit(save, start)
+
+    def save_overlapped(self, step: int) -> Figures:
+        """Around a forward and backward pass that is all Python, and lasts twice the plain copy."""
+        start = perf_counter()
+        save = self._checkpointer.save(step, self._state, overlap=True)
+        returned = perf_counter()
+        _spin(until=lambda: perf_counter() > returned + 2 * self._copy_seconds)
+        passed = perf_counter()
+        save.wait_staged()
+        stall = returned - start + perf_counter() - passed
+        for array, _ in self._boxes:  # as the optimizer would
+            array.flat[-1:] ^= 1
+        return {"stall_seconds": stall} | self._commit(save, start)
+
+    def save_while_busy(self, step: int) -> Figures:
+        """How much slower a loop of pure Python runs during the upload than just before and after it."""
+
+        def rate_for_a_second() -> float:
+            stop = perf_counter() + 1
+            return _spin(until=lambda: perf_counter() > stop)
+
+        before, start = rate_for_a_second(), perf_counter()
+        save = self._checkpointer.save(step, self._state)
+        returned, cpu_seconds = perf_counter(), thread_time()
+        during = _spin(until=lambda: _has_outcome(save))
+        # Cores of a virtual machine change speed by themselves. The time spent off the core does not depend on that.
+        idle = 1 - (thread_time() - cpu_seconds) / (perf_counter() - returned)
+        figures = {"stall_seconds": returned - start, "slowest_loop_idle_ratio": idle} | self._commit(save, start)
+        loss = 1 - 2 * during / (before + rate_for_a_second())
+        return figures | {"slowest_loop_loss_ratio": loss, "all_loops_loss": loss}
 
     def forget(self, step: int) -> Figures:
         for array, piece in self._boxes:
@@ -110,5 +139,26 @@ class Rank:
         self._checkpointer.close()
         return {}
 
+    def _commit(self, save: Save, start: float) -> Figures:
+        outcome = save.wait(self._launch.timeout)
+        if outcome.status != "committed":
+            raise BenchError(f"save {save.step} was not committed but {outcome.status}: {outcome.reason}")
+        return {"commit_seconds": perf_counter() - start}
+
     def _plain_values(self, step: int) -> dict[str, object]:
         return {"step": step, "learning_rate": 3e-4 * 0.99**step, "data": f"{self._launch.seed}-{step}"}
+
+
+def _spin(until: Callable[[], bool]) -> float:
+    """Hold the GIL as a training loop in Python would. Return the rounds a second."""
+    start, rounds = perf_counter(), 0
+    while not until():
+        sum(number * number for number in range(20_000))
+        rounds += 1
+    return rounds / (perf_counter() - start)
+
+
+def _has_outcome(save: Save) -> bool:
+    with suppress(TimeoutError):
+        return bool(save.wait(0))
+    return False

@@ -23,6 +23,8 @@ LABELS = {
     "copy_seconds": "plain copy",
     "stall_seconds": "stall",
     "commit_seconds": "commit",
+    "slowest_loop_loss_ratio": "training's loss of speed",
+    "slowest_loop_idle_ratio": "  and time off its core",
     "restore_seconds": "restore",
     "stored_bytes": "stored",
     "stored_files": "files stored",

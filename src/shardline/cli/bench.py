@@ -11,7 +11,7 @@ from rich.console import Console
 from typer import BadParameter, Option
 
 from shardline.bench import report
-from shardline.bench.job import Job, Settings, own_store, unwind_on_signals
+from shardline.bench.job import Job, Settings, Trainer, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
 from shardline.bench.workload import Layout, Model, Workload
 
@@ -20,6 +20,7 @@ READERS_HELP = (
     "A restore for each count, such as 12,24:transposed,4:weights. With ':weights' it reads no optimizer "
     "state; with ':transposed' what was split by rows is split by columns. '' for none."
 )
+TRAINER_HELP = "Whether workers wait for a commit, compute during the local copy, or compute during the upload."
 WARM_HELP = "The fraction of the writers' hosts whose agents live on into the restores. 0.84 loses 1 in 6."
 
 
@@ -32,6 +33,7 @@ def bench(
     workers_per_host: Annotated[int, Option(min=1, help="Workers that share an agent.")] = 8,
     threads: Annotated[bool, Option("--threads", help="A process for each host, not each rank.")] = False,
     warm: Annotated[float, Option(min=0, max=1, help=WARM_HELP)] = 0,
+    trainer: Annotated[Trainer, Option(help=TRAINER_HELP)] = Trainer.IDLE,
     store: Annotated[str | None, Option(help="Use this store, and start none of our own.")] = None,
     nodes: Annotated[int, Option(min=2, help="Own store: storage nodes.")] = 6,
     etcd: Annotated[int, Option(min=0, help="Own store: etcd members, or 0 for SQLite.")] = 0,
@@ -51,7 +53,9 @@ def bench(
     """
     workload = Workload(model, _parse_size(size), writers)
     layouts = tuple(_parse_layout(text) for text in readers.split(",") if text)
-    settings = Settings(workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout)
+    settings = Settings(
+        workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout, trainer
+    )
     host, _, port = rendezvous.rpartition(":")
     if machine >= machines:
         raise BadParameter(f"--machine counts from 0 to {machines - 1}.")

@@ -64,7 +64,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def record_ranges(self, blocks: Blocks) -> list[tuple[int, int]]:
         """Where their records are in a fragment, as pairs of offset and size."""
-        return [(self.record_offset(run.start), self.records_size(run)) for run, _ in runs_of(blocks)]
+        stride, end = self._record_size(BLOCK_BYTES), self.fragment_size
+        return [(run.start * stride, min(len(run) * stride, end - run.start * stride)) for run, _ in runs_of(blocks)]
 
     def plain_size(self, blocks: Blocks) -> int:
         return (len(blocks) - 1) * BLOCK_BYTES + min(BLOCK_BYTES, self.size - blocks[-1] * BLOCK_BYTES)

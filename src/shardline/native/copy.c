@@ -3,9 +3,13 @@
 #include <stdint.h>
 #include <string.h>
 #include <time.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 #define AXES_MAX 32
 #define BYTES_PER_CLOCK_CHECK (16 << 20)
+#define STREAM_BYTES_MIN 4096
 #define SAMPLED_ITEMS 32
 
 typedef struct {
@@ -33,13 +37,29 @@ static void read_box(const int64_t *row, int dimensions, Box *box) {
 
 static inline int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
+/* Writes past the cache, so the target is never read. The C library does that only for one huge copy. */
+static void stream(char *target, const char *source, int64_t size) {
+#ifdef __SSE2__
+    int64_t head = -(intptr_t)target & 63;
+    memcpy(target, source, head);
+    for (target += head, source += head, size -= head; size >= 64; target += 64, source += 64, size -= 64)
+        for (int i = 0; i < 4; i++) _mm_stream_si128((__m128i *)target + i, _mm_loadu_si128((const __m128i *)source + i));
+    _mm_sfence();
+#endif
+    memcpy(target, source, size);
+}
+
 static inline void move(int64_t target, int64_t source, int64_t size) {
     /* Transposed arrays move an item at a time, and a call for each would cost more than the item. */
     switch (size) {
     case 2: memcpy((void *)target, (void *)source, 2); break;
     case 4: memcpy((void *)target, (void *)source, 4); break;
     case 8: memcpy((void *)target, (void *)source, 8); break;
-    default: memcpy((void *)target, (void *)source, size);
+    default:
+        if (size >= STREAM_BYTES_MIN)
+            stream((char *)target, (char *)source, size);
+        else
+            memcpy((void *)target, (void *)source, size);
     }
 }
 

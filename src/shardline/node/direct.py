@@ -1,16 +1,21 @@
 """File I/O past the page cache, where the file system allows it.
 
-Most fragments are written and never read, and filling fresh pages takes twenty times the CPU of the write itself.
-And a check for rot must see the disk.
+A fragment is written once and read at most about once, so caching it only costs: filling fresh pages takes
+twenty times the CPU of the write itself.
 """
 
 import errno
 import fcntl
 import os
+from collections.abc import Sequence
+from pathlib import Path
 
+from shardline.limits import KIB
 from shardline.native.library import pointer_to
 
 ALIGNMENT = 4096
+_GAP_BYTES_MAX = 64 * KIB
+"""Reading through a smaller gap costs the disk less than another request does."""
 
 
 def write_all(fd: int, data: memoryview) -> None:
@@ -26,16 +31,43 @@ def write_all(fd: int, data: memoryview) -> None:
             aligned = 0  # this disk wants another alignment
 
 
-def read_all(fd: int, pages: memoryview) -> int:
-    """Return how many bytes the file had for these whole, aligned pages."""
-    _set_direct(fd, True)
+def read_ranges(path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview]:
+    """Return the parts of `buffer` that hold these pairs of offset and size, as far as the file has them.
+
+    The buffer must be aligned, and as large as the file's pages.
+    """
+    fd = os.open(path, os.O_RDONLY)
     try:
-        return os.preadv(fd, [pages], 0)
+        _set_direct(fd, True)
+        parts, place = [], 0
+        for group in _neighbours(ranges):
+            start, stop = group[0][0] // ALIGNMENT * ALIGNMENT, round_up(sum(group[-1]))
+            pages = buffer[place : place + stop - start]
+            pages = pages[: _read_pages(fd, pages, start)]
+            parts += [pages[offset - start :][:size] for offset, size in group]
+            place += stop - start
+        return parts
+    finally:
+        os.close(fd)
+
+
+def _neighbours(ranges: Sequence[tuple[int, int]]) -> list[list[tuple[int, int]]]:
+    groups: list[list[tuple[int, int]]] = []
+    for offset, size in ranges:
+        if not groups or offset - sum(groups[-1][-1]) > _GAP_BYTES_MAX:
+            groups.append([])
+        groups[-1].append((offset, size))
+    return groups
+
+
+def _read_pages(fd: int, pages: memoryview, offset: int) -> int:
+    try:
+        return os.preadv(fd, [pages], offset)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
         _set_direct(fd, False)
-        return os.preadv(fd, [pages], 0)
+        return os.preadv(fd, [pages], offset)
 
 
 def round_up(size: int) -> int:

@@ -14,8 +14,7 @@ import re
 import secrets
 import shutil
 import threading
-from collections.abc import Collection, Iterator, Sequence
-from io import FileIO
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 import msgspec
@@ -23,9 +22,9 @@ import msgspec
 from shardline.errors import DataLossError, DiskError, InvalidInputError, NotFoundError, ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX, Note, SaveId
 from shardline.format.seals import seal, unseal
-from shardline.format.segments import Segment, check
+from shardline.format.segments import Blocks, Segment, check
 from shardline.limits import MIB
-from shardline.node.direct import read_all, round_up, write_all
+from shardline.node.direct import read_ranges, write_all
 from shardline.wire.node_api import Fragment, Shelf
 
 log = logging.getLogger(__name__)
@@ -97,37 +96,27 @@ class Disk:
                 self._unsynced.discard(fragment)
                 self._mark_changed(fragment.save)
 
-    def open(self, fragment: Fragment, ranges: Sequence[tuple[int, int]]) -> FileIO:
-        """To read these pairs of offset and size, in rising order."""
+    def read_records(self, fragment: Fragment, blocks: Blocks, buffer: memoryview) -> list[memoryview]:
         try:
-            file = FileIO(self._path(fragment))
+            parts = read_ranges(self._path(fragment), fragment.segment.record_ranges(blocks), buffer)
         except FileNotFoundError:
             raise NotFoundError("A node does not have the fragment") from None
         except OSError as error:
-            self.note_failed_read(fragment, error)
+            if error.errno == errno.EIO:
+                self._mark_damaged(fragment)
             raise DiskError(f"A node cannot read its fragment: {error.strerror}") from error
-        if os.fstat(file.fileno()).st_size < sum(ranges[-1]):
-            file.close()
+        if sum(map(len, parts)) < fragment.segment.records_size(blocks):
             self._mark_damaged(fragment)
             raise DataLossError("A node's fragment is cut short")
-        for offset, size in ranges[1:]:  # so that the disk works on all of them at once
-            os.posix_fadvise(file.fileno(), offset, size, os.POSIX_FADV_WILLNEED)
-        return file
-
-    def note_failed_read(self, fragment: Fragment, error: OSError) -> None:
-        if error.errno == errno.EIO:
-            self._mark_damaged(fragment)
+        return parts
 
     def inspect(self, fragment: Fragment, buffer: memoryview) -> None:
         """Check a fragment as it is on the disk itself, and list it as damaged if it is."""
-        segment, size = fragment.segment, fragment.segment.fragment_size
-        try:
-            with contextlib.suppress(ShardlineError), self.open(fragment, [(0, size)]) as file:
-                is_whole = read_all(file.fileno(), buffer[: round_up(size)]) >= size
-                if not is_whole or not check(segment, fragment.index, segment.blocks, buffer[:size]).all():
-                    self._mark_damaged(fragment)
-        except OSError as error:
-            self.note_failed_read(fragment, error)
+        segment = fragment.segment
+        with contextlib.suppress(ShardlineError):
+            (records,) = self.read_records(fragment, segment.blocks, buffer)
+            if not check(segment, fragment.index, segment.blocks, records).all():
+                self._mark_damaged(fragment)
 
     def all_fragments(self) -> list[Fragment]:
         return [fragment for save in self._saves() for fragment in self._fragments(save)]

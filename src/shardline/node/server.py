@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import random
 import socket
-from collections.abc import AsyncIterator
 from pathlib import Path
 
 from shardline.errors import InvalidInputError, ShardlineError
@@ -26,7 +25,7 @@ from shardline.wire.tasks import in_thread, wait_for_event
 
 Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
 
-_PUTS_AT_ONCE = 64
+_PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
 _SCRUB_BYTES_PER_SECOND_IDLE, _SCRUB_BYTES_PER_SECOND_BUSY = 32 * MIB, 4 * MIB
@@ -42,7 +41,8 @@ class Node:
         self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX)
         self._disk = Disk(folder)
         self._buffers = Buffers(_PUTS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX))
-        self._inbound, self._outbound = Turnstile(), Turnstile()
+        self._inbound = Turnstile(self._buffers)
+        self._outbound = Turnstile(Buffers(_GETS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX)))
         self._traffic = api.Traffic()
         self._has_trash = asyncio.Event()
 
@@ -78,7 +78,7 @@ class Node:
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
         self._traffic.data_requests += 1
-        async with self._inbound.enter(connection) as end_turn, self._borrow(connection) as buffer:
+        async with self._inbound.enter(connection) as (buffer, end_turn):
             await connection.fetch_payload(buffer[:size])
             end_turn()
             self._traffic.bytes_in += size
@@ -88,24 +88,12 @@ class Node:
         if not fragment.segment.has(blocks):
             raise InvalidInputError("The segment has no such extent.")
         self._traffic.data_requests += 1
-        ranges = fragment.segment.record_ranges(blocks)
-        async with self._outbound.enter(connection) as end_turn:
-            with await in_thread(self._disk.open, fragment, ranges) as file:
-                try:
-                    await connection.send_file(Done(), file.fileno(), ranges)
-                except OSError as error:
-                    self._disk.note_failed_read(fragment, error)
-                    raise
-            self._traffic.bytes_out += fragment.segment.records_size(blocks)
+        async with self._outbound.enter(connection) as (buffer, end_turn):
+            records = await in_thread(self._disk.read_records, fragment, blocks, buffer)
+            await connection.send(Done(), *records)
+            self._traffic.bytes_out += sum(map(len, records))
             await connection.until_delivered(lambda: self._outbound.has_queue)
             end_turn()
-
-    @contextlib.asynccontextmanager
-    async def _borrow(self, connection: Connection) -> AsyncIterator[memoryview]:
-        async with contextlib.AsyncExitStack() as stack:
-            async with reassuring(connection) if self._buffers.are_all_lent else contextlib.nullcontext():
-                buffer = await stack.enter_async_context(self._buffers.borrow())
-            yield buffer
 
     async def _inspect(self, fragment: api.Fragment) -> None:
         async with self._buffers.borrow() as buffer:

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable
 
 from shardline.limits import QUEUED_SECONDS
+from shardline.storage.buffers import Buffers
 from shardline.wire.connection import Connection
 from shardline.wire.messages import Queued
 from shardline.wire.tasks import cancel_all
@@ -22,7 +23,8 @@ _TIMES_TYPICAL = 4
 
 
 class Turnstile:
-    def __init__(self) -> None:
+    def __init__(self, buffers: Buffers) -> None:
+        self._buffers = buffers
         self._turns = asyncio.Semaphore(_AT_ONCE)
         self._durations: deque[float] = deque([_TURN_SECONDS_MIN], maxlen=16)
 
@@ -31,14 +33,15 @@ class Turnstile:
         return self._turns.locked()
 
     @contextlib.asynccontextmanager
-    async def enter(self, connection: Connection) -> AsyncIterator[Callable[[], None]]:
-        """Yield a function that gives up the turn early. A client that stalls loses its turn anyway."""
-        with contextlib.ExitStack() as stack:
-            must_wait = self.has_queue
+    async def enter(self, connection: Connection) -> AsyncIterator[tuple[memoryview, Callable[[], None]]]:
+        """Yield a buffer, and a function that gives up the turn early. A client that stalls loses its turn anyway."""
+        async with contextlib.AsyncExitStack() as stack:
+            must_wait = self.has_queue or self._buffers.are_all_lent
             async with reassuring(connection) if must_wait else contextlib.nullcontext():
                 await self._turns.acquire()
                 turn = _Turn(self._turns, max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(self._durations)))
                 stack.callback(turn.release)
+                buffer = await stack.enter_async_context(self._buffers.borrow())
             if must_wait and connection.is_stale():
                 raise ConnectionResetError("the client has turned to another node")
 
@@ -46,7 +49,7 @@ class Turnstile:
                 self._durations.append(time.monotonic() - turn.began)
                 turn.release()
 
-            yield finish
+            yield buffer, finish
 
 
 class _Turn:

@@ -22,7 +22,7 @@ STRIPS_FRACTION_MAX = 1 / 3
 
 _SEGMENT_BLOCKS = SEGMENT_BYTES // BLOCK_BYTES
 _SMALL_EXTENT_BYTES = 4 * MIB
-_TRIPS_MIN = 64
+_TRIPS_MIN = 100
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _LOTS_PER_HOST = (2, 16)
 """More lots even the load out, above all when a home is lost, but each is a request from all of its readers."""

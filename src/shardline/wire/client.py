@@ -21,6 +21,7 @@ from shardline.wire.server import IDLE_SECONDS
 R = TypeVar("R", bound=Message)
 
 _IDLE_CONNECTIONS_MAX = 16
+_NOTHING = memoryview(b"")
 
 
 class Client:
@@ -34,7 +35,7 @@ class Client:
         request: Message,
         reply_type: type[R],
         *,
-        payload: memoryview | None = None,
+        payload: memoryview = _NOTHING,
         into: memoryview | None = None,
         silence_seconds: float = CONTROL_SECONDS,
         on_heard: Callable[[], None] = lambda: None,

@@ -6,15 +6,13 @@ only while the socket keeps up: a stalled peer never holds one.
 
 import asyncio
 import fcntl
-import os
 import select
 import socket
 import struct
 import termios
 import time
 import zlib
-from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
@@ -51,36 +49,9 @@ class Connection:
         self.unread = 0
         """What is left of the last frame's payload."""
 
-    async def send(self, message: Message, payload: memoryview | None = None) -> None:
-        head = _frame(message, len(payload or b""))
-        if payload and len(payload) < BULK_BYTES:  # in one piece, so that the other end wakes once
-            head, payload = head + payload, None
-        await self.write(memoryview(head))
-        if payload:
-            await self.write(payload)
-
-    async def send_file(self, message: Message, fd: int, ranges: Sequence[tuple[int, int]]) -> None:
-        """The payload is these pairs of offset and size, which go from the page cache to the socket uncopied."""
-        head, left = _frame(message, sum(size for _, size in ranges)), deque(ranges)
-
-        def move() -> None:
-            nonlocal head
-            while head:
-                head = head[self._socket.send(head, socket.MSG_MORE) :]
-            while left:
-                offset, size = left[0]
-                if not (moved := os.sendfile(self._socket.fileno(), fd, offset, size)):
-                    raise ConnectionAbortedError("the file was cut short")
-                if moved < size:
-                    left[0] = offset + moved, size - moved
-                    return
-                left.popleft()
-
-        while left:
-            try:
-                await in_thread(move)
-            except BlockingIOError:
-                await self._until_writable()
+    async def send(self, message: Message, *payload: memoryview) -> None:
+        body = msgspec.msgpack.encode(message)
+        await self.write(memoryview(_HEADER.pack(len(body), zlib.crc32(body), sum(map(len, payload))) + body), *payload)
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M]) -> M:
         size, checksum, self.unread = _HEADER.unpack(await self.read(_HEADER.size))
@@ -119,8 +90,15 @@ class Connection:
         while self.unread:
             await self.receive_payload(memoryview(bytearray(min(self.unread, BULK_BYTES))))
 
-    async def write(self, data: memoryview) -> None:
-        await self._pump(lambda done, flags: self._socket.send(data[done:], flags), len(data), self._until_writable)
+    async def write(self, *parts: memoryview) -> None:
+        def move(done: int, flags: int) -> int:
+            for number, part in enumerate(parts):
+                if done < len(part):
+                    return self._socket.sendmsg([part[done:], *parts[number + 1 :]], (), flags)
+                done -= len(part)
+            return 0
+
+        await self._pump(move, sum(map(len, parts)), self._until_writable)
 
     async def read(self, size: int) -> bytearray:
         if size > _READ_AHEAD_BYTES:
@@ -220,8 +198,3 @@ class Connection:
         poller = select.poll()
         poller.register(self._socket, event)
         return bool(poller.poll(0))
-
-
-def _frame(message: Message, payload_size: int) -> bytes:
-    body = msgspec.msgpack.encode(message)
-    return _HEADER.pack(len(body), zlib.crc32(body), payload_size) + body

@@ -139,7 +139,7 @@ class Checkpointer:
         staged = api.Staged(attempt, copy.layout, b"", deadline, is_late, self._member.restores_done)
         stage = partial(self._stage, copy, staged, started + self._stall_limit)
         if overlap:
-            threading.Thread(target=stage, name="shardline-copy").start()
+            self._stager.thread.submit(stage)
         else:
             stage()
         return save

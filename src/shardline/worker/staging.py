@@ -1,7 +1,7 @@
 """The local copy: the only part of a save that training waits for."""
 
 import mmap
-import threading
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -67,7 +67,9 @@ class Stager:
         self._recipe: _Recipe | None = None
         self._arena: Arena | None = None
         self._is_touched = False
-        self._touching: threading.Thread | None = None
+        self._touching: Future[None] | None = None
+        self.thread = ThreadPoolExecutor(1, "shardline-copy")
+        """Starting one for each copy would hold the caller up for milliseconds."""
 
     def begin_preparing(self, layout: Layout) -> None:
         """Get the memory ready in the background, for a state of about this layout."""
@@ -83,7 +85,7 @@ class Stager:
         return Copy(arena, recipe.packed_layout, *recipe.copies(flat.arrays, arena.pointer), flat.arrays)
 
     def release(self) -> None:
-        self._finish_touching()
+        self.thread.shutdown()
         self._arena = None
 
     def _get_ready(self, state: State) -> tuple[Flat, _Recipe, Arena]:
@@ -95,7 +97,7 @@ class Stager:
     def _arena_of(self, size: int) -> Arena:
         self._finish_touching()
         if self._arena is None or self._arena.capacity < size:
-            self.release()
+            self._arena = None
             self._arena, self._is_touched = _allocate(size + _SPARE_BYTES, self._rank), False
         return self._arena
 
@@ -103,12 +105,11 @@ class Stager:
         """The first write to a page costs many times the copy."""
         if not self._is_touched:
             pages = np.frombuffer(arena.view, np.uint8, arena.capacity)[:: mmap.PAGESIZE]
-            self._touching, self._is_touched = threading.Thread(target=np.copyto, args=(pages, 0)), True
-            self._touching.start()
+            self._touching, self._is_touched = self.thread.submit(np.copyto, pages, 0), True
 
     def _finish_touching(self) -> None:
         if self._touching:
-            self._touching.join()
+            self._touching.result()
 
     def _flatten(self, state: State) -> Flat:
         flat = Flat(state)

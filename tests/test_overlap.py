@@ -1,0 +1,83 @@
+"""With `overlap`, the local copy is made while the caller goes on."""
+
+import contextlib
+import threading
+from collections.abc import Iterator
+from concurrent.futures import wait
+from unittest import mock
+
+import numpy as np
+from harness import PATIENCE, Cluster, in_background, outcome_of, split, tensor_of
+
+from shardline.worker.staging import Copy
+
+
+@contextlib.contextmanager
+def copies_held_up() -> Iterator[None]:
+    go, make = threading.Event(), Copy.make
+
+    def make_later(copy: Copy, deadline: float) -> bytes | None:
+        assert go.wait(PATIENCE)
+        return make(copy, deadline)
+
+    with mock.patch.object(Copy, "make", make_later):
+        try:
+            yield
+        finally:
+            go.set()
+
+
+def test_save_returns_before_the_copy_and_the_state_may_change_once_it_is_staged(healthy: Cluster) -> None:
+    shards = [split(tensor_of(1), rank, 2) for rank in range(2)]
+    with healthy.launch("overlapped", 2) as job:
+        with copies_held_up():
+            saves = [ckpt.save(1, {"w": shards[ckpt.rank]}, overlap=True) for ckpt in job.ranks]
+            staged = in_background(saves[0].wait_staged)
+            assert not wait([staged], 0.2).done
+        for save, shard in zip(saves, shards, strict=True):
+            save.wait_staged()
+            shard.data[...] = 0
+        assert outcome_of(saves).status == "committed"
+    healthy.assert_restores("overlapped", 1)
+
+
+def test_a_skipped_save_and_a_restore_both_wait_for_the_copy_under_way(healthy: Cluster) -> None:
+    state = {"w": tensor_of(2)}
+    with healthy.launch("in-the-way", 1) as job:
+        job.commit(1)
+        (ckpt,) = job.ranks
+        with copies_held_up():
+            save, skipped = ckpt.save(2, state, overlap=True), ckpt.save(3, state, overlap=True)
+            assert skipped.wait(0).status == "skipped"
+            staged, restored = in_background(skipped.wait_staged), in_background(lambda: ckpt.restore(state, 1))
+            assert not wait([staged], 1).done
+            assert np.array_equal(state["w"], tensor_of(2))
+        assert restored.result(PATIENCE) == 1
+        assert save.wait(PATIENCE).status == "committed"
+    healthy.assert_restores("in-the-way", 2)
+
+
+def test_a_save_that_is_aborted_during_its_copy_stays_in_flight_until_the_copy_ends(healthy: Cluster) -> None:
+    with healthy.launch("aborted-early", 2, hosts=1, save_deadline=5) as job:
+        first = job.begin(1, ranks=[0])
+        with copies_held_up():
+            slow = job.ranks[1].save(1, {"w": split(tensor_of(1), 1, 2)}, overlap=True)
+            assert outcome_of(first).status == "failed"
+            assert job.ranks[1].steps() == []  # this answer comes behind the news of the abort
+            assert job.begin(2, ranks=[1])[0].wait(0).status == "skipped"
+        assert slow.wait(PATIENCE).status == "failed"
+        job.commit(3)
+
+
+def test_an_overlapped_copy_is_given_up_at_the_stall_limit(healthy: Cluster) -> None:
+    with healthy.launch("overlap-stalled", 1, stall_limit=1e-6) as job:
+        save = job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
+        save.wait_staged()
+        assert "stall_limit" in save.wait(0).reason
+
+
+def test_closing_at_once_still_commits(healthy: Cluster) -> None:
+    with healthy.launch("overlap-closed", 1) as job:
+        save = job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
+    assert save.wait(0).status == "committed"
+    healthy.assert_restores("overlap-closed", 1)

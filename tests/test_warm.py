@@ -1,0 +1,118 @@
+"""Agents serve the last save from the memory where it was staged, and only while it is still that save."""
+
+import asyncio
+import mmap
+import random
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
+from trainer import Trainer
+
+from shardline.agent import keeper as keeper_module
+from shardline.agent.keeper import Keeper, StagedSegment
+from shardline.format.records import SaveId
+from shardline.format.segments import Segment, spans_of
+from shardline.wire import operator
+from shardline.wire.coordinator_api import LaunchId
+from shardline.wire.local import Arena, stop_agent
+
+WHOLE = tensor_of(1, (3000, 4000))
+LAUNCH, SAVE = LaunchId("run", "launch"), SaveId("run", 1)
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with Cluster(tmp_path, warm=True) as warm:
+        yield warm
+
+
+def reads_of_nodes(cluster: Cluster) -> int:
+    return sum(node.bytes_out for node in operator.status(cluster.store, cluster.token, PATIENCE).nodes)
+
+
+def arenas_of(agent: int) -> list[Path]:
+    return [path for path in Path(f"/proc/{agent}/fd").iterdir() if "shardline-arena" in str(path.resolve())]
+
+
+def test_agents_whose_trainers_died_serve_a_launch_on_other_hosts_with_no_help_from_storage(cluster: Cluster) -> None:
+    trainers = [Trainer(cluster, "run", rank, 2, f"host-{rank}") for rank in range(2)]
+    for trainer in trainers:
+        trainer.save_and_die(1)
+    eventually(lambda: cluster.steps("run") == [1])
+    for path in cluster.fragments("run"):
+        path.write_bytes(bytes(path.stat().st_size))
+    cluster.assert_restores("run", 1)
+
+
+@pytest.mark.parametrize("fate", ["killed", "paused"])
+def test_storage_serves_only_the_share_of_a_host_that_is_lost(cluster: Cluster, fate: str) -> None:
+    with cluster.launch("run", 4, hosts=4) as job:
+        job.commit(1, WHOLE)
+    if fate == "killed":
+        stop_agent(cluster.store, "host-3")
+    with cluster.frozen(*([cluster.agent("host-3")] if fate == "paused" else [])), cluster.launch("run", 3, 3) as job:
+        step, restored = job.restore_tensor(WHOLE)
+    assert step == 1
+    assert np.array_equal(restored, WHOLE)
+    eventually(lambda: reads_of_nodes(cluster) >= WHOLE.nbytes / 4)
+    assert reads_of_nodes(cluster) < WHOLE.nbytes / 2
+
+
+def test_memory_that_a_failed_save_has_overwritten_is_not_served(cluster: Cluster) -> None:
+    with cluster.launch("run", 2) as job:
+        job.commit(1, WHOLE)
+        cluster.assert_restores("run", 1, WHOLE)  # so that the leader counts on both agents
+        partial = job.begin(2, ~WHOLE, ranks=[0])
+        cluster.assert_restores("run", 1, WHOLE)
+        job.ranks[1].close()
+        assert outcome_of(partial).status == "failed"
+
+
+@pytest.mark.parametrize("site", ["host", "elsewhere"])
+@pytest.mark.parametrize("readers", [1, 4], ids=["blocks", "strips"])
+def test_memory_that_has_rotted_is_read_around(cluster: Cluster, site: str, readers: int) -> None:
+    with cluster.launch("run", 2) as job:
+        job.commit(1, WHOLE)
+    with arenas_of(cluster.agent("host-0"))[0].open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        memory[1_000_000] ^= 1
+    with cluster.launch("run", readers, readers, site) as job:
+        assert np.array_equal(job.restore_tensor(WHOLE)[1], WHOLE)
+
+
+def test_an_agent_keeps_one_save_of_a_run_however_many_launches_it_has_seen(cluster: Cluster) -> None:
+    for step in range(4):
+        with cluster.launch("run", 2, hosts=1) as job:
+            job.commit(step)
+    eventually(lambda: len({path.stat().st_ino for path in arenas_of(cluster.agent("host-0"))}) == 2)
+
+
+def kept_save() -> tuple[Keeper, Arena, Segment]:
+    keeper, arena, segment = Keeper(), Arena.create("test", 200_000), Segment(1, 100_000, 1, 1)
+    arena.view[: segment.size] = random.randbytes(segment.size)
+    staged = StagedSegment(spans_of(arena.view[: segment.size]), np.zeros(2, np.uint64))
+    keeper.keep(LAUNCH, SAVE, [arena], {segment: staged})
+    return keeper, arena, segment
+
+
+def test_a_copy_that_begins_in_the_middle_of_a_read_voids_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    keeper, arena, segment = kept_save()
+    found = asyncio.run(keeper.read(SAVE, segment, [0, 1]))
+    assert found and found[0] == arena.view[: segment.size]
+    monkeypatch.setattr(keeper_module, "gather", lambda *_: arena.begin_overwriting())
+    assert asyncio.run(keeper.read(SAVE, segment, [0, 1])) is None
+
+
+@pytest.mark.parametrize(("seconds", "available"), [(0, 1 << 40), (PATIENCE, 300_000)], ids=["old", "short of memory"])
+def test_a_save_whose_workers_have_gone_is_let_go(
+    seconds: float, available: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    keeper, _, _ = kept_save()
+    keeper.forget_spent([], PATIENCE)
+    monkeypatch.setattr(keeper_module, "available_bytes", lambda: available)
+    keeper.forget_spent([LAUNCH], seconds)
+    assert keeper.has(SAVE)
+    keeper.forget_spent([], seconds)
+    assert not keeper.has(SAVE)
