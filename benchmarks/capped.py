@@ -1,6 +1,8 @@
 """`shardline bench` on a store whose nodes' links are capped, with times as fractions of the links' limit.
 
-python benchmarks/capped.py --mbit 200 --nodes 6 --writers 2048 --readers 3072
+    python benchmarks/capped.py --mbit 800
+
+After the save, one host in six is lost, and a new launch restores. Then all agents are stopped, and another does.
 """
 
 import json
@@ -17,17 +19,21 @@ from shardline.bench.workload import Layout, Model, Workload
 def main(
     mbit: Annotated[float, typer.Option(help="Each node's link, each way.")],
     nodes: int = 6,
-    writers: int = 16,
-    readers: int = 24,
-    gib: float = 2,
+    writers: int = 24,
+    readers: int = 20,
+    workers_per_host: int = 4,
+    gib: float = 4,
     model: Model = Model.DENSE,
 ) -> None:
     links.enter_own_network()
     unwind_on_signals()
-    settings = Settings(Workload(model, int(gib * 2**30), writers), readers=(), saves=1, threads=writers > 64)
+    workload = Workload(model, int(gib * 2**30), writers)
+    settings = Settings(workload, (), saves=1, workers_per_host=workers_per_host, threads=writers > 64, warm=0.84)
     with own_store(nodes=nodes) as store, Job(settings, store, Machines(), lambda _: None) as job:
         links.cap({process.port: mbit for process in store.processes if process.role == "node"})
-        (save,), restore = job.save(), job.restore(Layout(readers))
+        (save,), warm = job.save(), job.restore(Layout(readers))
+        job.lose_hosts(surviving=0)
+        restore = job.restore(Layout(readers))
     limit = nodes * mbit * 1e6 / 8
     figures = {
         "commit_seconds": save["commit_seconds"],
@@ -37,6 +43,9 @@ def main(
         "restore_of_limit": restore["unique_bytes"] / limit / restore["restore_seconds"],
         "read_ratio": restore["node_bytes_out"] / restore["unique_bytes"],
         "busiest_node_ratio": restore["busiest_node_ratio"],
+        "warm_seconds": warm["restore_seconds"],
+        "warm_of_limit": warm["unique_bytes"] / limit / warm["restore_seconds"],
+        "warm_read_ratio": warm["node_bytes_out"] / warm["unique_bytes"],
     }
     print(json.dumps({name: round(value, 3) for name, value in figures.items()}))
 

@@ -1,6 +1,6 @@
 """Commit and restore times when healthy, and with one storage node dead, paused or ten times slower.
 
-python benchmarks/degraded.py --mbit 800 --fault none --fault dead
+python benchmarks/degraded.py --mbit 800 --fault paused --fault slow
 """
 
 import json
@@ -20,20 +20,39 @@ VICTIM = "node-2"
 
 
 class Fault(StrEnum):
-    NONE = "none"
     DEAD = "dead"
     PAUSED = "paused"
     SLOW = "slow"
 
 
-def inflict(store: LocalStore, fault: Fault, mbit: float) -> None:
-    if mbit:
-        nodes = [process for process in store.processes if process.role == "node"]
-        links.cap({each.port: mbit / 10 if (fault, each.name) == (Fault.SLOW, VICTIM) else mbit for each in nodes})
-    if fault is Fault.DEAD:
-        store.kill(VICTIM)
-    elif fault is Fault.PAUSED:
-        store.signal(VICTIM, signal.SIGSTOP)
+class Saboteur:
+    """Strikes just as a timed step begins, so that nobody knows of the fault beforehand."""
+
+    def __init__(self, store: LocalStore, fault: Fault, mbit: float) -> None:
+        self.cue = "never"
+        self._store, self._fault, self._mbit = store, fault, mbit
+        self._cap(victim_mbit=mbit)
+
+    def hear(self, progress: str) -> None:
+        if not progress.startswith(self.cue):
+            return
+        if self._fault is Fault.DEAD:
+            self._store.kill(VICTIM)
+        elif self._fault is Fault.PAUSED:
+            self._store.signal(VICTIM, signal.SIGSTOP)
+        else:
+            self._cap(victim_mbit=self._mbit / 10)
+
+    def heal(self) -> None:
+        self._cap(victim_mbit=self._mbit)
+        if self._fault is Fault.DEAD:
+            self._store.start(VICTIM)
+        self._store.signal(VICTIM, signal.SIGCONT)
+
+    def _cap(self, victim_mbit: float) -> None:
+        if self._mbit:
+            nodes = [process for process in self._store.processes if process.role == "node"]
+            links.cap({node.port: victim_mbit if node.name == VICTIM else self._mbit for node in nodes})
 
 
 def main(
@@ -41,23 +60,27 @@ def main(
     gib: float = 2,
     mbit: Annotated[float, typer.Option(help="Each node's link, each way. 0 for no cap.")] = 0,
 ) -> None:
-    """For each fault: save, inflict it, restore on 24 workers, and save again. Prints a line of JSON for each."""
+    """For each fault: 16 workers save and 24 restore, without it and with it. Prints a line of JSON for each."""
+    if Fault.SLOW in fault and not mbit:
+        raise typer.BadParameter("A slow node needs --mbit.")
     links.enter_own_network()
     unwind_on_signals()
-    settings = Settings(Workload(Model.DENSE, int(gib * 2**30), writers=16), readers=(), saves=2, keep_last=1)
+    settings = Settings(Workload(Model.DENSE, int(gib * 2**30), writers=16), readers=(), saves=1, keep_last=1)
     for each in fault:
-        with own_store() as store, Job(settings, store, Machines(), lambda _: None, count_traffic=False) as job:
-            inflict(store, Fault.NONE, mbit)
-            first, healthy = job.save()
-            inflict(store, each, mbit)
-            restore = job.restore(Layout(24))
-            commit = job.save()[-1]
-        figures = {
-            "stored_ratio": first["stored_bytes"] / first["unique_bytes"],
-            "healthy_commit_seconds": healthy["commit_seconds"],
-            "commit_seconds": commit["commit_seconds"],
-            "restore_seconds": restore["restore_seconds"],
-        }
+        with own_store() as store:
+            saboteur = Saboteur(store, each, mbit)
+            with Job(settings, store, Machines(), saboteur.hear, count_traffic=False) as job:
+                (save,), restore = job.save(), job.restore(Layout(24))
+                saboteur.cue = "Restoring"
+                degraded_restore = job.restore(Layout(24))
+                saboteur.heal()
+                saboteur.cue = "Saving"
+                (degraded_save,) = job.save()
+        figures = {"stored_ratio": save["stored_bytes"] / save["unique_bytes"]}
+        for name, healthy, degraded in (("commit", save, degraded_save), ("restore", restore, degraded_restore)):
+            seconds = f"{name}_seconds"
+            figures |= {f"healthy_{seconds}": healthy[seconds], seconds: degraded[seconds]}
+            figures[f"{name}_ratio"] = degraded[seconds] / healthy[seconds]
         print(json.dumps({"fault": each} | {name: round(value, 2) for name, value in figures.items()}), flush=True)
 
 

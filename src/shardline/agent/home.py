@@ -60,6 +60,7 @@ class Home:
         if not (segment.has(extent) and segment.has(request.wanted) and set(request.wanted) <= set(extent)):
             raise InvalidInputError("The segment has no such extent.")
         if warm := await self._keeper.read(request.save, segment, request.wanted):
+            self._traffic.bytes_warm += len(warm[0])
             return warm
         held = self._find(request)
         while not held.checksums.done() and not (await asyncio.wait([held.checksums], timeout=_LOADING_SECONDS))[0]:

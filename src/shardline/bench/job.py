@@ -89,7 +89,7 @@ class Job:
         """Launch readers, restore the last save and check every byte."""
         settings, step = self._settings, self._settings.saves
         self._progress(f"Starting {layout.workers} readers")
-        self._lose_hosts(surviving=settings.warm)
+        self.lose_hosts(surviving=settings.warm)
         unique_bytes = settings.workload.unique_bytes(weights_only=layout.weights_only)
         figures: Figures = {"workers": layout.workers, "unique_bytes": unique_bytes}
         with self._launch(layout) as crew:
@@ -102,11 +102,24 @@ class Job:
             self._progress("Checking every byte")
             return figures | crew.take(Rank.check, step)
 
+    def resume(self) -> Figures:
+        """Launch the writers again, restore the last save and check it, and return the figures of their next."""
+        settings, step = self._settings, self._settings.saves
+        self.lose_hosts(surviving=settings.warm)
+        with self._launch(Layout(settings.workload.writers)) as crew:
+            crew.take(Rank.prepare_plain_copy)
+            crew.take(Rank.forget, step)
+            crew.take(Rank.join)
+            crew.take(Rank.restore, step)
+            crew.take(Rank.check, step)
+            crew.take(Rank.train, step + 1)
+            return crew.take(Rank.plain_copy) | self._measure(crew, _SAVES[settings.trainer], step + 1)
+
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._lose_hosts(surviving=0)
+        self.lose_hosts(surviving=0)
 
     @contextmanager
     def _launch(self, layout: Layout) -> Iterator[Crew]:
@@ -161,7 +174,7 @@ class Job:
                 total[f"busiest_{role}_ratio"] = total[f"busiest_{role}_bytes"] * total["agents"] / total[all_bytes]
         return total
 
-    def _lose_hosts(self, *, surviving: float) -> None:
+    def lose_hosts(self, *, surviving: float) -> None:
         """Stop agents, but for an evenly spread fraction of the writers'. A lost host returns renamed."""
         writer_hosts = -(-self._settings.workload.writers // self._settings.workers_per_host)
         kept = {i for i in range(writer_hosts) if int((i + 1) * surviving) > int(i * surviving)}

@@ -107,7 +107,8 @@ def _counters(store: str) -> dict[str, dict[str, int]]:
 def _node_files(store: LocalStore) -> dict[Path, int]:
     sizes = {}
     for node in (process for process in store.processes if process.role == "node"):
-        for folder, _, names in os.walk(node.dir):
+        for folder, folders, names in os.walk(node.dir):
+            folders[:] = set(folders) - {"trash"}  # a retired save's files are not new ones
             for path in (Path(folder, name) for name in names):
                 with suppress(FileNotFoundError):  # retention is at work
                     sizes[path] = path.stat().st_size

@@ -45,7 +45,7 @@ class Rank:
             world_size=launch.layout.workers,
             launch=launch.name,
             host=self._host,
-            read_only=launch.layout.weights_only,
+            read_only=launch.layout.read_only or launch.layout.weights_only,
             keep_last=launch.keep_last,
             save_deadline=launch.timeout,
             timeout=launch.timeout,

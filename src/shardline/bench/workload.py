@@ -36,6 +36,7 @@ class Layout:
     workers: int
     weights_only: bool = False
     transposed: bool = False
+    read_only: bool = False
 
 
 @dataclass(frozen=True)

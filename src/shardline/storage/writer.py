@@ -22,7 +22,7 @@ from shardline.wire.messages import Done
 from shardline.wire.node_api import Fragment, PutFragment
 from shardline.wire.tasks import cancel_all, in_thread
 
-SEGMENTS_AT_ONCE = 4
+SEGMENTS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 1.0
 _CRAWLER_SECONDS_MIN = 5.0
 """Longer, because doing without a node that the stripe needs means sending the segment again."""

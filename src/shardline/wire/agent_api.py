@@ -131,6 +131,8 @@ class AgentTraffic(Message):
 
     bytes_in: int = 0
     bytes_out: int = 0
+    bytes_warm: int = 0
+    """Read from a save kept in memory, for peers or for this host."""
 
 
 FromWorker = GetTraffic | Hello | Staged | Refused | Alive | Join | Resolve | Read | AskSteps | Copied | RestoreDone
