@@ -14,7 +14,6 @@ from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES
 from shardline.node.disk import Disk
-from shardline.node.turnstile import reassuring
 from shardline.storage.reader import SegmentReader
 from shardline.wire import handshake, operator
 from shardline.wire.client import Client
@@ -22,7 +21,7 @@ from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import GetStatus, Placement, Status
 from shardline.wire.messages import Done
 from shardline.wire.node_api import Fragment, GetRecords
-from shardline.wire.server import serve
+from shardline.wire.server import reassuring, serve
 from shardline.wire.tasks import Background
 
 

@@ -1,15 +1,25 @@
 """With `overlap`, the local copy is made while the caller goes on."""
 
 import contextlib
+import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from concurrent.futures import wait
 from unittest import mock
 
 import numpy as np
+import pytest
 from harness import PATIENCE, Cluster, in_background, outcome_of, split, tensor_of
 
 from shardline.worker.staging import Copy
+
+ENDINGS = {
+    "at-exit": "atexit.register(finish)",
+    "after-main": "threading.Thread(target=lambda: (threading.main_thread().join(), finish())).start()",
+    "in-a-signal-handler": "signal.signal(15, lambda *_: (print(ckpt.close()), sys.exit())); "
+    "Copy.make = lambda *_: signal.raise_signal(15); ckpt.save(1, state)",
+}
 
 
 @contextlib.contextmanager
@@ -81,3 +91,21 @@ def test_closing_at_once_still_commits(healthy: Cluster) -> None:
         save = job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
     assert save.wait(0).status == "committed"
     healthy.assert_restores("overlap-closed", 1)
+
+
+@pytest.mark.parametrize("when", ENDINGS)
+def test_a_program_may_end_at_any_moment(healthy: Cluster, when: str) -> None:
+    host = healthy.host("host-0")
+    program = f"""if True:
+        import atexit, signal, sys, threading, numpy as np
+        from shardline import Checkpointer
+        from shardline.worker.staging import Copy
+        ckpt = Checkpointer("{healthy.store}", "{when}", rank=0, world_size=1, launch="1", host="{host}")
+        state = {{"w": np.ones(9)}}
+        def finish():
+            with ckpt:
+                ckpt.restore(state)
+                print(ckpt.save(1, state, overlap=True).wait().status)
+        {ENDINGS[when]}
+    """
+    assert subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE).strip() in (b"committed", b"None")

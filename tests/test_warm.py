@@ -5,6 +5,7 @@ import mmap
 import random
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -17,7 +18,8 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.wire import operator
 from shardline.wire.coordinator_api import LaunchId
-from shardline.wire.local import Arena, stop_agent
+from shardline.wire.local import Arena, agent_traffic, stop_agent
+from shardline.worker import staging
 
 WHOLE = tensor_of(1, (3000, 4000))
 LAUNCH, SAVE = LaunchId("run", "launch"), SaveId("run", 1)
@@ -89,6 +91,26 @@ def test_an_agent_keeps_one_save_of_a_run_however_many_launches_it_has_seen(clus
     eventually(lambda: len({path.stat().st_ino for path in arenas_of(cluster.agent("host-0"))}) == 2)
 
 
+def test_a_lone_keeper_does_not_serve_every_host_itself(cluster: Cluster) -> None:
+    with cluster.launch("run", 1) as job:
+        job.commit(1, WHOLE)
+    copies = [np.zeros_like(WHOLE) for _ in range(6)]
+    with cluster.launch("run", 6, 6, "elsewhere") as job:
+        job.each(lambda ckpt: ckpt.restore({"w": copies[ckpt.rank]}))
+    assert all(np.array_equal(copy, WHOLE) for copy in copies)
+    assert WHOLE.nbytes <= agent_traffic(cluster.store, "host-0").bytes_out < 1.5 * WHOLE.nbytes
+
+
+def test_a_worker_that_is_short_of_memory_gets_what_the_agent_has_kept(cluster: Cluster) -> None:
+    with cluster.launch("run", 1) as job:
+        job.commit(1)
+    agent = cluster.agent("host-0")
+    with cluster.launch("run", 1) as job:
+        assert arenas_of(agent)
+        with mock.patch.object(staging, "available_bytes", lambda: 0 if arenas_of(agent) else 1 << 40):
+            job.ranks[0].prepare({"w": WHOLE})
+
+
 def kept_save() -> tuple[Keeper, Arena, Segment]:
     keeper, arena, segment = Keeper(), Arena.create("test", 200_000), Segment(1, 100_000, 1, 1)
     arena.view[: segment.size] = random.randbytes(segment.size)
@@ -99,10 +121,11 @@ def kept_save() -> tuple[Keeper, Arena, Segment]:
 
 def test_a_copy_that_begins_in_the_middle_of_a_read_voids_it(monkeypatch: pytest.MonkeyPatch) -> None:
     keeper, arena, segment = kept_save()
-    found = asyncio.run(keeper.read(SAVE, segment, [0, 1]))
-    assert found and found[0] == arena.view[: segment.size]
+    out = memoryview(bytearray(segment.size))
+    assert asyncio.run(keeper.read(SAVE, segment, [0, 1], out))
+    assert out == arena.view[: segment.size]
     monkeypatch.setattr(keeper_module, "gather", lambda *_: arena.begin_overwriting())
-    assert asyncio.run(keeper.read(SAVE, segment, [0, 1])) is None
+    assert asyncio.run(keeper.read(SAVE, segment, [0, 1], out)) is None
 
 
 @pytest.mark.parametrize(("seconds", "available"), [(0, 1 << 40), (PATIENCE, 300_000)], ids=["old", "short of memory"])
@@ -110,9 +133,9 @@ def test_a_save_whose_workers_have_gone_is_let_go(
     seconds: float, available: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     keeper, _, _ = kept_save()
-    keeper.forget_spent([], PATIENCE)
     monkeypatch.setattr(keeper_module, "available_bytes", lambda: available)
-    keeper.forget_spent([LAUNCH], seconds)
+    keeper.forget_spent(seconds)
     assert keeper.has(SAVE)
-    keeper.forget_spent([], seconds)
+    keeper.orphan(LAUNCH)
+    keeper.forget_spent(seconds)
     assert not keeper.has(SAVE)

@@ -1,22 +1,26 @@
-"""Serves extents to the other hosts: from the memory where they were staged, or read from storage once."""
+"""Serves extents to the other hosts: from the memory where they were staged, or fetched once for them all."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
+import msgspec
 import numpy as np
 
 from shardline.agent.keeper import Keeper
-from shardline.errors import DataLossError, InvalidInputError, UnavailableError
+from shardline.errors import DataLossError, InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.segments import Segment, are_intact, runs_of
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
-from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS
-from shardline.storage.reader import SegmentReader
+from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, MIB, QUEUED_SECONDS
+from shardline.storage.buffers import Buffers
+from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
 from shardline.wire.agent_api import AgentTraffic
+from shardline.wire.client import Client
 from shardline.wire.connection import Connection
 from shardline.wire.messages import Queued
 from shardline.wire.peer_api import GetBlocks, Served
+from shardline.wire.server import reassuring
 from shardline.wire.tasks import maybe_in_thread
 
 SPARE_BYTES = 64 * MIB
@@ -38,43 +42,66 @@ class _Held:
 
 
 class Home:
-    def __init__(self, reader: SegmentReader, keeper: Keeper, traffic: AgentTraffic) -> None:
-        self._keeper = keeper
+    def __init__(self, address: str, client: Client, reader: SegmentReader, keeper: Keeper, traffic: AgentTraffic):
+        self._address = address
+        self._client = client
         self._reader = reader
+        self._keeper = keeper
         self._traffic = traffic
         self._held: dict[_Key, _Held] = {}
         self._held_bytes = 0
+        self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES)
+        self._shunned_until: dict[str, float] = {}
 
     async def serve(self, request: GetBlocks, connection: Connection) -> None:
-        data, checksums = await self.read(request, lambda: connection.send(Queued()))
-        if request.strips is not None:
-            data, checksums = await maybe_in_thread(len(data) // 8, _cut, request, request.strips, data, checksums)
-        await connection.send(Served(checksums), data)
-        self._traffic.bytes_out += len(data)
-
-    async def read(
-        self, request: GetBlocks, reassure: Callable[[], Awaitable[None]] | None = None
-    ) -> tuple[memoryview, bytes]:
-        """Return the wanted blocks and their checksums. Only a peer needs `reassure`, and has elsewhere to go."""
         segment, extent = request.placement.segment, request.extent
         if not (segment.has(extent) and segment.has(request.wanted) and set(request.wanted) <= set(extent)):
             raise InvalidInputError("The segment has no such extent.")
-        if warm := await self._keeper.read(request.save, segment, request.wanted):
-            self._traffic.bytes_warm += len(warm[0])
-            return warm
+        if self._keeper.has(request.save, segment):
+            async with contextlib.AsyncExitStack() as stack:
+                async with reassuring(connection, _LOADING_SECONDS):
+                    buffer = await stack.enter_async_context(self._warm_buffers.borrow())
+                data = buffer[: segment.plain_size(request.wanted)]
+                if checksums := await self._read_warm(request, data):
+                    connection.silence_seconds = CONTROL_SECONDS  # others wait for the buffer
+                    return await self._send(request, connection, data, checksums)
         held = self._find(request)
         while not held.checksums.done() and not (await asyncio.wait([held.checksums], timeout=_LOADING_SECONDS))[0]:
-            if reassure:
-                if time.monotonic() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
-                    raise UnavailableError("this host gets no word from storage")
-                await reassure()
-        return await self._take(request, held)
+            if time.monotonic() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
+                raise UnavailableError("this host gets no word from storage")
+            await connection.send(Queued())
+        parts, checksums = self._take(request, held)
+        if len(parts) > 1:
+            parts = [(await maybe_in_thread(sum(map(len, parts)), np.concatenate, parts)).data]
+        return await self._send(request, connection, parts[0], checksums)
+
+    async def read(self, request: GetBlocks, out: memoryview) -> bytes:
+        """For this host's own workers. Fill `out` with the wanted blocks, and return their checksums."""
+        if checksums := await self._read_warm(request, out):
+            return checksums
+        held = self._find(request)
+        await asyncio.wait([held.checksums])
+        parts, checksums = self._take(request, held)
+        await maybe_in_thread(len(out), np.concatenate, parts, 0, np.asarray(out))
+        return checksums
 
     def forget_idle(self) -> None:
         """Some readers never come: they want none of this extent of the lot, or have died."""
         for key, held in list(self._held.items()):
             if held.checksums.done() and time.monotonic() - held.last_used > _KEEP_SECONDS:
                 self._drop(key)
+        self._shunned_until = {keeper: end for keeper, end in self._shunned_until.items() if end > time.monotonic()}
+
+    async def _read_warm(self, request: GetBlocks, out: memoryview) -> bytes | None:
+        if checksums := await self._keeper.read(request.save, request.placement.segment, request.wanted, out):
+            self._traffic.bytes_warm += len(out)
+        return checksums
+
+    async def _send(self, request: GetBlocks, connection: Connection, data: memoryview, checksums: bytes) -> None:
+        if request.strips is not None:
+            data, checksums = await maybe_in_thread(len(data) // 8, _cut, request, request.strips, data, checksums)
+        await connection.send(Served(checksums), data)
+        self._traffic.bytes_out += len(data)
 
     def _find(self, request: GetBlocks) -> _Held:
         segment, extent = request.placement.segment, request.extent
@@ -88,21 +115,32 @@ class Home:
         return self._held[key]
 
     async def _load(self, request: GetBlocks, out: memoryview) -> bytes:
-        checksums = await self._reader.read(request.save, request.placement, request.extent, out)
+        checksums, keeper = None, request.placement.keeper
+        if keeper not in ("", self._address) and keeper not in self._shunned_until:
+            try:
+                checksums = await self._load_from_keeper(request, out)
+            except (ShardlineError, TimeoutError):
+                self._shunned_until[keeper] = time.monotonic() + _KEEP_SECONDS
+        if checksums is None:
+            checksums = (await self._reader.read(request.save, request.placement, request.extent, out)).tobytes()
         self._traffic.bytes_in += len(out)
-        return checksums.tobytes()
+        return checksums
 
-    async def _take(self, request: GetBlocks, held: _Held) -> tuple[memoryview, bytes]:
+    async def _load_from_keeper(self, request: GetBlocks, out: memoryview) -> bytes:
+        whole = msgspec.structs.replace(request, readers=1, wanted=request.extent, strips=None)
+        async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2):
+            served = await self._client.call(request.placement.keeper, whole, Served, into=out)
+        await maybe_in_thread(len(out), verify, whole, served.checksums, out)
+        return served.checksums
+
+    def _take(self, request: GetBlocks, held: _Held) -> tuple[list[memoryview], bytes]:
         key = request.placement.segment, request.extent
         held.unserved, held.last_used = held.unserved - 1, time.monotonic()
         self._drop_if_spent(key, held)
         checksums = held.checksums.result()
         runs = [run for run, _ in runs_of(np.searchsorted(request.extent, request.wanted).tolist())]
         parts = [held.data[run.start * BLOCK_BYTES : run.stop * BLOCK_BYTES] for run in runs]
-        data = (
-            parts[0] if len(parts) == 1 else (await maybe_in_thread(sum(map(len, parts)), np.concatenate, parts)).data
-        )
-        return data, b"".join(checksums[8 * run.start : 8 * run.stop] for run in runs)
+        return parts, b"".join(checksums[8 * run.start : 8 * run.stop] for run in runs)
 
     def _make_room(self, most: int) -> None:
         if self._held_bytes > most:
@@ -119,10 +157,14 @@ class Home:
         self._held_bytes -= len(self._held.pop(key).data)
 
 
+def verify(request: GetBlocks, checksums: bytes, blocks: memoryview) -> None:
+    if not are_intact(request.placement.segment, request.wanted, blocks, checksums):
+        raise DataLossError("its blocks fail their checksums")
+
+
 def _cut(request: GetBlocks, strips: bytes, data: memoryview, checksums: bytes) -> tuple[memoryview, bytes]:
     segment, blocks = request.placement.segment, request.wanted
-    if not are_intact(segment, blocks, data, checksums):  # the reader cannot check strips against the writer
-        raise DataLossError("This host's blocks fail their checksums.")
+    verify(request, checksums, data)  # the reader cannot check strips against the writer
     cutter = Cutter(segment, blocks, unpack_strips(strips))
     if cutter.size > len(data):
         raise InvalidInputError("The strips are larger than their blocks.")

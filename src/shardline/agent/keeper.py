@@ -1,8 +1,8 @@
 """Keeps each run's last save where it was staged, so that a restart need not read it from storage."""
 
 import time
-from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -29,7 +29,7 @@ class _Kept:
     save: SaveId
     generations: dict[Arena, int]
     segments: Mapping[Segment, StagedSegment]
-    last_owned: float = field(default_factory=time.monotonic)
+    orphaned_at: float | None = None
 
     @property
     def is_unchanged(self) -> bool:
@@ -47,26 +47,32 @@ class Keeper:
     ) -> None:
         self._kept[save.run] = _Kept(launch, save, {arena: arena.generation for arena in arenas}, segments)
 
-    def has(self, save: SaveId) -> bool:
+    def has(self, save: SaveId, segment: Segment | None = None) -> bool:
         kept = self._kept.get(save.run)
-        return kept is not None and kept.save == save and kept.is_unchanged
+        return bool(kept and kept.save == save and (segment is None or segment in kept.segments) and kept.is_unchanged)
 
-    async def read(self, save: SaveId, segment: Segment, blocks: Blocks) -> tuple[memoryview, bytes] | None:
-        """Return the blocks and their checksums, if they are still here."""
-        if not self.has(save) or segment not in (kept := self._kept[save.run]).segments:
+    async def read(self, save: SaveId, segment: Segment, blocks: Blocks, out: memoryview) -> bytes | None:
+        """Fill `out` with the blocks and return their checksums, if they are still here."""
+        if not self.has(save, segment):
             return None
-        staged, data = kept.segments[segment], np.empty(segment.plain_size(blocks), np.uint8).data
-        await maybe_in_thread(len(data), gather, segment, staged.spans, blocks, data)
+        kept = self._kept[save.run]
+        await maybe_in_thread(len(out), gather, segment, kept.segments[segment].spans, blocks, out)
         # A worker does not ask before it begins its next save.
-        return (data, staged.checksums[list(blocks)].tobytes()) if kept.is_unchanged else None
+        return kept.segments[segment].checksums[list(blocks)].tobytes() if kept.is_unchanged else None
 
-    def forget_spent(self, live: Collection[LaunchId], orphan_seconds: float) -> None:
-        """While its workers live, a save costs no memory. After that it must not be what a new launch lacks."""
-        for run, kept in list(self._kept.items()):
-            if kept.launch in live:
-                kept.last_owned, is_spent = time.monotonic(), False
-            else:
-                size = sum(arena.capacity for arena in kept.generations)
-                is_spent = time.monotonic() - kept.last_owned > orphan_seconds or available_bytes() < 2 * size
-            if is_spent or not kept.is_unchanged:
-                del self._kept[run]
+    def orphan(self, launch: LaunchId) -> None:
+        """While its workers lived, a save cost no memory. From now on it must not be what another launch lacks."""
+        if (kept := self._kept.get(launch.run)) and kept.launch == launch:
+            kept.orphaned_at = time.monotonic()
+
+    def forget_orphans(self) -> None:
+        self._kept = {run: kept for run, kept in self._kept.items() if kept.orphaned_at is None}
+
+    def forget_spent(self, orphan_seconds: float) -> None:
+        def is_spent(kept: _Kept) -> bool:
+            if kept.orphaned_at is None:
+                return False
+            size = sum(arena.capacity for arena in kept.generations)
+            return time.monotonic() - kept.orphaned_at > orphan_seconds or available_bytes() < 2 * size
+
+        self._kept = {run: kept for run, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}

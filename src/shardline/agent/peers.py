@@ -8,9 +8,9 @@ from collections import deque
 
 import numpy as np
 
+from shardline.agent.home import verify
 from shardline.agent.services import Services
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
-from shardline.format.segments import are_intact
 from shardline.format.strips import Cutter, Strips, checksum_strips
 from shardline.format.tables import pack_table
 from shardline.limits import TRANSFER_SECONDS
@@ -49,8 +49,8 @@ class Peers:
                 continue
             try:
                 if home == self._services.peer_address:
-                    data, checksums = await self._services.home.read(request)
-                    await maybe_in_thread(len(out), _copy_in, request, data, checksums, out)
+                    checksums = await self._services.home.read(request, out)
+                    await maybe_in_thread(len(out), verify, request, checksums, out)
                 elif cutter:
                     request.strips = request.strips or pack_table(strips)
                     packed = np.empty(cutter.size, np.uint8).data
@@ -58,7 +58,7 @@ class Peers:
                     await maybe_in_thread(len(packed), _paste, request, cutter, packed, checksum, out)
                 else:
                     checksums = await self._ask(home, request, out)
-                    await maybe_in_thread(len(out), _verify, request, checksums, out)
+                    await maybe_in_thread(len(out), verify, request, checksums, out)
                 return True
             except ShardlineError as error:
                 if home == self._services.peer_address:
@@ -102,16 +102,6 @@ def _choose_cutter(request: GetBlocks, strips: Strips, whole_size: int) -> Cutte
         return None
     cutter = Cutter(request.placement.segment, request.wanted, strips)
     return cutter if cutter.size + len(strips) * _BYTES_PER_STRIP <= whole_size * STRIPS_FRACTION_MAX else None
-
-
-def _verify(request: GetBlocks, checksums: bytes, blocks: memoryview) -> None:
-    if not are_intact(request.placement.segment, request.wanted, blocks, checksums):
-        raise DataLossError("its blocks fail their checksums")
-
-
-def _copy_in(request: GetBlocks, data: memoryview, checksums: bytes, out: memoryview) -> None:
-    np.copyto(np.asarray(out), np.asarray(data))
-    _verify(request, checksums, out)
 
 
 def _paste(request: GetBlocks, cutter: Cutter, packed: memoryview, checksum: bytes, out: memoryview) -> None:

@@ -18,7 +18,7 @@ from shardline.wire import agent_api as api
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import LaunchId, RestoreId
 from shardline.wire.local import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
-from shardline.wire.messages import Failure, Message
+from shardline.wire.messages import Done, Failure, Message
 from shardline.wire.peer_api import GetBlocks, IsKept, Kept
 from shardline.wire.server import accept_forever, serve
 from shardline.wire.tasks import Background
@@ -55,7 +55,7 @@ class Agent:
         while self._launches or time.monotonic() - self._last_busy < idle_seconds:
             await asyncio.sleep(1)
             self._services.home.forget_idle()
-            self._services.keeper.forget_spent(self._launches, idle_seconds)
+            self._services.keeper.forget_spent(idle_seconds)
             self._services.client.close_unused()
         await self._background.close()
 
@@ -84,6 +84,7 @@ class Agent:
                 await launch.run()
             finally:
                 del self._launches[name]
+                self._services.keeper.orphan(name)
                 self._last_busy = time.monotonic()
                 await launch.close()
 
@@ -147,6 +148,9 @@ class Conversation:
                     await self._batches.read(launch, restore, save, self._reader)
                 case api.AskSteps():
                     await calls.list_steps(self._services, launch.id.run, call)
+                case api.LetGo():
+                    self._services.keeper.forget_orphans()
+                    call.answer(Done())
         except ShardlineError as error:
             call.answer(Failure.of(error))
 

@@ -24,7 +24,7 @@ class Services:
         self.leader = Leader(self.client, store)
         self.reader = SegmentReader(self.client)
         self.traffic = AgentTraffic()
-        self.home = Home(self.reader, self.keeper, self.traffic)
+        self.home = Home(peer_address, self.client, self.reader, self.keeper, self.traffic)
         self.coding_buffers = coding_buffers()
 
 

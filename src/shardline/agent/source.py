@@ -21,6 +21,7 @@ from shardline.wire.peer_api import GetBlocks
 from shardline.wire.tasks import in_thread
 
 _HOLD_SECONDS = 0.5
+_KEEPER_READERS_MAX = 3
 _RELOCATE_SECONDS = 0.25
 
 
@@ -66,10 +67,13 @@ class Source:
     async def fetch(self, trip: Trip, out: memoryview) -> None:
         """Put the trip's blocks in `out`, checked: at least the bytes of them that are wanted."""
         placement, blocks = self._placements[trip.segment], tuple(trip.wanted.tolist())
-        homes, readers = [placement.keeper] if placement.keeper else [], 1
+        homes, readers = list[str](), 1
         if trip.lot != NO_LOT:
-            homes += [self._homes.addresses[host] for host in self._homes.candidates[trip.lot]]
+            homes = [self._homes.addresses[host] for host in self._homes.candidates[trip.lot]]
             readers = int(self._lots.readers[trip.lot])
+        # What many want goes from its keeper to its home, and on from there, or a few keepers could hold up all.
+        if placement.keeper and (readers <= _KEEPER_READERS_MAX or placement.keeper == self._services.peer_address):
+            homes.insert(0, placement.keeper)
         if homes and self._services.peer_address:
             extent = tuple(trip.extent.tolist())
             request = GetBlocks(self._save, placement, extent, readers, self._homes.share_bytes, blocks)

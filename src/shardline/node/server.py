@@ -11,7 +11,7 @@ from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode,
 from shardline.limits import MIB, SEGMENT_BYTES
 from shardline.node.direct import round_up
 from shardline.node.disk import Disk
-from shardline.node.turnstile import Turnstile, reassuring
+from shardline.node.turnstile import Turnstile
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.reader import SegmentReader
 from shardline.wire import node_api as api
@@ -20,7 +20,7 @@ from shardline.wire.config import parse_store
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import Announce, Placement
 from shardline.wire.messages import Done, Message
-from shardline.wire.server import serve
+from shardline.wire.server import reassuring, serve
 from shardline.wire.tasks import in_thread, wait_for_event
 
 Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey

@@ -11,11 +11,9 @@ import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 
-from shardline.limits import QUEUED_SECONDS
 from shardline.storage.buffers import Buffers
 from shardline.wire.connection import Connection
-from shardline.wire.messages import Queued
-from shardline.wire.tasks import cancel_all
+from shardline.wire.server import reassuring
 
 _AT_ONCE = 12
 _TURN_SECONDS_MIN = 0.5
@@ -62,20 +60,3 @@ class _Turn:
         if not self._expiry.cancelled():
             self._expiry.cancel()
             self._turns.release()
-
-
-@contextlib.asynccontextmanager
-async def reassuring(connection: Connection) -> AsyncIterator[None]:
-    """Tell the client now and then that its request is not forgotten."""
-
-    async def keep_telling() -> None:
-        await asyncio.sleep(QUEUED_SECONDS / 8)
-        while True:
-            await connection.send(Queued())
-            await asyncio.sleep(QUEUED_SECONDS)
-
-    telling = asyncio.create_task(keep_telling())
-    try:
-        yield
-    finally:
-        await cancel_all([telling])

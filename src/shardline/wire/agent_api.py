@@ -4,7 +4,7 @@ import msgspec
 
 from shardline.format.records import Attempt, Pin, Verdict
 from shardline.wire.coordinator_api import LaunchId, Member, Steps
-from shardline.wire.messages import Failure, Message
+from shardline.wire.messages import Done, Failure, Message
 
 
 class Hello(Message):
@@ -64,6 +64,10 @@ class AskSteps(Ask):
     pass
 
 
+class LetGo(Ask):
+    """The worker is short of memory, so the agent should not keep saves whose workers have gone."""
+
+
 class Copied(Message):
     """The worker is done with the oldest `Fill` that it had not confirmed."""
 
@@ -114,7 +118,7 @@ class Waiting(Message):
     why: Failure | None = None
 
 
-Content = Admitted | Resolved | Plan | Fill | Filled | Steps | Waiting | Failure
+Content = Admitted | Resolved | Plan | Fill | Filled | Steps | Done | Waiting | Failure
 
 
 class Answer(Message):
@@ -135,5 +139,7 @@ class AgentTraffic(Message):
     """Read from a save kept in memory, for peers or for this host."""
 
 
-FromWorker = GetTraffic | Hello | Staged | Refused | Alive | Join | Resolve | Read | AskSteps | Copied | RestoreDone
+FromWorker = (
+    GetTraffic | Hello | Staged | Refused | Alive | Join | Resolve | Read | AskSteps | LetGo | Copied | RestoreDone
+)
 FromAgent = Answer | Decided

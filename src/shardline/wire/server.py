@@ -4,18 +4,18 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any, NoReturn
 
 import msgspec
 
 from shardline.errors import ShardlineError, UnavailableError
-from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
+from shardline.limits import QUEUED_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.wire.config import parse_address
 from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_client
-from shardline.wire.messages import Failure, Message
-from shardline.wire.tasks import Background
+from shardline.wire.messages import Failure, Message, Queued
+from shardline.wire.tasks import Background, cancel_all
 
 log = logging.getLogger(__name__)
 
@@ -77,3 +77,20 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
                     await connection.send(reply)
 
     await accept_forever(listener, serve_one)
+
+
+@contextlib.asynccontextmanager
+async def reassuring(connection: Connection, seconds: float = QUEUED_SECONDS) -> AsyncIterator[None]:
+    """Tell the client now and then that its request is not forgotten."""
+
+    async def keep_telling() -> None:
+        await asyncio.sleep(seconds / 8)
+        while True:
+            await connection.send(Queued())
+            await asyncio.sleep(seconds)
+
+    telling = asyncio.create_task(keep_telling())
+    try:
+        yield
+    finally:
+        await cancel_all([telling])

@@ -13,13 +13,14 @@ from typing import NamedTuple, Self, TypeVar
 
 import msgspec
 
-from shardline.errors import InvalidInputError, NotFoundError, StagingError
+from shardline.errors import InvalidInputError, NotFoundError, StagingError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Verdict, check_run_name
 from shardline.format.tables import pack_layout
-from shardline.limits import WORLD_SIZE_MAX
+from shardline.limits import CONTROL_SECONDS, WORLD_SIZE_MAX
 from shardline.wire import agent_api as api
 from shardline.wire.config import parse_store, token_from_environment
 from shardline.wire.coordinator_api import LaunchId, Member, Steps
+from shardline.wire.messages import Done
 from shardline.worker.attempts import Attempts
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
@@ -41,6 +42,7 @@ class _InFlight(NamedTuple):
     attempt: Attempt
     save: Save
     deadline: float
+    is_staged: bool = False
 
 
 class Checkpointer:
@@ -95,8 +97,6 @@ class Checkpointer:
         self._stager = Stager(self.rank, self.world_size)
         self._attempts = Attempts()
         self._in_flight: _InFlight | None = None
-        self._copy_is_over = threading.Event()
-        self._copy_is_over.set()
         self._lock = threading.Lock()
         self._is_closed = False
         hello = api.Hello(LaunchId(run, launch), self._member)
@@ -111,7 +111,12 @@ class Checkpointer:
         """Get the staging memory ready, so that the first save is as quick as the rest."""
         self._require_open()
         if not self._member.read_only and self._in_flight is None:
-            self._stager.prepare(state)
+            try:
+                self._stager.prepare(state)
+            except StagingError:
+                with contextlib.suppress(UnavailableError):
+                    self._ask(api.LetGo, Done, CONTROL_SECONDS)
+                self._stager.prepare(state)
 
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
         """Copy the state and return. A state that cannot be saved raises; trouble in the store is an outcome.
@@ -132,17 +137,18 @@ class Checkpointer:
             copy = self._stager.plan(state)
         except BaseException as error:  # the other ranks must not wait for this one
             self._link.refuse(Verdict(attempt, "failed", f"On rank {self.rank}: {error or type(error).__name__}"))
+            if isinstance(error, StagingError):
+                self._link.send(api.LetGo(call=0))
             raise
-        self._copy_is_over = threading.Event()
-        save, deadline = Save(step, self._copy_is_over), started + self._save_deadline
-        self._in_flight = _InFlight(attempt, save, deadline)
-        staged = api.Staged(attempt, copy.layout, b"", deadline, is_late, self._member.restores_done)
-        stage = partial(self._stage, copy, staged, started + self._stall_limit)
-        if overlap:
-            self._stager.thread.submit(stage)
-        else:
-            stage()
-        return save
+        flight = _InFlight(attempt, Save(step), started + self._save_deadline)
+        staged = api.Staged(attempt, copy.layout, b"", flight.deadline, is_late, self._member.restores_done)
+        stage = partial(self._stage, flight, copy, staged, started + self._stall_limit)
+        with self._lock:
+            if overlap and (copying := self._stager.in_background(stage)):
+                flight.save._copying, self._in_flight = copying, flight
+                return flight.save
+        stage()
+        return flight.save
 
     def restore(self, state: State, step: int | None = None) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
@@ -152,7 +158,8 @@ class Checkpointer:
         self._require_open()
         step = None if step is None else _integer("step", step, _INT64)
         number = self._member.restores_done
-        self._copy_is_over.wait()
+        if in_flight := self._in_flight:
+            in_flight.save.wait_staged()
         try:
             checkpoint = self._ask(lambda call: api.Resolve(call, number, step), api.Resolved).pin.checkpoint
             if checkpoint:
@@ -182,8 +189,8 @@ class Checkpointer:
             return
         self._is_closed = True
         try:
-            self._copy_is_over.wait()
             if in_flight := self._in_flight:
+                in_flight.save.wait_staged()
                 with contextlib.suppress(TimeoutError):
                     in_flight.save.wait(in_flight.deadline + _VERDICT_SECONDS - time.monotonic())
         finally:
@@ -221,23 +228,23 @@ class Checkpointer:
         answers = self._link.ask(make, timeout or self._timeout)
         return next(content for content, _ in answers if isinstance(content, kind))
 
-    def _stage(self, copy: Copy, staged: api.Staged, copy_deadline: float) -> None:
+    def _stage(self, flight: _InFlight, copy: Copy, staged: api.Staged, copy_deadline: float) -> None:
         samples, why = None, "was interrupted"
         try:
             samples, why = copy.make(copy_deadline), f"overran the stall_limit of {self._stall_limit:g} s"
         finally:
             with self._lock:
+                self._in_flight = flight._replace(is_staged=True)
                 if samples is None:
                     verdict = Verdict(staged.attempt, "failed", f"On rank {self.rank}, the local copy {why}.")
                     self._link.refuse(verdict)
                     self._conclude(verdict)
                 else:
                     self._link.stage(msgspec.structs.replace(staged, samples=samples), copy.arena)
-                self._copy_is_over.set()
 
     def _skip(self, attempt: Attempt, in_flight: Save) -> Save:
         reason = f"On rank {self.rank}, the save of step {in_flight.step} was still in flight."
-        verdict, save = Verdict(attempt, "skipped", reason), Save(attempt.step, self._copy_is_over)
+        verdict, save = Verdict(attempt, "skipped", reason), Save(attempt.step, in_flight._copying)
         self._link.refuse(verdict)
         log_trouble(verdict)
         save._settle(verdict)
@@ -246,7 +253,7 @@ class Checkpointer:
     def _on_verdict(self, verdict: Verdict) -> None:
         with self._lock:
             # A save that is still being copied hears its verdict again once it is staged.
-            if self._in_flight and self._in_flight.attempt == verdict.attempt and self._copy_is_over.is_set():
+            if self._in_flight and self._in_flight.attempt == verdict.attempt and self._in_flight.is_staged:
                 self._conclude(verdict)
             else:
                 self._attempts.learn(verdict.attempt)

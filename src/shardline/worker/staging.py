@@ -1,6 +1,7 @@
 """The local copy: the only part of a save that training waits for."""
 
 import mmap
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ from shardline.worker.state import Array, Box, Flat, State, layout_of, locate
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
 """Lets plain values grow."""
+_TOUCHED_AT_ONCE = 16 * MIB
 
 
 class Copy(NamedTuple):
@@ -66,26 +68,35 @@ class Stager:
         self._world_size = world_size
         self._recipe: _Recipe | None = None
         self._arena: Arena | None = None
-        self._is_touched = False
+        self._touched_bytes = 0
         self._touching: Future[None] | None = None
-        self.thread = ThreadPoolExecutor(1, "shardline-copy")
-        """Starting one for each copy would hold the caller up for milliseconds."""
+        self._may_touch = True
+        self._thread = ThreadPoolExecutor(1, "shardline-copy")  # starting one for each copy would take milliseconds
 
     def begin_preparing(self, layout: Layout) -> None:
         """Get the memory ready in the background, for a state of about this layout."""
-        self._touch(self._arena_of(arena_offsets(sizes_of(owned_parts(layout)))[1]))
+        arena = self._arena_of(arena_offsets(sizes_of(owned_parts(layout)))[1])
+        self._touching = self.in_background(lambda: self._touch(arena))
 
     def prepare(self, state: State) -> None:
         self._touch(self._get_ready(state)[2])
-        self._finish_touching()
 
     def plan(self, state: State) -> Copy:
         flat, recipe, arena = self._get_ready(state)
-        self._is_touched = True
+        self._touched_bytes = arena.capacity
         return Copy(arena, recipe.packed_layout, *recipe.copies(flat.arrays, arena.pointer), flat.arrays)
 
+    def in_background(self, job: Callable[[], None]) -> Future[None] | None:
+        """Return None if no thread is to be had, as when Python is exiting."""
+        try:
+            return self._thread.submit(job)
+        except RuntimeError:
+            self._thread.shutdown(wait=False, cancel_futures=True)
+            return None
+
     def release(self) -> None:
-        self.thread.shutdown()
+        self._stop_touching()
+        self._thread.shutdown(wait=False)
         self._arena = None
 
     def _get_ready(self, state: State) -> tuple[Flat, _Recipe, Arena]:
@@ -95,21 +106,24 @@ class Stager:
         return flat, self._recipe, self._arena_of(self._recipe.size)
 
     def _arena_of(self, size: int) -> Arena:
-        self._finish_touching()
+        self._stop_touching()
         if self._arena is None or self._arena.capacity < size:
             self._arena = None
-            self._arena, self._is_touched = _allocate(size + _SPARE_BYTES, self._rank), False
+            self._arena, self._touched_bytes = _allocate(size + _SPARE_BYTES, self._rank), 0
         return self._arena
 
     def _touch(self, arena: Arena) -> None:
         """The first write to a page costs many times the copy."""
-        if not self._is_touched:
-            pages = np.frombuffer(arena.view, np.uint8, arena.capacity)[:: mmap.PAGESIZE]
-            self._touching, self._is_touched = self.thread.submit(np.copyto, pages, 0), True
+        while self._may_touch and self._touched_bytes < arena.capacity:
+            stop = min(self._touched_bytes + _TOUCHED_AT_ONCE, arena.capacity)
+            np.asarray(arena.view)[self._touched_bytes : stop : mmap.PAGESIZE] = 0
+            self._touched_bytes = stop
 
-    def _finish_touching(self) -> None:
+    def _stop_touching(self) -> None:
         if self._touching:
+            self._may_touch = False
             self._touching.result()
+        self._touching, self._may_touch = None, True
 
     def _flatten(self, state: State) -> Flat:
         flat = Flat(state)
