@@ -1,6 +1,6 @@
 """Saves in a row, a third of them disturbed. Fails unless memory, descriptors, disks and the catalog level off.
 
-    python benchmarks/soak.py [--etcd 3] [--saves 1000]
+    python benchmarks/soak.py [--etcd 3] [--saves 1000] [--warm]
 
 A restart would hide a leak, so what is measured is never killed: the workers, the coordinators, and the first
 agent, node and etcd member. These are only paused, and their fellows take the kills.
@@ -252,13 +252,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--saves", type=int, default=1000)
     parser.add_argument("--etcd", type=int, default=0, help="how many members; without it, the catalog is SQLite")
+    parser.add_argument("--warm", action="store_true", help="restore from the agents' memory, and not from the nodes")
     options = parser.parse_args()
     logging.getLogger("shardline").setLevel(logging.ERROR)
     folder = Path(tempfile.mkdtemp(prefix="shardline-soak-"))
     print(f"The logs are in {folder}, and stay there if this fails.")
     with contextlib.ExitStack() as stack:
         local = stack.enter_context(LocalStore(folder, etcd=options.etcd))
-        os.environ.update(local.env, SHARDLINE_LOG_DIR=str(folder / "logs"))
+        os.environ.update(local.env, SHARDLINE_LOG_DIR=str(folder / "logs"), SHARDLINE_WARM=str(options.warm))
         for host in HOSTS:
             stack.callback(stop_agent, local.store, host)
         members = [f"http://127.0.0.1:{each.port}" for each in local.processes if each.role == "etcd"]

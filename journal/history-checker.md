@@ -123,3 +123,48 @@ timeout, and etcd kept ten seconds of history. Each run was made once, and none 
 (1,872 during a fault), 1,858 restores (1,104). Long, seed 3: 1,024 faults, 2,607 saves (1,724), 1,857 restores (1,115). Ten machines, 225 s, the same
 faults as above: 954 saves, 463 restores. That is a fifth fewer saves than on 397772b in 235 s, and the cause was not looked for. With seed 1, one
 damaged fragment was never mended; its segment was destroyed, and no checkpoint missed it. The run without `fsync` was not repeated.
+
+## Overlapped saves and warm restores, checked on 633c0a9
+
+By somebody who wrote neither.
+
+| What is promised | A violation is | Planted bug, and time to catch it |
+|---|---|---|
+| The state may change once `wait_staged` returns, and plain values once `save` does. | *bytes*: both are erased at that moment. | `staged-early`, 24 s |
+| A skipped save's `wait_staged` covers the copy under way. | *bytes* | `skip-staged-early`, 125 s |
+| With `overlap`, `save` returns before the copy. | *stall*: a call of over 1.5 s, as when the copy is held up for 2. | `no-overlap`, 26 s |
+| `wait_staged` returns within `stall_limit`, and a late copy has failed by then. | *stall* | `no-stall-limit`, 25 s |
+| Half a copy never shows. | *final*: a save that a rank died in is confirmed or restored. | by hand |
+| Memory that a later save has begun to overwrite is never served. | *bytes* | `overwritten-memory`, 19 s |
+| Kept blocks are checked against the stored checksums. | *bytes*, with bits flipped after the commit. | `rotten-memory`, 27 s |
+| A keeper that is killed, paused or cut off costs only time. | *errors*, *survives*, *heals* | |
+
+**Warm memory would hide damaged nodes**, and the checker had been warm since warm restores became the default. So each host now has two
+agents. The three old runs use the cold one, with their old workload, and must meet the old floors and make progress by themselves. Two new runs
+use the warm one. A fault against a worker or an agent strikes one of each sort. Before the last audit, with a node down, the warm agents are
+killed. Too few overlapped commits, held-up copies or bytes from memory are violations of *works*, as is a cold run served from memory.
+
+| Long run, 8 cores | Faults | Cold: commits, restores | Warm: commits (overlapped), restores | From memory (during a fault) | Copies held up, killed | Violations |
+|---|---|---|---|---|---|---|
+| seed 1, 390 s | 1,025 | 1,813, 2,034 | 484 (462), 1,350 | 4.8 GB (2.2) | 151, 76 | 0 |
+| seed 3, 468 s | 1,023 | 1,067, 1,848 | 425 (394), 1,218 | 3.6 GB (1.5) | 129, 57 | 0 |
+
+Each flipped bits in 124 kept arenas. A save counts as overlapped if it was on any rank. Cold commits are well below the 2,600 of before.
+Five runs now share cores that three had filled, but we did not prove that to be the whole cause.
+
+**What went wrong on the way.**
+- With one copy in a hundred held up, `no-overlap` and `no-stall-limit` survived 150 faults. It is now one in twenty, and is judged as soon
+  as `wait_staged` returns.
+- With only the first warm run, seed 1 passed twice, but seed 3 failed *works*: one store served 14.8 MB from memory during faults, against
+  a floor of 17.1. No promise was broken. That store served only an eighth of the run's restores from memory, probably as later saves kept
+  overwriting it. The floor and the seed stayed, and the second, calm run was added. Nobody else has reviewed that yet.
+- One short run failed because a paused node died of SIGHUP, just as the shell that had put the test in the background ended. A paused `sleep`
+  died in the same way on that machine. The run was then made in the foreground, and passed.
+
+**Changes to fault tests, reviewed.** The harness's cold default and the ailing agent's new `send` are as strict as before. Failing on a dead
+server makes the soak stricter. Its warm restores made it **less strict**, as they spared the nodes, so it is cold again unless given `--warm`.
+With 1,000 saves on SQLite, the cold soak passed. The warm one **failed**: a node grew from 83.1 to 88.7 MB, where 88.3 is allowed. The cause is not known.
+Both fail with 200 saves, when the run's record is still growing.
+
+**Not covered.** Ranks also die just after `wait_staged`, but under faults nothing says that their save must commit. No restore or `close` comes
+during a copy. The ten machines were not repeated.

@@ -12,7 +12,7 @@ from history import record
 from history.check import check, idleness
 from history.content import State
 from history.planted import BUGS, plant
-from history.record import PIN_SECONDS, STALL_LIMIT, Entry, Launch
+from history.record import PIN_SECONDS, STALL_LIMIT, WARM, Copying, Entry, Launch
 
 RANKS = (0, 1)
 
@@ -36,8 +36,15 @@ class Story:
         self.launches.append(Launch(number, run, ["a", "b"], 2, [asks], [*range(9)] if writes else []))
         return self.add(self.launches[-1], *(record.Joined(number, rank) for rank in RANKS))
 
-    def save(self, launch: int, step: int, statuses: tuple[str, ...] = ("committed",) * 2, ranks: int = 2) -> Self:
-        self.add(*(record.Saving(launch, rank, step, busy=False) for rank in range(ranks)))
+    def save(
+        self,
+        launch: int,
+        step: int,
+        statuses: tuple[str, ...] = ("committed",) * 2,
+        ranks: int = 2,
+        copying: Copying = "plain",
+    ) -> Self:
+        self.add(*(record.Saving(launch, rank, step, False, copying) for rank in range(ranks)))
         return self.add(*(record.Decided(launch, rank, step, status) for rank, status in enumerate(statuses)))
 
     def ask(self, step: int | None = None) -> Self:
@@ -80,6 +87,21 @@ STORIES = {
     "two outcomes": ("final", Story().save(0, 3, ("committed", "failed"))),
     "an old launch that commits": ("fence", Story().launch().save(0, 3)),
     "a long stall": ("stall", Story().add(record.Returned(0, 0, 2, STALL_LIMIT + 1, False, None))),
+    "a copy given up in time": (
+        "",
+        Story().save(0, 3, ("failed",), copying="overruns").add(record.Staged(0, 0, 3, 2, "failed")),
+    ),
+    "a late copy that is handed on": (
+        "stall",
+        Story().save(0, 3, (), copying="overruns").add(record.Staged(0, 0, 3, 2)),
+    ),
+    "a copy that is waited for too long": ("stall", Story().add(record.Staged(0, 0, 2, STALL_LIMIT + 1))),
+    "a copy that is not given up": ("stall", Story().save(0, 3, copying="overruns")),
+    "an overlapped call that blocks": (
+        "stall",
+        Story().save(0, 3, copying="overlapped").add(record.Returned(0, 0, 3, STALL_LIMIT, False, None)),
+    ),
+    "half a copy that shows": ("final", Story().save(0, 3, (), copying="dies").ask().get(3)),
     "a queued save": ("skip", Story().add(record.Returned(0, 0, 2, 0, True, None))),
     "a skip with no cause": ("skip", Story().save(0, 3, ("skipped",))),
     "a pin that went early": ("pin", Story().ask().fail("PinExpiredError")),
@@ -97,13 +119,26 @@ def test_a_history_made_by_hand_is_judged_rightly(name: str) -> None:
 
 
 def test_a_store_that_does_too_little_fails() -> None:
-    story = Story()
+    story = Story().launch(run=f"run{WARM}")
+    for step in range(12):  # none of this may count for the cold runs
+        story.save(1, step, copying="overlapped").add(record.Passed(f"a{WARM}", 10**6))
+    story.add(record.Recalled(f"a{WARM}", 10**6))
     for step in range(3, 13):
         assert len(idleness(story.history)) > 1
         story.save(0, step).ask().get(step)
     assert [each.detail for each in idleness(story.history)] == ["only 0 kB from peers"]
     assert not idleness(story.add(record.Passed("a", 10**6)).history)
-    assert len(idleness(story.add(*(record.Fault("kill", "node-0") for _ in range(10))).history)) == 3
+    assert len(idleness(story.add(*(record.Fault("kill", "node-0") for _ in range(10))).history)) == 4
+
+
+def test_a_store_that_overlaps_nothing_or_is_warm_in_the_wrong_run_fails() -> None:
+    story = Story().save(0, 3, copying="overlapped").add(record.Recalled("a", 10**6))
+    details = {each.detail.split(",")[0] for each in idleness(story.history)}
+    assert details >= {
+        "only 0 warm: saves committed",
+        "only 0 warm: kB from memory",
+        "a cold run was served from memory",
+    }
 
 
 def test_words_give_away_their_save_and_their_place() -> None:
@@ -132,12 +167,20 @@ def test_the_promises_hold_under_random_faults(tmp_path: Path, catalog: str) -> 
     assert result.returncode == 0, result.stdout
 
 
-@pytest.mark.parametrize("bug", ["no-fencing", "no-pin", "no-checksum", "latest-alone"])
+@pytest.mark.parametrize(
+    "bug", ["no-fencing", "no-pin", "no-checksum", "latest-alone", "staged-early", "overwritten-memory"]
+)
 def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
     kinds = "flipped bits" if bug == "no-checksum" else "kill,pause"
     result = run_checker(tmp_path, "--catalogs", "sqlite", "--faults", "150", "--kinds", kinds, "--plant", bug)
     assert result.returncode == 1
     assert f"VIOLATED {BUGS[bug].breaks}:" in result.stdout, result.stdout
+
+
+@pytest.mark.parametrize("bug", ["skip-staged-early", "no-overlap", "no-stall-limit", "rotten-memory"])
+def test_a_bug_that_takes_long_to_catch_can_still_be_planted(tmp_path: Path, bug: str) -> None:
+    plant(bug, tmp_path)
+    compile((tmp_path / "shardline" / BUGS[bug].file).read_text(), bug, "exec")
 
 
 def test_the_bug_that_needs_a_power_cut_can_still_be_planted(tmp_path: Path) -> None:

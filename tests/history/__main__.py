@@ -81,6 +81,8 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
         if is_working:
             conductor.finish()
             faults.prove_rot_harmless()
+            conductor.expect_quiet()
+            faults.wipe_memories()
             with supervisor.down([NODES[seed % len(NODES)]]):
                 conductor.audit()
     if crashes := [each for each in supervisor.exits if each[1] < 0]:

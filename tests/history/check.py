@@ -11,7 +11,7 @@ from math import inf
 from typing import NamedTuple
 
 from history import record
-from history.record import PIN_SECONDS, STALL_LIMIT, Entry, Launch
+from history.record import PIN_SECONDS, STALL_LIMIT, WARM, Entry, Launch
 
 CATALOG_FAULTS = ("empty catalog", "old catalog")
 _SCHEDULING_SECONDS = 0.5
@@ -36,7 +36,10 @@ class Save:
         """The earliest that it can have committed."""
         if len(self.calls) < len(self.launch.hosts) or self.statuses - {"committed"}:
             return inf
-        return max(call.at for call in self.calls.values())
+        return inf if self.had("dies") else max(call.at for call in self.calls.values())
+
+    def had(self, copying: record.Copying) -> bool:
+        return any(call.copying == copying for call in self.calls.values())
 
     def __str__(self) -> str:
         return f"step {self.step} of launch {self.launch.number}"
@@ -65,14 +68,29 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
     least = dict.fromkeys(["saves committed", "restores"], max(10, counts["faults"] // 2))
     least |= dict.fromkeys(["saves committed during a fault", "restores during a fault"], counts["faults"] // 10)
     least |= {"kB from peers": 1000, "kB from peers during a fault": 100 * counts["faults"]}
-    return [Violation("works", f"only {counts[name]} {name}") for name in least if counts[name] < least[name]]
+    least |= {"warm: saves committed, overlapped": max(3, counts["faults"] // 10)}
+    least |= {"warm: calls to save: overruns": counts["faults"] // 50}
+    least |= {"warm: kB from memory": 1000, "warm: kB from memory during a fault": 100 * counts["faults"]}
+    lacks = [f"only {counts[name]} {name}" for name in least if counts[name] < least[name]]
+    if counts["kB from memory"]:
+        lacks.append("a cold run was served from memory, and so says too little about the nodes")
+    return [Violation("works", each) for each in lacks]
 
 
 def figures(history: Sequence[Entry]) -> Counter[str]:
+    """The warm runs are counted apart, so that they cannot make up for what the others fail to do."""
     counts: Counter[str] = Counter()
-    decided, restored, in_force = set(), Counter[tuple[int, int]](), 0
-    sizes = {each.number: len(each.hosts) for each in history if isinstance(each, Launch)}
+    decided, overlapped, restored, in_force = set(), set(), Counter[tuple[int, int]](), 0
+    launches = {each.number: each for each in history if isinstance(each, Launch)}
+    being_written: set[str] = set()
+
+    def add(name: str, amount: int = 1) -> None:
+        counts[name] += amount
+        counts[f"{name} during a fault"] += amount if in_force else 0
+
     for event in history:
+        is_warm = isinstance(event, record.OfRank) and launches[event.launch].is_warm
+        sort = "warm: " if is_warm or (isinstance(event, record.Passed) and event.host.endswith(WARM)) else ""
         match event:
             case record.Fault():
                 in_force += 1
@@ -81,21 +99,30 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
                 in_force -= 1
             case Launch():
                 counts["launches"] += 1
+            case record.Saving() if is_warm:
+                counts[f"warm: calls to save: {event.copying}"] += 1
+                being_written.add(launches[event.launch].run)
+                if event.copying != "plain":
+                    overlapped.add((event.launch, event.step))
+            case record.Left() if is_warm and launches[event.launch].saves:
+                being_written.discard(launches[event.launch].run)
+            case record.Rotted():
+                counts["warm: arenas with flipped bits"] += 1
             case record.Decided() if (event.launch, event.step) not in decided:
                 decided.add((event.launch, event.step))
-                counts[f"saves {event.status}"] += 1
-                counts["saves committed during a fault"] += event.status == "committed" and in_force > 0
+                add(f"{sort}saves {event.status}")
+                counts[f"{sort}saves {event.status}, overlapped"] += (event.launch, event.step) in overlapped
             case record.Restored() if event.stamps:
                 restored[event.launch, event.number] += 1
-                is_complete = restored[event.launch, event.number] == sizes[event.launch]
-                counts["restores"] += is_complete
-                counts["restores during a fault"] += is_complete and in_force > 0
+                add(f"{sort}restores", restored[event.launch, event.number] == len(launches[event.launch].hosts))
+            case record.Recalled():
+                add(f"{sort}kB from memory", event.size // 1000)
+                counts[f"{sort}kB from memory after the writers left"] += 0 if being_written else event.size // 1000
             case record.Passed():
-                counts["kB from peers"] += event.size // 1000
-                counts["kB from peers during a fault"] += event.size // 1000 if in_force else 0
+                add(f"{sort}kB from peers", event.size // 1000)
             case record.Raised():
                 counts[f"ranks that raised: {event.error}"] += 1
-    return counts
+    return +counts
 
 
 class _Judge:
@@ -143,6 +170,8 @@ class _Judge:
             match event:
                 case record.Returned():
                     yield from self._of_return(event)
+                case record.Staged():
+                    yield from self._of_staging(event)
                 case record.Raised():
                     yield from self._of_error(event)
                 case record.Stuck():
@@ -154,6 +183,8 @@ class _Judge:
         if "skipped" in save.statuses and not any(call.busy for call in save.calls.values()):
             yield Violation("skip", f"{save} was skipped with no save in flight")
         if save.known < inf:
+            if save.had("overruns"):
+                yield Violation("stall", f"{save} committed, though a copy went on past the limit")
             for number, joined in self.joined.items():
                 if joined < save.possible < inf and self._replaces(self.launches[number], save.launch):
                     yield Violation("fence", f"{save} committed, though it began after launch {number} had joined")
@@ -161,10 +192,21 @@ class _Judge:
 
     def _of_return(self, event: record.Returned) -> Iterator[Violation]:
         call = f"step {event.step} of launch {event.launch}, rank {event.rank},"
-        if event.seconds > STALL_LIMIT + _SCHEDULING_SECONDS:
+        # An overlapped call must not wait for its copy, which shows when that is held up for the whole limit.
+        if event.seconds > (STALL_LIMIT if self._copying(event) == "plain" else STALL_LIMIT / 2) + _SCHEDULING_SECONDS:
             yield Violation("stall", f"{call} blocked for {event.seconds:.1f} s")
         if event.busy and event.status != "skipped":
             yield Violation("skip", f"{call} was not skipped, with a save in flight")
+
+    def _of_staging(self, event: record.Staged) -> Iterator[Violation]:
+        copy = f"the copy of step {event.step} of launch {event.launch}, rank {event.rank},"
+        if event.seconds > STALL_LIMIT + _SCHEDULING_SECONDS:
+            yield Violation("stall", f"{copy} was waited for until {event.seconds:.1f} s")
+        if event.status is None and self._copying(event) == "overruns":
+            yield Violation("stall", f"{copy} was not given up at the limit")
+
+    def _copying(self, event: record.Returned | record.Staged) -> record.Copying:
+        return self.saves[self.launches[event.launch].stamp(event.step)].calls[event.rank].copying
 
     def _of_restore(self, restore: Restore) -> Iterator[Violation]:
         firsts = {(each.step, *each.stamps): each for each in reversed(restore.answers)}

@@ -83,12 +83,13 @@ class Conductor:
     def expect_progress(self) -> bool:
         since = len(self.history)
 
-        def has_progressed() -> bool:
-            news = self.history[since:]
+        def has_progressed(is_warm: bool) -> bool:
+            calls = (each for each in self.history[since:] if isinstance(each, record.OfRank))
+            news = [each for each in calls if self._launches[each.launch].is_warm == is_warm]
             has_saved = any(isinstance(each, record.Decided) and each.status == "committed" for each in news)
             return has_saved and any(isinstance(each, record.Restored) and each.stamps for each in news)
 
-        return self.expect("a commit and a restore after the faults", has_progressed)
+        return self.expect("a commit and a restore after the faults", lambda: all(map(has_progressed, (False, True))))
 
     def finish(self) -> None:
         """Call when the faults are over: every call must return, and repair must complete."""
@@ -97,10 +98,13 @@ class Conductor:
         for lane in self._lanes:
             lane.join()
         self.expect("the last launch to begin", lambda: len(self._launches) - 1 in self._joined | self._ended)
-        if not self.expect("every worker to finish", lambda: not self._working):
-            self.note(record.Stuck(f"these launches and ranks hang: {sorted(self._working)}"))
+        self.expect_quiet()
         self.expect("every checkpoint to tolerate two losses again", lambda: self._roles.tolerates() >= 2)
         self.audit()
+
+    def expect_quiet(self) -> None:
+        if not self.expect("every worker to finish", lambda: not self._working):
+            self.note(record.Stuck(f"these launches and ranks hang: {sorted(self._working)}"))
 
     def audit(self) -> None:
         """Restore the latest of each run, all that is listed, and what was last confirmed."""

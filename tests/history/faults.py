@@ -126,14 +126,17 @@ class Faults:
         role = draw.choice(["worker", "agent", "host", "node", "node", "coordinator", *self._roles.named("etcd")[:1]])
         if role in ("worker", "agent"):
             name = draw.choice(HOSTS)
-            found = self._offspring(name, lambda argv: (b"\0agent\0" in argv) == (role == "agent"))
+            found = self._offspring(name, lambda argv: _is_agent(argv) == (role == "agent"))
             if not found:
                 raise NotNowError
             with self._fault(kind, f"{role}-of-{name}", []):
+                # One of each sort, so that neither is struck less for the other being there.
+                sorts = [[pid for pid in found if _is_warm(pid) == is_warm] for is_warm in (False, True)]
+                victims = [draw.choice(pids) for pids in sorts if pids]
                 if kind == "kill":
-                    send([draw.choice(found)], signal.SIGKILL)
+                    send(victims, signal.SIGKILL)
                 else:
-                    _pause([draw.choice(found)], seconds)
+                    _pause(victims, seconds)
             return
         name = draw.choice(self._roles.named(role_of(role)))
         with self._fault(kind, name, [name]):
@@ -211,6 +214,10 @@ class Faults:
         time.sleep(_NOTICED_SECONDS)
         self._conductor.expect(f"nothing to miss {segments}, never mended", lambda: self._roles.tolerates() >= 2)
 
+    def wipe_memories(self) -> None:
+        """From now on, the warm runs too have only the nodes to restore from."""
+        send(filter(_is_warm, (pid for host in HOSTS for pid in self._offspring(host, _is_agent))), signal.SIGKILL)
+
     def _rot(self) -> list[Path]:
         """The files that are still as we damaged them."""
         return [path for path, content in self._rotten.items() if _read(path) == content]
@@ -252,6 +259,16 @@ class Faults:
         """Each role is as likely as another."""
         role = draw.choice(sorted(set(map(role_of, names))))
         return draw.choice([name for name in names if role_of(name) == role])
+
+
+def _is_agent(argv: bytes) -> bool:
+    return b"\0agent\0" in argv
+
+
+def _is_warm(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return any(record.WARM in Path(f"/proc/{pid}/{name}").read_text() for name in ("comm", "cmdline"))
+    return False
 
 
 def _pause(pids: Sequence[int], seconds: float) -> None:

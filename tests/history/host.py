@@ -8,24 +8,29 @@ import sys
 import threading
 import time
 import traceback
+from pathlib import Path
 
 import msgspec
 
 from history import record
 from history.content import State
-from history.record import SAVE_DEADLINE, STALL_LIMIT, Launch, Line
+from history.meddling import Meddler, die, rot_arena
+from history.record import SAVE_DEADLINE, STALL_LIMIT, WARM, Copying, Launch, Line
 from history.workload import RUNS
 from shardline import Checkpointer, NotFoundError, Save
+from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.local import agent_traffic
 
 _PR_SET_CHILD_SUBREAPER = 36
 _TICK_SECONDS = 0.05
 _FAILURES_BORNE = 3
+_COPYINGS: dict[Copying, int] = {"plain": 20, "overlapped": 73, "overruns": 5, "dies": 2}
 
 
 def serve(host: str, store: str, conductor: tuple[str, int]) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)  # so the detached agent is our child, and can be found
-    threading.Thread(target=_report_passing, args=(host, store, Line(conductor)), daemon=True).start()
+    for agent in (host, host + WARM):
+        threading.Thread(target=_report_serving, args=(agent, store, Line(conductor)), daemon=True).start()
     line, newest = Line(conductor), None
     while True:
         newest, launches = line.send(record.Poll(host, newest), tuple[int, list[Launch]])
@@ -33,7 +38,7 @@ def serve(host: str, store: str, conductor: tuple[str, int]) -> None:
             for rank in (rank for rank, name in enumerate(launch.hosts) if name == host):
                 if os.fork() == 0:
                     try:
-                        Rank(launch, rank, Line(conductor)).work(store)
+                        (WarmRank if launch.is_warm else Rank)(launch, rank, Line(conductor)).work(store)
                     finally:
                         os._exit(0)
         with contextlib.suppress(ChildProcessError):
@@ -42,16 +47,18 @@ def serve(host: str, store: str, conductor: tuple[str, int]) -> None:
         time.sleep(2 * _TICK_SECONDS)
 
 
-def _report_passing(host: str, store: str, line: Line) -> None:
-    """Restores also succeed if no host serves another, and would then say nothing about the peer paths."""
-    before = 0
+def _report_serving(host: str, store: str, line: Line) -> None:
+    """Restores also succeed if no host serves anything, and would then say nothing about the peer and warm paths."""
+    before = AgentTraffic()
     while True:
         time.sleep(2 * _TICK_SECONDS)
         with contextlib.suppress(OSError, msgspec.DecodeError):  # there is no agent just now
-            served = agent_traffic(store, host).bytes_out
-            if served > before:
-                line.send(record.Passed(host, served - before))
-            before = served
+            now = agent_traffic(store, host)
+            if now.bytes_out > before.bytes_out:
+                line.send(record.Passed(host, now.bytes_out - before.bytes_out))
+            if now.bytes_warm > before.bytes_warm:
+                line.send(record.Recalled(host, now.bytes_warm - before.bytes_warm))
+            before = now
 
 
 class Stopwatch:
@@ -76,6 +83,7 @@ class Rank:
 
     def work(self, store: str) -> None:
         launch = self._launch
+        os.environ["SHARDLINE_WARM"] = str(launch.is_warm)  # for the agent that we may start
         try:
             with Checkpointer(
                 store,
@@ -83,7 +91,7 @@ class Rank:
                 rank=self._rank,
                 world_size=len(launch.hosts),
                 launch=f"launch-{launch.number}",
-                host=launch.hosts[self._rank],
+                host=launch.hosts[self._rank] + (WARM if launch.is_warm else ""),
                 read_only=not launch.saves,
                 keep_last=launch.keep_last,
                 stall_limit=STALL_LIMIT,
@@ -149,6 +157,59 @@ class Rank:
     def _raised(self, restore: int | None, error: Exception) -> None:
         traceback.print_exception(error)
         self._note(record.Raised(*self._me, restore, type(error).__name__, str(error)))
+
+
+class WarmRank(Rank):
+    """Mostly overlaps its saves, and mistreats the memory that its agent keeps."""
+
+    def __init__(self, launch: Launch, rank: int, line: Line) -> None:
+        Path("/proc/self/comm").write_text(f"worker{WARM}")
+        super().__init__(launch, rank, line)
+        self._meddler, self._failures = Meddler(random.Random(launch.seed - rank)), 0
+
+    def _train(self, ckpt: Checkpointer) -> None:
+        unheard: list[Save] = []
+        lent: list[State] = []
+        for step in self._launch.saves:
+            lent.append(state := self._new_state())
+            # The meddler cannot tell whose copy it is holding up, so one that may follow another is left in peace.
+            (copying,) = self._alone.choices(list(_COPYINGS), list(_COPYINGS.values()))
+            copying = "overlapped" if len(lent) > 1 else copying
+            if len(lent) == 1:
+                self._meddler.next = copying
+            state.write(self._launch.stamp(step))
+            self._note(record.Saving(*self._me, step, not all(map(_status, unheard)), copying))
+            began = self._stopwatch.seconds
+            save = ckpt.save(step, state.tree, overlap=copying != "plain")
+            seconds, busy = self._stopwatch.seconds - began, not all(map(_status, unheard))
+            state.tree["stamp"] = -1  # plain values were taken in the call
+            self._note(record.Returned(*self._me, step, seconds, busy, _status(save)))
+            unheard.append(save)
+            hurry = self._together.random() if step != self._launch.saves[-1] else 1
+            if hurry < 0.1 and copying in ("plain", "overlapped"):
+                continue  # the next save may find this one still copying, and its `wait_staged` must cover both
+            save.wait_staged()
+            seconds = self._stopwatch.seconds - began
+            while lent:
+                lent.pop().erase()
+            self._note(record.Staged(*self._me, step, seconds, _status(save)))
+            if self._alone.random() < 0.01:
+                die()
+            if hurry >= 0.15 and not self._hear(unheard):
+                return
+
+    def _hear(self, unheard: list[Save]) -> bool:
+        """Say whether to go on: a launch that has lost a rank commits nothing more."""
+        outcomes = [(save.step, save.wait()) for save in unheard]
+        unheard.clear()
+        for step, outcome in outcomes:
+            self._note(record.Decided(*self._me, step, outcome.status, outcome.reason))
+            self._failures = 0 if outcome.status == "committed" else self._failures + (outcome.status == "failed")
+        if outcomes[-1][1].status == "committed" and self._alone.random() < 0.1:
+            rot_arena(self._alone)
+            self._note(record.Rotted(*self._me))
+        time.sleep(self._together.uniform(0, 0.6))
+        return self._failures < _FAILURES_BORNE
 
 
 def _status(save: Save) -> str | None:

@@ -14,6 +14,18 @@ class Bug(NamedTuple):
     edits: dict[str, str]
 
 
+_STORED = "staged.checksums[list(blocks)].tobytes()"
+_FRESH = "_checksum_anew(segment, staged.spans)[list(blocks)].tobytes()"
+_CHECKSUM_ANEW = {
+    "class Keeper:": """def _checksum_anew(segment, spans):
+    from shardline.format.segments import checksums_in, encode
+    fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
+    encode(segment, spans, fragments)
+    return checksums_in(segment, fragments[0])
+
+class Keeper:"""
+}
+
 BUGS = {
     "no-fencing": Bug(
         "fence", "coordinator/rules.py", {"if not launch.read_only and launch.epoch < run.writer_epoch:": "if False:"}
@@ -32,6 +44,25 @@ BUGS = {
             "LaunchId(run, launch)": "LaunchId(run, f'{launch}/{rank}' if read_only else launch)",
         },
     ),
+    "staged-early": Bug("bytes", "worker/outcome.py", {"self._copy_is_over.wait()": "pass"}),
+    "skip-staged-early": Bug(
+        "bytes",
+        "worker/checkpointer.py",
+        {"Save(attempt.step, self._copy_is_over)": "Save(attempt.step, over := threading.Event()); over.set()"},
+    ),
+    "no-overlap": Bug("stall", "worker/checkpointer.py", {"if overlap:": "if False:"}),
+    "no-stall-limit": Bug("stall", "worker/checkpointer.py", {"copy.make(copy_deadline)": "copy.make(1e18)"}),
+    "overwritten-memory": Bug(
+        "bytes",
+        "agent/keeper.py",
+        _CHECKSUM_ANEW
+        | {
+            " and kept.is_unchanged": "",
+            " or not kept.is_unchanged": "",
+            "if kept.is_unchanged else None": f"if kept.is_unchanged else (data, {_FRESH})",
+        },
+    ),
+    "rotten-memory": Bug("bytes", "agent/keeper.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
     # Only a real power cut shows this one.
     "no-fsync": Bug("survives", "node/disk.py", {"os.fsync(": "int("}),
 }

@@ -5,7 +5,7 @@ has come. So if one entry precedes another, it truly did, whatever the clocks of
 """
 
 import socket
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -13,6 +13,11 @@ STALL_LIMIT = 2.0
 SAVE_DEADLINE = 6.0
 PIN_SECONDS = 30.0
 STEPS = 256
+WARM = "-warm"
+"""Ends the names of the runs whose saves are kept in memory, and those of their agents and workers."""
+
+Copying = Literal["plain", "overlapped", "overruns", "dies"]
+"""The last two are overlapped too. Half way through, the copy is held up past the stall limit, or the rank killed."""
 
 
 class Event(msgspec.Struct, tag=True, kw_only=True):
@@ -34,6 +39,10 @@ class Launch(Event):
     seed: int = 0
     timeout: float = 15
 
+    @property
+    def is_warm(self) -> bool:
+        return self.run.endswith(WARM)
+
     def stamp(self, step: int) -> int:
         """Names a save, and is written into every word of it."""
         return self.number * STEPS + step
@@ -52,6 +61,7 @@ class Saving(OfRank):
     step: int
     busy: bool
     """Whether the save before still had no outcome."""
+    copying: Copying = "plain"
 
 
 class Returned(OfRank):
@@ -60,6 +70,19 @@ class Returned(OfRank):
     busy: bool
     """Whether the save before had no outcome even now."""
     status: str | None
+
+
+class Staged(OfRank):
+    """`wait_staged` has returned."""
+
+    step: int
+    seconds: float
+    """Since `save` was called."""
+    status: str | None = None
+
+
+class Rotted(OfRank):
+    """Bits were flipped in the memory where the rank had staged a save that has committed."""
 
 
 class Decided(OfRank):
@@ -96,6 +119,10 @@ class Passed(Event):
     size: int
 
 
+class Recalled(Passed):
+    """What it has read from a save kept in memory."""
+
+
 class Fault(Event):
     kind: str
     target: str
@@ -119,8 +146,8 @@ class Poll(Event):
     after: int | None
 
 
-_Calls = Joined | Saving | Returned | Decided | Restoring | Restored | Raised | Left
-Entry = Launch | _Calls | Passed | Fault | Lifted | Stuck
+_Calls = Joined | Saving | Returned | Staged | Rotted | Decided | Restoring | Restored | Raised | Left
+Entry = Launch | _Calls | Passed | Recalled | Fault | Lifted | Stuck
 
 
 class Line:

@@ -4,7 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from history.record import Launch
+from history.record import WARM, Launch
 
 
 class Run(NamedTuple):
@@ -21,6 +21,10 @@ RUNS = {
     "busy": Run(rows=100, keep_last=3, saves=range(5, 40), rest_seconds=0),
     # Its checkpoints stay long enough to need repair, and are large enough for replicas to be cut up.
     "cold": Run(rows=600, keep_last=2, saves=range(1, 2), rest_seconds=45),
+    # Only these overlap their saves and have them kept in memory, which would hide what is wrong with the nodes.
+    # The first overwrites that memory under its readers. The second leaves it to agents that have no workers.
+    f"swift{WARM}": Run(rows=300, keep_last=2, saves=range(2, 16), rest_seconds=2),
+    f"calm{WARM}": Run(rows=200, keep_last=1, saves=range(1, 3), rest_seconds=6),
 }
 
 
