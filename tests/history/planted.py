@@ -14,8 +14,8 @@ class Bug(NamedTuple):
     edits: dict[str, str]
 
 
-_STORED = "staged.checksums[list(blocks)].tobytes()"
-_FRESH = "_checksum_anew(segment, staged.spans)[list(blocks)].tobytes()"
+_STORED = "kept.segments[segment].checksums[list(blocks)].tobytes()"
+_FRESH = "_checksum_anew(segment, kept.segments[segment].spans)[list(blocks)].tobytes()"
 _CHECKSUM_ANEW = {
     "class Keeper:": """def _checksum_anew(segment, spans):
     from shardline.format.segments import checksums_in, encode
@@ -44,13 +44,13 @@ BUGS = {
             "LaunchId(run, launch)": "LaunchId(run, f'{launch}/{rank}' if read_only else launch)",
         },
     ),
-    "staged-early": Bug("bytes", "worker/outcome.py", {"self._copy_is_over.wait()": "pass"}),
+    "staged-early": Bug("bytes", "worker/outcome.py", {"self._copying.result()": "pass"}),
     "skip-staged-early": Bug(
         "bytes",
         "worker/checkpointer.py",
-        {"Save(attempt.step, self._copy_is_over)": "Save(attempt.step, over := threading.Event()); over.set()"},
+        {"Save(attempt.step, in_flight._copying)": "Save(attempt.step)"},
     ),
-    "no-overlap": Bug("stall", "worker/checkpointer.py", {"if overlap:": "if False:"}),
+    "no-overlap": Bug("stall", "worker/checkpointer.py", {"if overlap and": "if False and"}),
     "no-stall-limit": Bug("stall", "worker/checkpointer.py", {"copy.make(copy_deadline)": "copy.make(1e18)"}),
     "overwritten-memory": Bug(
         "bytes",
@@ -58,8 +58,8 @@ BUGS = {
         _CHECKSUM_ANEW
         | {
             " and kept.is_unchanged": "",
-            " or not kept.is_unchanged": "",
-            "if kept.is_unchanged else None": f"if kept.is_unchanged else (data, {_FRESH})",
+            "if kept.is_unchanged and not": "if not",
+            "if kept.is_unchanged else None": f"if kept.is_unchanged else {_FRESH}",
         },
     ),
     "rotten-memory": Bug("bytes", "agent/keeper.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),

@@ -3,14 +3,20 @@
 import asyncio
 import contextlib
 import mmap
+import time
 from collections.abc import AsyncIterator
+
+
+_IDLE_SECONDS = 15.0
+"""After this a buffer goes back to the system, so that one burst does not set a server's size for good."""
 
 
 class Buffers:
     def __init__(self, count: int, size: int) -> None:
         self._size = size
         self._slots = asyncio.Semaphore(count)
-        self._free: list[memoryview] = []
+        self._free: list[tuple[memoryview, float]] = []
+        self._trimming: asyncio.TimerHandle | None = None
 
     @property
     def are_all_lent(self) -> bool:
@@ -20,11 +26,17 @@ class Buffers:
     async def borrow(self) -> AsyncIterator[memoryview]:
         """Only the pages that are written take memory."""
         async with self._slots:
-            buffer = self._free.pop() if self._free else self._allocate()
+            buffer = self._free.pop()[0] if self._free else self._allocate()
             try:
                 yield buffer
             finally:
-                self._free.append(buffer)
+                self._free.append((buffer, time.monotonic()))
+                if self._trimming is None:
+                    self._trim()
+
+    def _trim(self) -> None:
+        self._free = [(buffer, since) for buffer, since in self._free if time.monotonic() - since < _IDLE_SECONDS]
+        self._trimming = asyncio.get_running_loop().call_later(_IDLE_SECONDS / 3, self._trim) if self._free else None
 
     def _allocate(self) -> memoryview:
         memory = mmap.mmap(-1, self._size, mmap.MAP_PRIVATE)
