@@ -6,7 +6,6 @@ import mmap
 import time
 from collections.abc import AsyncIterator
 
-
 _IDLE_SECONDS = 15.0
 """After this a buffer goes back to the system, so that one burst does not set a server's size for good."""
 
