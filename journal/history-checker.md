@@ -168,3 +168,26 @@ Both fail with 200 saves, when the run's record is still growing.
 
 **Not covered.** Ranks also die just after `wait_staged`, but under faults nothing says that their save must commit. No restore or `close` comes
 during a copy. The ten machines were not repeated.
+
+## The check repeated on e89780a
+
+By somebody who wrote none of it. Each run was made once, on virtual machines.
+
+| Run | Faults | Cold: commits, restores | Warm: commits (overlapped), restores | From memory | Violations |
+|---|---|---|---|---|---|
+| long, seed 1, 375 s | 1,026 | 2,668, 2,305 | 572 (535), 1,491 | 5.4 GB | 0 |
+| long, seed 3, 459 s | 1,026 | 2,352, 2,111 | 574 (532), 1,426 | 5.4 GB | 0 |
+| ten machines, 225 s | the same as above | 879, 507 | 170 (161), 328 | 1.4 GB | 0 |
+| ten machines, no `fsync` | one power cut | 224, 61 | 29 (28), 58 | 0.2 GB | 139 `DataLossError`s, as it must |
+
+With seed 3 one damaged fragment was never mended; its segment was destroyed, and no checkpoint missed it. `test_history.py` passed.
+The six planted bugs of overlap and warm restores were each caught under their own promise: `skip-staged-early` in 157 s, by a single
+violation, and the rest in under 30 s. Their refitted edits plant the same bugs, though `staged-early` now also keeps `restore` and `close` from waiting.
+
+**Two wrong answers that the checker cannot see**, found by reading and then reproduced. Both came with 016f7bd, which marks a save as in flight too late.
+- A signal handler that saves during a plain save's copy is not skipped. Step 1 was `committed`, and restored with the bytes of step 2.
+- If an interrupt (injected here) ends an overlapped `save` just after its copy is queued, `restore` does not wait for that copy. Step 2 was committed with the arrays of step 1.
+
+**`calm-warm`, reviewed.** The check is as strict as before there were warm runs, but **not as strict** as the one that seed 3 failed. The warm floors are sums over both
+runs, so the calm one can cover for the swift one: alone, it met the floor on overlapped commits in 10 of 12 stores. The swift one did meet that floor in all 12
+(49 to 102, against 17). Whether it meets the floor on bytes from memory, which is the one that failed, the record cannot say. Each run needs floors of its own.

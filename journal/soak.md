@@ -96,3 +96,18 @@ A closed `Checkpointer` was in a cycle with its link, so each of the soak's laun
 **The coordinator's exit did not come back**, in those 18 runs or in 840 saves of mostly etcd kills and deposed leaders, so its cause is still unknown. Two ways to
 die are closed: any answer from the catalog other than "unavailable" used to end a standby, and an interrupt or a broken pipe ended a server without a word. The soak now
 fails on a dead server, names its exit status and keeps the logs.
+
+## Repeated on e89780a: all four runs fail, on a node's memory
+
+Once each, on virtual machines with 4 cores, after idle buffers began to be given back.
+
+| Run | Committed | The node's memory in each quarter, MB |
+|---|---|---|
+| SQLite, 378 s | 936 | 64.9, 88.8, 91.0, **100.6** |
+| `--warm`, 375 s | 936 | 59.5, 62.4, 64.6, **72.2** |
+| `--warm`, 390 s | 936 | 78.9, 79.0, 106.4, **107.6** |
+| `--etcd 3`, 486 s | 939 | 70.4, 72.7, 75.0, **88.8** |
+
+Everything else was within its limit, no server died, and only the saves that lacked a rank failed. So giving buffers back is no cure, and the growth is not peculiar to warm
+restores. The cold soak passed on 633c0a9, before that change. The cause is not known. The node seems to grow in jumps of 7 to 27 MB, and otherwise by 1 or 2 MB a quarter. On SQLite the
+agent and the coordinator also gain about 1 MB a quarter, which is within the limit but not level.
