@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import wait
 from unittest import mock
 
@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, in_background, outcome_of, split, tensor_of
 
-from shardline.worker.staging import Copy
+from shardline.worker.staging import Copy, Stager
 
 ENDINGS = {
     "at-exit": "atexit.register(finish)",
@@ -86,6 +86,40 @@ def test_an_overlapped_copy_is_given_up_at_the_stall_limit(healthy: Cluster) -> 
         assert "stall_limit" in save.wait(0).reason
 
 
+def test_a_save_from_a_signal_handler_in_the_middle_of_a_copy_is_skipped(healthy: Cluster) -> None:
+    make, inner = Copy.make, list[None]()
+
+    def make_and_be_interrupted(copy: Copy, deadline: float) -> bytes | None:
+        samples = make(copy, deadline)
+        if not inner:
+            inner.append(None)
+            (save,) = job.begin(2)
+            save.wait_staged()
+            assert save.wait(0).status == "skipped"
+        return samples
+
+    with healthy.launch("interrupted", 1) as job, mock.patch.object(Copy, "make", make_and_be_interrupted):
+        job.commit(1)
+    healthy.assert_restores("interrupted", 1)
+
+
+def test_a_copy_that_was_queued_by_a_save_that_raised_is_called_off(healthy: Cluster) -> None:
+    queued: list[Callable[[], None]] = []
+
+    def queue_and_raise(_: Stager, job: Callable[[], None]) -> None:
+        queued.append(job)
+        raise KeyboardInterrupt
+
+    with healthy.launch("called-off", 1) as job:
+        with mock.patch.object(Stager, "in_background", queue_and_raise), pytest.raises(KeyboardInterrupt):
+            job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
+        saves = job.begin(2)
+        queued[0]()
+        assert outcome_of(saves).status == "committed"
+        assert job.ranks[0].steps() == [2]
+    healthy.assert_restores("called-off", 2)
+
+
 def test_closing_at_once_still_commits(healthy: Cluster) -> None:
     with healthy.launch("overlap-closed", 1) as job:
         save = job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
@@ -99,7 +133,7 @@ def test_a_program_may_end_at_any_moment(healthy: Cluster, when: str) -> None:
     program = f"""if True:
         import atexit, signal, sys, threading, numpy as np
         from shardline import Checkpointer
-        from shardline.worker.staging import Copy
+        from shardline.worker.staging import Copy, Stager
         ckpt = Checkpointer("{healthy.store}", "{when}", rank=0, world_size=1, launch="1", host="{host}")
         state = {{"w": np.ones(9)}}
         def finish():

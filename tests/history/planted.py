@@ -44,13 +44,13 @@ BUGS = {
             "LaunchId(run, launch)": "LaunchId(run, f'{launch}/{rank}' if read_only else launch)",
         },
     ),
-    "staged-early": Bug("bytes", "worker/outcome.py", {"self._copying.result()": "pass"}),
+    "staged-early": Bug("bytes", "worker/outcome.py", {"self._copy_is_over.wait()": "pass"}),
     "skip-staged-early": Bug(
         "bytes",
         "worker/checkpointer.py",
-        {"Save(attempt.step, in_flight._copying)": "Save(attempt.step)"},
+        {"if earlier.has_returned:": "if False:"},
     ),
-    "no-overlap": Bug("stall", "worker/checkpointer.py", {"if overlap and": "if False and"}),
+    "no-overlap": Bug("stall", "worker/checkpointer.py", {"(overlap and": "(False and"}),
     "no-stall-limit": Bug("stall", "worker/checkpointer.py", {"copy.make(copy_deadline)": "copy.make(1e18)"}),
     "overwritten-memory": Bug(
         "bytes",

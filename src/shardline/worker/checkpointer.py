@@ -8,8 +8,9 @@ import socket
 import threading
 import time
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
-from typing import NamedTuple, Self, TypeVar
+from typing import Self, TypeVar
 
 import msgspec
 
@@ -38,11 +39,15 @@ _STEPS_SECONDS_MAX = 30.0
 _INT64 = range(-(1 << 63), 1 << 63)
 
 
-class _InFlight(NamedTuple):
+@dataclass
+class _InFlight:
     attempt: Attempt
     save: Save
     deadline: float
-    is_staged: bool = False
+    copier: threading.Lock = field(default_factory=threading.Lock)
+    """Taken for good by whoever makes the copy, or calls it off."""
+    has_returned: bool = False
+    """Until `save` has, only a signal handler can see this, and it must not wait for the call that it interrupted."""
 
 
 class Checkpointer:
@@ -97,7 +102,7 @@ class Checkpointer:
         self._stager = Stager(self.rank, self.world_size)
         self._attempts = Attempts()
         self._in_flight: _InFlight | None = None
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._is_closed = False
         hello = api.Hello(LaunchId(run, launch), self._member)
         self._link = AgentLink(store, host or socket.gethostname(), token_from_environment(), hello, self._on_verdict)
@@ -128,27 +133,27 @@ class Checkpointer:
         self._require_open()
         if self._member.read_only:
             raise InvalidInputError(f"This launch of run {self.run!r} is read-only, and cannot save.")
-        step = _integer("step", step, _INT64)
+        save = Save(_integer("step", step, _INT64))
         with self._lock:
-            (attempt, is_late), in_flight = self._attempts.begin(step), self._in_flight
-        if in_flight:
-            return self._skip(attempt, in_flight.save)
+            (attempt, is_late), earlier = self._attempts.begin(save.step), self._in_flight
+            self._in_flight = flight = earlier or _InFlight(attempt, save, started + self._save_deadline)
+        if earlier:
+            return self._skip(save, attempt, earlier)
         try:
             copy = self._stager.plan(state)
+            staged = api.Staged(attempt, copy.layout, b"", flight.deadline, is_late, self._member.restores_done)
+            stage = partial(self._stage, flight, copy, staged, started + self._stall_limit)
+            if not (overlap and self._stager.in_background(stage)):
+                stage()
         except BaseException as error:  # the other ranks must not wait for this one
-            self._link.refuse(Verdict(attempt, "failed", f"On rank {self.rank}: {error or type(error).__name__}"))
+            if flight.copier.acquire(blocking=False):
+                self._give_up(flight, f"On rank {self.rank}: {error or type(error).__name__}")
             if isinstance(error, StagingError):
                 self._link.send(api.LetGo(call=0))
             raise
-        flight = _InFlight(attempt, Save(step), started + self._save_deadline)
-        staged = api.Staged(attempt, copy.layout, b"", flight.deadline, is_late, self._member.restores_done)
-        stage = partial(self._stage, flight, copy, staged, started + self._stall_limit)
-        with self._lock:
-            if overlap and (copying := self._stager.in_background(stage)):
-                flight.save._copying, self._in_flight = copying, flight
-                return flight.save
-        stage()
-        return flight.save
+        finally:
+            flight.has_returned = True
+        return save
 
     def restore(self, state: State, step: int | None = None) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
@@ -158,9 +163,9 @@ class Checkpointer:
         self._require_open()
         step = None if step is None else _integer("step", step, _INT64)
         number = self._member.restores_done
-        if in_flight := self._in_flight:
-            in_flight.save.wait_staged()
         try:
+            if (in_flight := self._in_flight) and in_flight.has_returned:
+                in_flight.save.wait_staged()
             checkpoint = self._ask(lambda call: api.Resolve(call, number, step), api.Resolved).pin.checkpoint
             if checkpoint:
                 self._fill(state, number, checkpoint)
@@ -189,7 +194,7 @@ class Checkpointer:
             return
         self._is_closed = True
         try:
-            if in_flight := self._in_flight:
+            if (in_flight := self._in_flight) and in_flight.has_returned:
                 in_flight.save.wait_staged()
                 with contextlib.suppress(TimeoutError):
                     in_flight.save.wait(in_flight.deadline + _VERDICT_SECONDS - time.monotonic())
@@ -230,40 +235,47 @@ class Checkpointer:
 
     def _stage(self, flight: _InFlight, copy: Copy, staged: api.Staged, copy_deadline: float) -> None:
         samples, why = None, "was interrupted"
-        try:
-            samples, why = copy.make(copy_deadline), f"overran the stall_limit of {self._stall_limit:g} s"
-        finally:
-            with self._lock:
-                self._in_flight = flight._replace(is_staged=True)
+        if flight.copier.acquire(blocking=False):
+            try:
+                samples, why = copy.make(copy_deadline), f"overran the stall_limit of {self._stall_limit:g} s"
+            finally:
                 if samples is None:
-                    verdict = Verdict(staged.attempt, "failed", f"On rank {self.rank}, the local copy {why}.")
-                    self._link.refuse(verdict)
-                    self._conclude(verdict)
+                    self._give_up(flight, f"On rank {self.rank}, the local copy {why}.")
                 else:
-                    self._link.stage(msgspec.structs.replace(staged, samples=samples), copy.arena)
+                    with self._lock:
+                        self._link.stage(msgspec.structs.replace(staged, samples=samples), copy.arena)
+                        flight.save._copy_is_over.set()
 
-    def _skip(self, attempt: Attempt, in_flight: Save) -> Save:
-        reason = f"On rank {self.rank}, the save of step {in_flight.step} was still in flight."
-        verdict, save = Verdict(attempt, "skipped", reason), Save(attempt.step, in_flight._copying)
+    def _give_up(self, flight: _InFlight, reason: str) -> None:
+        verdict = Verdict(flight.attempt, "failed", reason)
+        self._link.refuse(verdict)
+        self._conclude(flight, verdict)
+        flight.save._copy_is_over.set()
+
+    def _skip(self, save: Save, attempt: Attempt, earlier: _InFlight) -> Save:
+        reason = f"On rank {self.rank}, the save of step {earlier.save.step} was still in flight."
+        verdict = Verdict(attempt, "skipped", reason)
         self._link.refuse(verdict)
         log_trouble(verdict)
         save._settle(verdict)
+        save._copy_is_over.set()
+        if earlier.has_returned:  # the state may be changed only when that one's copy is over
+            save._copy_is_over = earlier.save._copy_is_over
         return save
 
     def _on_verdict(self, verdict: Verdict) -> None:
         with self._lock:
+            flight = self._in_flight
             # A save that is still being copied hears its verdict again once it is staged.
-            if self._in_flight and self._in_flight.attempt == verdict.attempt and self._in_flight.is_staged:
-                self._conclude(verdict)
-            else:
-                self._attempts.learn(verdict.attempt)
+            if flight is None or flight.attempt != verdict.attempt or not flight.save._copy_is_over.is_set():
+                return self._attempts.learn(verdict.attempt)
+        return self._conclude(flight, verdict)
 
-    def _conclude(self, verdict: Verdict) -> None:
-        """Under the lock, so that a save is skipped exactly while the last has no outcome."""
-        assert self._in_flight
-        save, self._in_flight = self._in_flight.save, None
+    def _conclude(self, flight: _InFlight, verdict: Verdict) -> None:
         log_trouble(verdict)
-        save._settle(verdict)
+        with self._lock:  # as one step, so that a save is skipped exactly while the last has no outcome
+            self._in_flight = None
+            flight.save._settle(verdict)
 
     def _require_open(self) -> None:
         if self._is_closed:

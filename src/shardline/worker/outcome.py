@@ -2,7 +2,6 @@
 
 import logging
 import threading
-from concurrent.futures import Future
 from dataclasses import dataclass
 
 from shardline.format.records import Status, Verdict
@@ -20,16 +19,15 @@ class Outcome:
 
 
 class Save:
-    def __init__(self, step: int, copying: Future[None] | None = None) -> None:
+    def __init__(self, step: int) -> None:
         self.step = step
-        self._copying = copying
+        self._copy_is_over = threading.Event()
         self._outcome: Outcome | None = None
         self._is_over = threading.Event()
 
     def wait_staged(self) -> None:
         """Return when the state may be changed again: within `stall_limit` of the call to `save`."""
-        if self._copying:
-            self._copying.result()
+        self._copy_is_over.wait()
 
     def wait(self, timeout: float | None = None) -> Outcome:
         """Raise `TimeoutError` while the outcome is unknown. The save may then still commit."""

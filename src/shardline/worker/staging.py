@@ -91,7 +91,6 @@ class Stager:
         try:
             return self._thread.submit(job)
         except RuntimeError:
-            self._thread.shutdown(wait=False, cancel_futures=True)
             return None
 
     def release(self) -> None:
