@@ -7,6 +7,7 @@ import logging
 import resource
 import socket
 import sys
+import time
 from collections.abc import Coroutine
 from typing import Annotated, Any
 
@@ -15,6 +16,8 @@ import typer
 from shardline.wire.config import parse_address
 
 log = logging.getLogger(__name__)
+
+_COLLECTION_SECONDS = 10.0
 
 Store = Annotated[str, typer.Option(envvar="SHARDLINE_STORE", help="The coordinators: shardline://host:port,...")]
 Listen = Annotated[str, typer.Option(help="The host:port to listen on.")]
@@ -41,9 +44,22 @@ def run_server(main: Coroutine[Any, Any, None]) -> None:
     sys.setswitchinterval(0.001)  # the event loop needs the GIL back after every system call
     # Left to itself, the command line library would exit on an interrupt or a broken pipe without a word.
     try:
-        asyncio.run(main)
+        asyncio.run(_collecting_garbage(main))
     except KeyboardInterrupt:
         log.info("Interrupted")
     except BrokenPipeError:
         log.exception("The server has failed")
         raise
+
+
+async def _collecting_garbage(main: Coroutine[Any, Any, None]) -> None:
+    """By the clock: every failed request leaves a cycle, and a few small objects in one can hold a large buffer."""
+
+    def collect() -> None:
+        started = time.monotonic()
+        gc.collect()
+        loop.call_later(max(_COLLECTION_SECONDS, 200 * (time.monotonic() - started)), collect)
+
+    loop = asyncio.get_running_loop()
+    loop.call_later(_COLLECTION_SECONDS, collect)
+    await main

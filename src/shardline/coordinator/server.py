@@ -1,7 +1,6 @@
 """The coordinator's process: stands by until it is elected, leads until it is deposed, and so on."""
 
 import asyncio
-import gc
 import logging
 import socket
 
@@ -40,4 +39,3 @@ class Coordinator:
             self._reign = None
             log.warning("No longer leading")
             await asyncio.sleep(RETRY_SECONDS)
-            gc.collect()  # a reign is full of cycles, and its buffers and manifests would outlast many more
