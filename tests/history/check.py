@@ -71,6 +71,10 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
     least |= {"warm: saves committed, overlapped": max(3, counts["faults"] // 10)}
     least |= {"warm: calls to save: overruns": counts["faults"] // 50}
     least |= {"warm: kB from memory": 1000, "warm: kB from memory during a fault": 100 * counts["faults"]}
+    if counts["calm-warm: launches"]:  # it must not make up for the other
+        least |= {"swift-warm: saves committed, overlapped": least["warm: saves committed, overlapped"]}
+        least |= {"swift-warm: kB from memory": least["warm: kB from memory"]}
+        least |= {"swift-warm: kB from memory during a fault": least["warm: kB from memory during a fault"]}
     lacks = [f"only {counts[name]} {name}" for name in least if counts[name] < least[name]]
     if counts["kB from memory"]:
         lacks.append("a cold run was served from memory, and so says too little about the nodes")
@@ -98,7 +102,7 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
             case record.Lifted():
                 in_force -= 1
             case Launch():
-                counts["launches"] += 1
+                counts.update(["launches", f"{event.run}: launches"])
             case record.Saving() if is_warm:
                 counts[f"warm: calls to save: {event.copying}"] += 1
                 being_written.add(launches[event.launch].run)
@@ -111,12 +115,14 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
             case record.Decided() if (event.launch, event.step) not in decided:
                 decided.add((event.launch, event.step))
                 add(f"{sort}saves {event.status}")
-                counts[f"{sort}saves {event.status}, overlapped"] += (event.launch, event.step) in overlapped
+                for whose in (sort, f"{launches[event.launch].run}: "):
+                    counts[f"{whose}saves {event.status}, overlapped"] += (event.launch, event.step) in overlapped
             case record.Restored() if event.stamps:
                 restored[event.launch, event.number] += 1
                 add(f"{sort}restores", restored[event.launch, event.number] == len(launches[event.launch].hosts))
             case record.Recalled():
                 add(f"{sort}kB from memory", event.size // 1000)
+                add(f"{event.run}: kB from memory", event.size // 1000)
                 counts[f"{sort}kB from memory after the writers left"] += 0 if being_written else event.size // 1000
             case record.Passed():
                 add(f"{sort}kB from peers", event.size // 1000)

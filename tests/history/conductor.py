@@ -6,7 +6,7 @@ import socket
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 
 import msgspec
@@ -83,13 +83,14 @@ class Conductor:
     def expect_progress(self) -> bool:
         since = len(self.history)
 
-        def has_progressed(is_warm: bool) -> bool:
+        def has_progressed(runs: Container[str]) -> bool:
             calls = (each for each in self.history[since:] if isinstance(each, record.OfRank))
-            news = [each for each in calls if self._launches[each.launch].is_warm == is_warm]
+            news = [each for each in calls if self._launches[each.launch].run in runs]
             has_saved = any(isinstance(each, record.Decided) and each.status == "committed" for each in news)
             return has_saved and any(isinstance(each, record.Restored) and each.stamps for each in news)
 
-        return self.expect("a commit and a restore after the faults", lambda: all(map(has_progressed, (False, True))))
+        groups = [run for run in RUNS if not run.endswith(record.WARM)], [f"swift{record.WARM}"]
+        return self.expect("a commit and a restore after the faults", lambda: all(map(has_progressed, groups)))
 
     def finish(self) -> None:
         """Call when the faults are over: every call must return, and repair must complete."""

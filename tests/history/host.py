@@ -56,8 +56,9 @@ def _report_serving(host: str, store: str, line: Line) -> None:
             now = agent_traffic(store, host)
             if now.bytes_out > before.bytes_out:
                 line.send(record.Passed(host, now.bytes_out - before.bytes_out))
-            if now.bytes_warm > before.bytes_warm:
-                line.send(record.Recalled(host, now.bytes_warm - before.bytes_warm))
+            for run, size in now.bytes_warm.items():
+                if (more := size - before.bytes_warm.get(run, 0)) > 0:
+                    line.send(record.Recalled(host, more, run))
             before = now
 
 

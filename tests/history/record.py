@@ -122,6 +122,8 @@ class Passed(Event):
 class Recalled(Passed):
     """What it has read from a save kept in memory."""
 
+    run: str = ""
+
 
 class Fault(Event):
     kind: str

@@ -94,7 +94,7 @@ class Home:
 
     async def _read_warm(self, request: GetBlocks, out: memoryview) -> bytes | None:
         if checksums := await self._keeper.read(request.save, request.placement.segment, request.wanted, out):
-            self._traffic.bytes_warm += len(out)
+            self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(out)
         return checksums
 
     async def _send(self, request: GetBlocks, connection: Connection, data: memoryview, checksums: bytes) -> None:

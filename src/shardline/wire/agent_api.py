@@ -135,8 +135,8 @@ class AgentTraffic(Message):
 
     bytes_in: int = 0
     bytes_out: int = 0
-    bytes_warm: int = 0
-    """Read from a save kept in memory, for peers or for this host."""
+    bytes_warm: dict[str, int] = {}
+    """By run. Read from a save kept in memory, for peers or for this host."""
 
 
 FromWorker = (
