@@ -1,5 +1,6 @@
 """Maps stored chunks onto the boxes that readers want."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -83,9 +84,10 @@ class PieceFinder:
     """Narrows pieces down to those that may have bytes in a range of addresses."""
 
     def __init__(self, pieces: Pieces) -> None:
-        self._starts = pieces.address
-        self._reach = np.maximum.accumulate(pieces.ends())
+        # NumPy's own search lets go of the GIL, and a busy agent then waits far longer than the search takes.
+        self._starts = np.ascontiguousarray(pieces.address).data
+        self._reach = np.maximum.accumulate(pieces.ends()).data
 
     def within(self, start: int, stop: int) -> slice:
-        first = int(self._reach.searchsorted(start, "right"))
-        return slice(first, max(first, int(self._starts.searchsorted(stop))))
+        first = bisect_right(self._reach, start)
+        return slice(first, max(first, bisect_left(self._starts, stop)))

@@ -6,6 +6,7 @@ import mmap
 import time
 from collections.abc import AsyncIterator
 
+_HUGE_PAGE_BYTES = 2 << 20
 _IDLE_SECONDS = 15.0
 """After this a buffer goes back to the system, so that one burst does not set a server's size for good."""
 
@@ -40,7 +41,7 @@ class Buffers:
     def _allocate(self) -> memoryview:
         memory = mmap.mmap(-1, self._size, mmap.MAP_PRIVATE)
         with contextlib.suppress(OSError):
-            memory.madvise(mmap.MADV_HUGEPAGE)
+            memory.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)  # from there on, so that small uses stay small
         return memoryview(memory)
 
 
