@@ -80,6 +80,7 @@ class Stager:
 
     def prepare(self, state: State) -> None:
         self._touch(self._get_ready(state)[2])
+        self.in_background(lambda: None)  # starts the thread
 
     def plan(self, state: State) -> Copy:
         flat, recipe, arena = self._get_ready(state)
