@@ -111,3 +111,31 @@ Once each, on virtual machines with 4 cores, after idle buffers began to be give
 Everything else was within its limit, no server died, and only the saves that lacked a rank failed. So giving buffers back is no cure, and the growth is not peculiar to warm
 restores. The cold soak passed on 633c0a9, before that change. The cause is not known. The node seems to grow in jumps of 7 to 27 MB, and otherwise by 1 or 2 MB a quarter. On SQLite the
 agent and the coordinator also gain about 1 MB a quarter, which is within the limit but not level.
+
+## Repeated on 1b1ef72: four runs pass, and one fails narrowly
+
+Servers now collect garbage every 10 s. Once each, on virtual machines with 4 cores. No server died, and only the saves that lacked a rank failed.
+
+| Run | Committed | The node's memory in each quarter, MB | Agent, quarters 2 and 4 | Workers |
+|---|---|---|---|---|
+| SQLite, 379 s | 936 | 65.5, 65.5, 67.6, 66.5 | 76.4, 76.4 | 59.7, 60.2 |
+| SQLite, 400 s | 936 | 66.3, 62.2, 62.3, 65.4 | 77.4, 77.4 | 59.8, 60.3 |
+| `--warm`, 398 s | 936 | 60.6, 59.3, 62.4, 60.3 | 75.4, 75.4 | 59.8, 61.3 |
+| `--warm`, 384 s | 936 | 77.1, 59.4, 60.5, **63.7** (the limit was 63.4) | 74.3, 74.4 | 59.7, 61.2 |
+| `--etcd 3`, 470 s | 939 | 65.4, 65.4, 65.5, 66.5 | 75.3, 75.4 | 59.8, 62.3 |
+
+The etcd member went from 115.4 to 115.7 MB. The node's mappings, sampled every 15 s, show that **the jumps now come back down**. What moves is the pooled
+buffers: 4 to 19 MB at rest and up to 36 MB in a burst, with no trend. Each costs a whole huge page of 2 MiB, however small its fragment. The rest of the node's
+anonymous memory gained 1.5 MB in each SQLite run and 3.5 MB on etcd. 1 MB of that is a single step late in every run, where a mapping of 940 kB gives way to one of 1,880 kB.
+
+To test this, four more runs had huge pages turned off in the kernel. They do not replace the failure above.
+
+| Run | The node's memory in each quarter, MB |
+|---|---|
+| SQLite | 56.7, 56.7, 57.8, 57.7 |
+| `--warm` | 70.5, 55.9, 57.0, 56.9 |
+| `--warm` | 55.5, 56.0, 71.3, 57.1 |
+| `--warm` | 55.5, 57.1, 57.1, 58.1 |
+
+All passed, and at rest the node stays within 54 to 58 MB. But bursts of 15 MB remain, and can last long enough to be a quarter's median: the 71.3 would have
+failed in the last quarter. They are probably repair's buffers, which are kept for 15 s after each use; that was not confirmed.
