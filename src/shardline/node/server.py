@@ -26,6 +26,8 @@ from shardline.wire.tasks import in_thread, wait_for_event
 Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
+_REBUILD_IDLE_SECONDS = 1.0
+"""Repair is in no hurry, and its buffers are the largest."""
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
 _SCRUB_BYTES_PER_SECOND_IDLE, _SCRUB_BYTES_PER_SECOND_BUSY = 32 * MIB, 4 * MIB
@@ -37,8 +39,8 @@ class Node:
         self._name = name
         self._token = token
         self._client = Client(token)
-        self._reader = SegmentReader(self._client)
-        self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX)
+        self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
+        self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX, _REBUILD_IDLE_SECONDS)
         self._disk = Disk(folder)
         self._buffers = Buffers(_PUTS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX))
         self._inbound = Turnstile(self._buffers)

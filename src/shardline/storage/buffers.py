@@ -7,12 +7,13 @@ import time
 from collections.abc import AsyncIterator
 
 _HUGE_PAGE_BYTES = 2 << 20
-_IDLE_SECONDS = 15.0
+IDLE_SECONDS = 15.0
 """After this a buffer goes back to the system, so that one burst does not set a server's size for good."""
 
 
 class Buffers:
-    def __init__(self, count: int, size: int) -> None:
+    def __init__(self, count: int, size: int, idle_seconds: float = IDLE_SECONDS) -> None:
+        self._idle_seconds = idle_seconds
         self._size = size
         self._slots = asyncio.Semaphore(count)
         self._free: list[tuple[memoryview, float]] = []
@@ -35,8 +36,10 @@ class Buffers:
                     self._trim()
 
     def _trim(self) -> None:
-        self._free = [(buffer, since) for buffer, since in self._free if time.monotonic() - since < _IDLE_SECONDS]
-        self._trimming = asyncio.get_running_loop().call_later(_IDLE_SECONDS / 3, self._trim) if self._free else None
+        self._free = [(buffer, since) for buffer, since in self._free if time.monotonic() - since < self._idle_seconds]
+        self._trimming = (
+            asyncio.get_running_loop().call_later(self._idle_seconds / 3, self._trim) if self._free else None
+        )
 
     def _allocate(self) -> memoryview:
         memory = mmap.mmap(-1, self._size, mmap.MAP_PRIVATE)

@@ -11,7 +11,7 @@ from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, M_MAX, Blocks, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, TRANSFER_SECONDS
-from shardline.storage.buffers import Buffers, carve
+from shardline.storage.buffers import IDLE_SECONDS, Buffers, carve
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Placement
 from shardline.wire.messages import Done
@@ -26,11 +26,11 @@ _SHUN_SECONDS = 10.0
 
 
 class SegmentReader:
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, idle_seconds: float = IDLE_SECONDS) -> None:
         self.last_heard = 0.0
         """When any node last gave a sign of life."""
         self._client = client
-        self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * EXTENT_RECORDS_BYTES_MAX)
+        self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * EXTENT_RECORDS_BYTES_MAX, idle_seconds)
         self._shunned_until: dict[str, float] = {}
         self._background = Background()
 
@@ -122,7 +122,9 @@ class _Fetch:
             if len(self.records) > arrived and 2 * len(self.records) >= enough:
                 patience = max(_STRAGGLER_SECONDS_MIN, 2 * (time.monotonic() - started))
             elif not done:
-                is_overdue = patience or time.monotonic() - started > _QUEUED_SECONDS_MAX
+                # If the spares cannot replace all who keep us waiting, it is the store that is busy.
+                is_stuck = time.monotonic() - started > _QUEUED_SECONDS_MAX and len(self._pending) <= len(self._untried)
+                is_overdue = patience or is_stuck
                 if laggards := self._pending.keys() if is_overdue else self._pending.keys() & self._unheard:
                     spares += 1
                     self._laggards.update(self.sources[index] for index in laggards)
