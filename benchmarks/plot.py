@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 import matplotlib.pyplot as plt
@@ -39,11 +40,15 @@ def scaling(axes: Any) -> None:
 
 def headroom(axes: Any) -> None:
     runs = [json.loads(line) for line in (HERE / "results/headroom.jsonl").read_text().splitlines()]
-    writers = [run["writers"] for run in runs]
+    writers = sorted({run["writers"] for run in runs})
+
+    def medians(name: str) -> list[float]:
+        return [median(run[name] for run in runs if run["writers"] == count) for count in writers]
+
     for phase in ("first_save", "later_save", "restore_plan"):
-        seconds = [run[f"{phase}_coordinator_cpu_seconds"] for run in runs]
+        seconds = medians(f"{phase}_coordinator_cpu_seconds")
         axes.plot(writers, seconds, "o-", label=f"coordinator: {phase.replace('_', ' ')}")
-    axes.plot(writers, [run["host_planning_cpu_seconds"] for run in runs], "s-", label="one host's planning")
+    axes.plot(writers, medians("host_planning_cpu_seconds"), "s-", label="one host's planning")
     axes.set(title="Metadata only", xlabel="writers", ylabel="CPU seconds", xscale="log", yscale="log")
     axes.set_xticks(writers, [f"{count:,}" for count in writers])
     axes.tick_params(axis="x", which="minor", bottom=False, labelbottom=False)

@@ -48,3 +48,13 @@ has a machine to itself, and its share is 2 CPU seconds.
 At eight times the full count the coordinators took the lead from each other every ten seconds, and no launch finished joining. Two causes. Naming the ranks still
 absent, for the error of a join that times out, was done anew for every host: quadratic. And the leader answered challenges from its event loop, in five steps,
 while one turn of that loop can take a second when 3,072 hosts connect at once. The list is now reused and the defence has its own thread.
+
+## 6. The coordinator grew faster than the job
+
+For 8 times the chunks its CPU grew 11 to 13 times, and a heartbeat took 2.35 s. I suspected the planner's sorts. Alone, the planner was linear (0.53 to 3.9 s), and the profile was
+nearly all sockets: registering a descriptor for each wait, three reads for each message, and Python's collector walking 6,000 waiting connections. A connection now stays registered
+and reads ahead, and servers collect by the clock. That halved the cost at both sizes, and the growth is now 7.5 to 8.3 times.
+
+The 2.35 s was also the wrong measure: the benchmark made a new connection for each heartbeat, behind thousands of others, and a standby keeps its own. It now reports both.
+
+Collecting less often had a price. Each failed request leaves a cycle, which can hold a 32 MiB buffer, and the soak caught nodes growing. Hence the clock.

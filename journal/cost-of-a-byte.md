@@ -1,0 +1,64 @@
+# The cost of a byte
+
+**Problem.** An agent moved about 0.5 GB/s, and the target needs 3.7. Single runs of `shardline bench --size 4GiB` guided the work, on one VM whose disk
+wrote anything from 1.5 to 3.3 GB/s on the same day, and slows threefold once 13 GB are written. [docs/performance.md](../docs/performance.md) has the final figures.
+
+## Requests, not bytes
+
+In a restore 78% of the machine was idle, and the agent's event loop was busy: about 3 ms for each extent, whatever its size. Half of that is the interpreter. Much
+of the rest is handing the GIL to and fro, since every system call lets go of it and waking a thread is dear on a VM.
+
+| Change | Seen |
+|---|---|
+| One blocking system call for a whole payload; small messages read ahead | Cold restore on 12 and 24: from 3.5 and 3.0 s to 3.2 and 2.4 |
+| Extents of 16 MiB, not 4; the next save's arena touched during the restore, not after | 1.8 and 2.1 s |
+| Extents of 32 MiB | One agent, nodes in memory: from 1.4-1.6 s to 1.1-1.2 |
+| 12 or 14 extents in flight, not 8 | Nothing, or worse. Not kept. |
+| CUBIC or Reno on loopback, not BBR | Nothing |
+| malloc keeps what is freed | About 8% on 24 readers. Not kept: the agent would stay large. |
+
+Small restores keep small extents, or they would be all start-up and tail.
+
+## Should nodes use the page cache?
+
+Both were built. 439333f sends with `sendfile`; the commit after it goes back to `O_DIRECT`.
+
+| | `sendfile` | `O_DIRECT` |
+|---|---|---|
+| Cold restore on 12 / 24, s | 2.4 / 4.0 | **1.8 / 2.1** |
+| Agents' CPU in it, s | 13 / 18 | **6 / 10** |
+| One node, files in memory, of raw loopback | **83 to 88%** | 55 to 58% |
+
+I expected `sendfile` to win both, since alone it read cold files at 4.5 GB/s. The profile put the cost in the *receiver's* copy, the first to touch each fresh page of
+the cache. Probably each such touch faults in the hypervisor, so bare metal may differ. **Choice: `O_DIRECT`.** Storage serves each block once, long after it was written, so
+a real restore is cold. That gives up the target for a node serving from cache, which is 70%.
+
+A request for scattered blocks reads through gaps of up to 64 KiB. With 8 KiB the restore on 24 took 2.1 s, and with 512 KiB, 2.8 s.
+
+## Missed: one agent at 70% of raw loopback
+
+It reaches 4.9 to 5.3 GB/s, which is 54 to 59%. Raw TCP copies a byte once on the receiving host. We copy it three times: out of the socket, into the window
+while decoding and checking, and into the worker's array. A profile of the agent at full speed: 22% decoding's copy, 17% the socket's, 21% waking threads, 7% checksums, 3% the
+interpreter. A new agent also spends 0.1 to 0.2 s touching its buffers. More extents in flight only made each slower, and nodes that use `sendfile` changed nothing.
+
+Next would be to receive each cell straight into its place in the window. That saves one copy of three, and half of the agent's memory. It needs a native receive loop,
+and a decode that works in place when a spare fragment wins. Not built.
+
+## Missed in part: a commit at 80% of plain writes
+
+Commits reach 71 to 89%. Nodes spend nine tenths of a put in `write` and `fsync`, so the disk is busy. The third and later of back-to-back saves are the slow ones (71 to 76%): the
+disk is then also discarding the save that was just retired, which the plain writes do not have to do.
+
+| Tried | Seen |
+|---|---|
+| The nodes' pattern alone: a file and two fsyncs for each 8 MiB, against a few large files | 1.5 to 1.9 GB/s against 1.6 to 2.5 |
+| No fsync of the folder; no fsync at all (only to measure) | 3.3 and 2.8 s against 4.0, with plain writes at 2.9 to 3.3. One run each. |
+| 8 segments in flight, not 4 | Nothing uncapped. On capped links with two hosts, from 84% of the links to 92%: four finished together, and left the links idle. Kept. |
+| Only two segments coded at once, so that the first leaves sooner | Nothing. Not kept. |
+
+What is left is syncing a folder once for many fragments, and deleting only when no save is under way.
+
+## A paused node
+
+It cost a commit three waits in a row: for the data, for the manifest and for the last witness. The leader now does not wait for a node that has
+been silent for 1.5 s. A commit or restore with a node paused or ten times slower takes 1.1 to 1.3 times as long.
