@@ -191,3 +191,27 @@ violation, and the rest in under 30 s. Their refitted edits plant the same bugs,
 **`calm-warm`, reviewed.** The check is as strict as before there were warm runs, but **not as strict** as the one that seed 3 failed. The warm floors are sums over both
 runs, so the calm one can cover for the swift one: alone, it met the floor on overlapped commits in 10 of 12 stores. The swift one did meet that floor in all 12
 (49 to 102, against 17). Whether it meets the floor on bytes from memory, which is the one that failed, the record cannot say. Each run needs floors of its own.
+
+## The check repeated on 5d63b2c
+
+Again by somebody who wrote none of it, once each, on virtual machines.
+
+| Run | Faults | Cold: commits, restores | Warm: commits (overlapped), restores | From memory | Violations |
+|---|---|---|---|---|---|
+| long, seed 1, 350 s | 1,026 | 2,930, 2,424 | 604 (566), 1,595 | 6.4 GB | 0 |
+| long, seed 3, 370 s | 1,026 | 2,573, 2,451 | 603 (550), 1,572 | 6.0 GB | 0 |
+| ten machines, 225 s | the same as above | 1,262, 582 | 171 (162), 336 | 1.3 GB | 0 |
+| ten machines, no `fsync` | one power cut | 257, 104 | 28 (27), 59 | 0.2 GB | 82 `DataLossError`s, as it must |
+
+`staged-early`, `no-overlap` and `no-stall-limit` were each caught under their own promise in 18 s, and `skip-staged-early` in 103 s.
+
+**The swift warm run has its own floors again**, all but that on held-up copies, which was still a sum. It met them all, in all 12 stores: at least 93.8 MB from memory
+during faults (against 17.1), 49 overlapped commits (17) and 16 held-up copies (3).
+
+**The checker sends no signals to a trainer's own code.** The two wrong answers of the last check are gone. Reading found three more faults, each then reproduced on 5d63b2c:
+- **A hang.** Real interrupts at random moments of a small plain save left `close` hanging in 8 of 72 cases. Nothing marked the copy as over.
+- An overlapped `save` that is interrupted (injected) after its copy has begun raises without waiting for it. A torn state was committed.
+- A handler that saves at one point of `prepare` (forced) has its copy partly zeroed, and that was committed.
+
+A first fix made every copy on the other thread. With the same random interrupts it hung in five runs of five. In the four whose stacks were taken, `save` was waiting for the lock
+inside a `threading.Condition`: three times the thread pool's, and once an `Event`'s. That class takes its lock in Python, so an interrupt can leave it held.

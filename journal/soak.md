@@ -139,3 +139,16 @@ To test this, four more runs had huge pages turned off in the kernel. They do no
 
 All passed, and at rest the node stays within 54 to 58 MB. But bursts of 15 MB remain, and can last long enough to be a quarter's median: the 71.3 would have
 failed in the last quarter. They are probably repair's buffers, which are kept for 15 s after each use; that was not confirmed.
+
+## Repeated on 5d63b2c: all four runs pass
+
+A buffer's first 2 MiB no longer use huge pages, and repair gives its buffers back after a second. Once each, on virtual machines with 4 cores.
+
+| Run | Committed | The node's memory in each quarter, MB | Agent, quarters 2 and 4 | Workers |
+|---|---|---|---|---|
+| SQLite, 372 s | 936 | 56.6, 56.6, 57.7, 57.7 | 76.0, 76.2 | 59.8, 61.3 |
+| `--warm`, 375 s | 936 | 55.6, 55.6, 56.7, 56.7 | 74.9, 74.9 | 59.6, 61.2 |
+| `--warm`, 376 s | 936 | 55.6, 55.6, 56.7, 57.7 | 73.8, 73.9 | 59.7, 61.2 |
+| `--etcd 3`, 466 s | 939 | 56.6, 56.7, 56.7, 57.7 | 73.9, 74.0 | 59.8, 60.4 |
+
+No quarter shows a burst now. The node still gains 1 or 2 MB in a run. The etcd member went from 115.7 to 115.1 MB, and its database from 1.3 to 1.6.
