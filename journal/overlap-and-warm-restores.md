@@ -19,10 +19,16 @@ else, as it holds the GIL wherever it runs, so it stays.
 
 Stores that bypass the cache took the blocking copy from 83 to 73 ms. The C library uses them only for one huge copy, and ours are 300 smaller ones.
 
-**What went wrong.** Three versions of `save` were needed, and a reviewer broke the first two with signal handlers, which the history checker has none of.
-The first marked the save in flight before its copy, and `close()` in a handler then waited for the frame that it had interrupted. The second marked it
-afterwards, and a `save` in a handler was not skipped: **step 1 committed with step 2's bytes** (016f7bd). Now it is marked first, and only a save that has
-returned is waited for. I had read "one thread at a time" as "one call at a time".
+**What went wrong.** Four versions of `save` were needed. Reviewers broke the first three with signals, which the history checker has none of.
+
+| Version | How it broke |
+|---|---|
+| In flight from before the copy | `close()` in a handler waited for the frame that it had interrupted. |
+| In flight from after it (016f7bd) | A `save` in a handler was not skipped: **step 1 committed with step 2's bytes**. |
+| From before it, but waited for only once `save` has returned | Ctrl-C in the hand-over left 8 of 72 saves stuck. An overlapped save that raised went on copying. A handler's save during `prepare` had its pages zeroed. |
+| Every copy, and all touching of pages, on the one thread | Kept. |
+
+I kept patching the places where an exception could land. Python runs handlers only in the main thread, so the cure was to do none of this there.
 
 ## The restore
 

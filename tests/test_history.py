@@ -141,6 +141,11 @@ def test_a_store_that_overlaps_nothing_or_is_warm_in_the_wrong_run_fails() -> No
     }
 
 
+def test_the_calm_warm_run_cannot_make_up_for_the_swift_one() -> None:
+    story = Story().launch(run=f"calm{WARM}").add(record.Recalled(f"a{WARM}", 10**7, f"calm{WARM}"))
+    assert "only 0 swift-warm: kB from memory" in {each.detail for each in idleness(story.history)}
+
+
 def test_words_give_away_their_save_and_their_place() -> None:
     state = State(seed=0, rows=8, rank=0, world_size=1)
     data = state.tree["tensor0"].data

@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import wait
 from unittest import mock
@@ -12,7 +13,8 @@ import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, in_background, outcome_of, split, tensor_of
 
-from shardline.worker.staging import Copy, Stager
+from shardline.worker.sideline import Sideline
+from shardline.worker.staging import Copy
 
 ENDINGS = {
     "at-exit": "atexit.register(finish)",
@@ -106,18 +108,41 @@ def test_a_save_from_a_signal_handler_in_the_middle_of_a_copy_is_skipped(healthy
 def test_a_copy_that_was_queued_by_a_save_that_raised_is_called_off(healthy: Cluster) -> None:
     queued: list[Callable[[], None]] = []
 
-    def queue_and_raise(_: Stager, job: Callable[[], None]) -> None:
+    def queue_and_raise(_: Sideline, job: Callable[[], None]) -> None:
         queued.append(job)
         raise KeyboardInterrupt
 
     with healthy.launch("called-off", 1) as job:
-        with mock.patch.object(Stager, "in_background", queue_and_raise), pytest.raises(KeyboardInterrupt):
+        with mock.patch.object(Sideline, "run", queue_and_raise), pytest.raises(KeyboardInterrupt):
             job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
         saves = job.begin(2)
         queued[0]()
         assert outcome_of(saves).status == "committed"
         assert job.ranks[0].steps() == [2]
     healthy.assert_restores("called-off", 2)
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_a_save_that_is_interrupted_during_its_copy_raises_only_when_that_is_over(
+    healthy: Cluster, overlap: bool
+) -> None:
+    begun, make, submit, state = threading.Event(), Copy.make, Sideline.run, {"w": tensor_of(1)}
+
+    def make_slowly(copy: Copy, deadline: float) -> bytes | None:
+        begun.set()
+        time.sleep(0.5)
+        return make(copy, deadline)
+
+    def submit_and_raise(sideline: Sideline, job: Callable[[], None]) -> None:
+        submit(sideline, job)
+        assert begun.wait(PATIENCE)
+        raise KeyboardInterrupt
+
+    with healthy.launch(f"ctrl-c-{overlap}", 1) as job, mock.patch.object(Copy, "make", make_slowly):
+        with mock.patch.object(Sideline, "run", submit_and_raise), pytest.raises(KeyboardInterrupt):
+            job.ranks[0].save(1, state, overlap=overlap)
+        state["w"][...] = 0
+    healthy.assert_restores(f"ctrl-c-{overlap}", 1)
 
 
 def test_closing_at_once_still_commits(healthy: Cluster) -> None:
@@ -133,7 +158,7 @@ def test_a_program_may_end_at_any_moment(healthy: Cluster, when: str) -> None:
     program = f"""if True:
         import atexit, signal, sys, threading, numpy as np
         from shardline import Checkpointer
-        from shardline.worker.staging import Copy, Stager
+        from shardline.worker.staging import Copy
         ckpt = Checkpointer("{healthy.store}", "{when}", rank=0, world_size=1, launch="1", host="{host}")
         state = {{"w": np.ones(9)}}
         def finish():

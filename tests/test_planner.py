@@ -27,13 +27,16 @@ from shardline.plan.tiling import find_flaw
 from shardline.wire.agent_api import Fill, Placed, Plan
 from shardline.wire.local import SharedMemory
 from shardline.worker.filling import Filling
+from shardline.worker.sideline import Sideline
 from shardline.worker.staging import Stager
 from shardline.worker.state import Box, layout_of
+
+SIDELINE = Sideline()
 
 
 def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     """Two ranks to a host. Return the index, and the segments by number."""
-    copies = [Stager(rank, len(states)).plan(state) for rank, state in enumerate(states)]
+    copies = [Stager(rank, len(states), SIDELINE).plan(state) for rank, state in enumerate(states)]
     hosts = [list(range(len(states)))[first : first + 2] for first in range(0, len(states), 2)]
     packings = [Packing(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
     plan = plan_save([unpack_layout(packing.layout) for packing in packings])

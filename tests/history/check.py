@@ -73,6 +73,7 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
     least |= {"warm: kB from memory": 1000, "warm: kB from memory during a fault": 100 * counts["faults"]}
     if counts["calm-warm: launches"]:  # it must not make up for the other
         least |= {"swift-warm: saves committed, overlapped": least["warm: saves committed, overlapped"]}
+        least |= {"swift-warm: calls to save: overruns": least["warm: calls to save: overruns"]}
         least |= {"swift-warm: kB from memory": least["warm: kB from memory"]}
         least |= {"swift-warm: kB from memory during a fault": least["warm: kB from memory during a fault"]}
     lacks = [f"only {counts[name]} {name}" for name in least if counts[name] < least[name]]
@@ -104,7 +105,9 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
             case Launch():
                 counts.update(["launches", f"{event.run}: launches"])
             case record.Saving() if is_warm:
-                counts[f"warm: calls to save: {event.copying}"] += 1
+                counts.update(
+                    f"{whose}: calls to save: {event.copying}" for whose in ("warm", launches[event.launch].run)
+                )
                 being_written.add(launches[event.launch].run)
                 if event.copying != "plain":
                     overlapped.add((event.launch, event.step))

@@ -50,7 +50,7 @@ BUGS = {
         "worker/checkpointer.py",
         {"if earlier.has_returned:": "if False:"},
     ),
-    "no-overlap": Bug("stall", "worker/checkpointer.py", {"(overlap and": "(False and"}),
+    "no-overlap": Bug("stall", "worker/checkpointer.py", {"if not overlap:": "if True:"}),
     "no-stall-limit": Bug("stall", "worker/checkpointer.py", {"copy.make(copy_deadline)": "copy.make(1e18)"}),
     "overwritten-memory": Bug(
         "bytes",

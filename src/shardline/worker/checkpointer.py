@@ -26,6 +26,7 @@ from shardline.worker.attempts import Attempts
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Save, log_trouble
+from shardline.worker.sideline import Sideline
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
 
@@ -46,6 +47,7 @@ class _InFlight:
     deadline: float
     copier: threading.Lock = field(default_factory=threading.Lock)
     """Taken for good by whoever makes the copy, or calls it off."""
+    is_handed_over: bool = False
     has_returned: bool = False
     """Until `save` has, only a signal handler can see this, and it must not wait for the call that it interrupted."""
 
@@ -99,13 +101,15 @@ class Checkpointer:
         self._timeout = _seconds("timeout", timeout)
 
         self._member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), keep_last)
-        self._stager = Stager(self.rank, self.world_size)
+        token = token_from_environment()
+        self._sideline = Sideline()
+        self._stager = Stager(self.rank, self.world_size, self._sideline)
         self._attempts = Attempts()
         self._in_flight: _InFlight | None = None
         self._lock = threading.RLock()
         self._is_closed = False
         hello = api.Hello(LaunchId(run, launch), self._member)
-        self._link = AgentLink(store, host or socket.gethostname(), token_from_environment(), hello, self._on_verdict)
+        self._link = AgentLink(store, host or socket.gethostname(), token, hello, self._on_verdict)
         try:
             self._member.epoch = self._ask(lambda call: api.Join(call, self._timeout), api.Admitted).epoch
         except BaseException:
@@ -134,25 +138,22 @@ class Checkpointer:
         if self._member.read_only:
             raise InvalidInputError(f"This launch of run {self.run!r} is read-only, and cannot save.")
         save = Save(_integer("step", step, _INT64))
-        with self._lock:
-            (attempt, is_late), earlier = self._attempts.begin(save.step), self._in_flight
-            self._in_flight = flight = earlier or _InFlight(attempt, save, started + self._save_deadline)
-        if earlier:
-            return self._skip(save, attempt, earlier)
         try:
+            with self._lock:
+                attempt, is_late = self._attempts.begin(save.step)
+                flight = _InFlight(attempt, save, started + self._save_deadline)
+                self._in_flight = current = self._in_flight or flight
+            if current is not flight:
+                return self._skip(save, attempt, current)
             copy = self._stager.plan(state)
             staged = api.Staged(attempt, copy.layout, b"", flight.deadline, is_late, self._member.restores_done)
-            stage = partial(self._stage, flight, copy, staged, started + self._stall_limit)
-            if not (overlap and self._stager.in_background(stage)):
-                stage()
-        except BaseException as error:  # the other ranks must not wait for this one
-            if flight.copier.acquire(blocking=False):
-                self._give_up(flight, f"On rank {self.rank}: {error or type(error).__name__}")
-            if isinstance(error, StagingError):
-                self._link.send(api.LetGo(call=0))
-            raise
-        finally:
+            self._sideline.run(partial(self._stage, flight, copy, staged, started + self._stall_limit))
+            if not overlap:
+                save._copy_is_over.wait()
             flight.has_returned = True
+        except BaseException as error:
+            self._abandon(save, error)
+            raise
         return save
 
     def restore(self, state: State, step: int | None = None) -> int | None:
@@ -164,7 +165,7 @@ class Checkpointer:
         step = None if step is None else _integer("step", step, _INT64)
         number = self._member.restores_done
         try:
-            if (in_flight := self._in_flight) and in_flight.has_returned:
+            if (in_flight := self._in_flight) and (in_flight.has_returned or in_flight.copier.locked()):
                 in_flight.save.wait_staged()
             checkpoint = self._ask(lambda call: api.Resolve(call, number, step), api.Resolved).pin.checkpoint
             if checkpoint:
@@ -201,6 +202,7 @@ class Checkpointer:
         finally:
             self._link.close()
             self._stager.release()
+            self._sideline.close()
             if in_flight := self._in_flight:
                 log.warning("Closed before the outcome of step %d was known.", in_flight.save.step)
                 in_flight.save._settle(None)
@@ -234,23 +236,33 @@ class Checkpointer:
         return next(content for content, _ in answers if isinstance(content, kind))
 
     def _stage(self, flight: _InFlight, copy: Copy, staged: api.Staged, copy_deadline: float) -> None:
-        samples, why = None, "was interrupted"
-        if flight.copier.acquire(blocking=False):
-            try:
-                samples, why = copy.make(copy_deadline), f"overran the stall_limit of {self._stall_limit:g} s"
-            finally:
-                if samples is None:
-                    self._give_up(flight, f"On rank {self.rank}, the local copy {why}.")
-                else:
-                    with self._lock:
-                        self._link.stage(msgspec.structs.replace(staged, samples=samples), copy.arena)
-                        flight.save._copy_is_over.set()
+        if not flight.copier.acquire(blocking=False):
+            return
+        try:
+            if (samples := copy.make(copy_deadline)) is None:
+                raise TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
+            flight.is_handed_over = True
+            self._link.stage(msgspec.structs.replace(staged, samples=samples), copy.arena)
+        except Exception as error:
+            self._give_up(flight, f"On rank {self.rank}, the local copy failed: {error}.")
+        finally:
+            flight.save._copy_is_over.set()
+
+    def _abandon(self, save: Save, error: BaseException) -> None:
+        """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
+        if isinstance(error, StagingError):
+            self._link.send(api.LetGo(call=0))
+        if (flight := self._in_flight) and flight.save is save:
+            if flight.copier.acquire(blocking=False):
+                save._copy_is_over.set()
+                self._give_up(flight, f"On rank {self.rank}: {str(error) or type(error).__name__}")
+            flight.has_returned = True
+            save._copy_is_over.wait()
 
     def _give_up(self, flight: _InFlight, reason: str) -> None:
         verdict = Verdict(flight.attempt, "failed", reason)
         self._link.refuse(verdict)
         self._conclude(flight, verdict)
-        flight.save._copy_is_over.set()
 
     def _skip(self, save: Save, attempt: Attempt, earlier: _InFlight) -> Save:
         reason = f"On rank {self.rank}, the save of step {earlier.save.step} was still in flight."
@@ -267,7 +279,7 @@ class Checkpointer:
         with self._lock:
             flight = self._in_flight
             # A save that is still being copied hears its verdict again once it is staged.
-            if flight is None or flight.attempt != verdict.attempt or not flight.save._copy_is_over.is_set():
+            if flight is None or flight.attempt != verdict.attempt or not flight.is_handed_over:
                 return self._attempts.learn(verdict.attempt)
         return self._conclude(flight, verdict)
 

@@ -5,6 +5,7 @@ import threading
 from dataclasses import dataclass
 
 from shardline.format.records import Status, Verdict
+from shardline.worker.sideline import Latch
 
 log = logging.getLogger("shardline")
 
@@ -21,7 +22,7 @@ class Outcome:
 class Save:
     def __init__(self, step: int) -> None:
         self.step = step
-        self._copy_is_over = threading.Event()
+        self._copy_is_over = Latch()
         self._outcome: Outcome | None = None
         self._is_over = threading.Event()
 

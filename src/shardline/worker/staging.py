@@ -1,8 +1,6 @@
 """The local copy: the only part of a save that training waits for."""
 
 import mmap
-from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +14,7 @@ from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, c_strides, dot
 from shardline.plan.layout import Layout, arena_offsets, owned_parts, sizes_of
 from shardline.wire.local import Arena
+from shardline.worker.sideline import Sideline
 from shardline.worker.state import Array, Box, Flat, State, layout_of, locate
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
@@ -63,41 +62,31 @@ class _Recipe:
 
 
 class Stager:
-    def __init__(self, rank: int, world_size: int) -> None:
+    def __init__(self, rank: int, world_size: int, sideline: Sideline) -> None:
         self._rank = rank
         self._world_size = world_size
         self._recipe: _Recipe | None = None
         self._arena: Arena | None = None
         self._touched_bytes = 0
-        self._touching: Future[None] | None = None
-        self._may_touch = True
-        self._thread = ThreadPoolExecutor(1, "shardline-copy")  # starting one for each copy would take milliseconds
+        self._sideline = sideline
+        self._is_touching = False
 
     def begin_preparing(self, layout: Layout) -> None:
         """Get the memory ready in the background, for a state of about this layout."""
-        arena = self._arena_of(arena_offsets(sizes_of(owned_parts(layout)))[1])
-        self._touching = self.in_background(lambda: self._touch(arena))
+        self._begin_touching(self._arena_of(arena_offsets(sizes_of(owned_parts(layout)))[1]))
 
     def prepare(self, state: State) -> None:
-        self._touch(self._get_ready(state)[2])
-        self.in_background(lambda: None)  # starts the thread
+        self._begin_touching(self._get_ready(state)[2])
+        self._sideline.finish()
+        self._is_touching = False
 
     def plan(self, state: State) -> Copy:
         flat, recipe, arena = self._get_ready(state)
         self._touched_bytes = arena.capacity
         return Copy(arena, recipe.packed_layout, *recipe.copies(flat.arrays, arena.pointer), flat.arrays)
 
-    def in_background(self, job: Callable[[], None]) -> Future[None] | None:
-        """Return None if no thread is to be had, as when Python is exiting."""
-        try:
-            return self._thread.submit(job)
-        except RuntimeError:
-            return None
-
     def release(self) -> None:
-        self._stop_touching()
-        self._thread.shutdown(wait=False)
-        self._arena = None
+        self._is_touching, self._arena = False, None
 
     def _get_ready(self, state: State) -> tuple[Flat, _Recipe, Arena]:
         flat = self._flatten(state)
@@ -112,18 +101,22 @@ class Stager:
             self._arena, self._touched_bytes = _allocate(size + _SPARE_BYTES, self._rank), 0
         return self._arena
 
-    def _touch(self, arena: Arena) -> None:
+    def _begin_touching(self, arena: Arena) -> None:
         """The first write to a page costs many times the copy."""
-        while self._may_touch and self._touched_bytes < arena.capacity:
-            stop = min(self._touched_bytes + _TOUCHED_AT_ONCE, arena.capacity)
-            np.asarray(arena.view)[self._touched_bytes : stop : mmap.PAGESIZE] = 0
-            self._touched_bytes = stop
+
+        def touch() -> None:
+            while self._is_touching and arena is self._arena and (start := self._touched_bytes) < arena.capacity:
+                stop = min(start + _TOUCHED_AT_ONCE, arena.capacity)
+                np.asarray(arena.view)[start : stop : mmap.PAGESIZE] = 0
+                self._touched_bytes = stop
+
+        self._is_touching = True
+        self._sideline.run(touch)
 
     def _stop_touching(self) -> None:
-        if self._touching:
-            self._may_touch = False
-            self._touching.result()
-        self._touching, self._may_touch = None, True
+        if self._is_touching:
+            self._is_touching = False
+            self._sideline.finish()
 
     def _flatten(self, state: State) -> Flat:
         flat = Flat(state)

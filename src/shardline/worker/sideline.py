@@ -1,0 +1,54 @@
+"""A thread for the work that a signal handler or Ctrl-C must not cut short: Python runs those in the main thread.
+
+They can still land in whoever hands the work over or waits for it. So both are single calls into C, which `Event` and
+`ThreadPoolExecutor` are not: an interrupt inside one of those can leave its lock held.
+"""
+
+import queue
+import threading
+from collections.abc import Callable
+
+
+class Latch:
+    """Set once, by one thread."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._lock.acquire()
+
+    def set(self) -> None:
+        self._lock.release()
+
+    def wait(self) -> None:
+        with self._lock:
+            pass
+
+
+class Sideline:
+    """Jobs run in order. They must not raise, and must be safe to run twice."""
+
+    def __init__(self) -> None:
+        self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._is_closed = False
+        threading.Thread(target=self._work, name="shardline-copy", daemon=True).start()
+
+    def run(self, job: Callable[[], None]) -> None:
+        self._jobs.put(job)
+        if self._is_closed:  # by a handler, in the middle of the caller
+            job()
+
+    def finish(self) -> None:
+        """Wait for the jobs so far."""
+        finished = Latch()
+        self._jobs.put(finished.set)
+        if not self._is_closed:
+            finished.wait()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._jobs.put(None)
+
+    def _work(self) -> None:
+        while job := self._jobs.get():
+            job()
+            del job  # it holds the caller's arrays
