@@ -215,3 +215,13 @@ during faults (against 17.1), 49 overlapped commits (17) and 16 held-up copies (
 
 A first fix made every copy on the other thread. With the same random interrupts it hung in five runs of five. In the four whose stacks were taken, `save` was waiting for the lock
 inside a `threading.Condition`: three times the thread pool's, and once an `Event`'s. That class takes its lock in Python, so an interrupt can leave it held.
+
+**76d9ec6 has had only a short check.** It came through 1,343 real interrupts with no hang, and the injected one no longer tears a save. The three quick planted bugs were caught.
+The long runs, the ten machines and the soak were not repeated. Two shortened runs with seed 1 broke no promise, but **both failed *works***, in the store `3-etcd`:
+
+| Code | Faults | Swift run, from memory during faults | Floor | 5d63b2c's long run, after as many faults |
+|---|---|---|---|---|
+| the first fix, `--faults 400` | 432 | 1.1 MB | 7.2 | 7.4 |
+| 76d9ec6, `--faults 150` | 162 | 0 | 2.7 | 0 |
+
+So that store started slowly before the change too, and ended at 144 MB. Why it does is not known. Neither run was repeated.
