@@ -10,6 +10,8 @@ messages back; the history checker and the soak have their own entries, with wha
 | A new leader showed a commit with one witness. | It gave inherited notes only 3 s to reach the nodes. | Wait for them (cd0f163). |
 | Two crawling nodes made a save miss its deadline. | Stragglers were left out only while k+1 others were done. | Narrow the stripe around them (bf3f116). |
 | After thousands of skips against a paused agent, every later save failed. | The worker had reconnected, and still counted as departed. | cf800c8 |
+| A restore raised `DataLossError` for a checkpoint that was whole. The short history run met it once. | A new leader had never heard from a paused node, and so did not list its fragment. | While any node is silent, too few fragments is a reason to wait. |
+| `tolerates` still counted a node that had just been killed. | It came from the last survey, up to half a second old. | Listing asks the nodes first. |
 | With two copies, a read waited for ever on a node that said it was queued. Found by reading, then reproduced. | A node was slow only against the others that had answered, and there were none. | A queue of 10 s counts as slow. |
 
 ## One that cannot be fixed whole

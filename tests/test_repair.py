@@ -1,14 +1,16 @@
 """Disks that are emptied, old, rotten or full, and nodes that stay away."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import Cluster, eventually, tensor_of
+from harness import PATIENCE, Cluster, eventually, in_background, tensor_of
 
 from shardline import DataLossError
 from shardline.coordinator.repair import assign
@@ -196,3 +198,20 @@ def test_a_disk_with_no_byte_free_still_deletes_what_is_retired(small_disks: Clu
         job.commit(2, WHOLE)
     eventually(lambda: cluster.stored_serials("run") == {2})
     cluster.assert_restores("run", 2, WHOLE)
+
+
+def test_a_silent_node_that_a_new_leader_has_never_heard_from_is_waited_for(cluster: Cluster) -> None:
+    """It may hold the fragment that is lacking, so nothing is lost yet."""
+    with cluster.launch("run", 2) as job:
+        job.commit(1)
+    eventually(lambda: tolerates(cluster) == [2])
+    cluster.local.kill("coordinator-0")
+    for path in (*cluster.fragments("run", "node-2"), *cluster.fragments("run", "node-3")):
+        path.unlink()
+    with contextlib.ExitStack() as readers:
+        with cluster.frozen("node-1"):
+            cluster.local.start("coordinator-0")
+            job = readers.enter_context(cluster.launch("run", 1, read_only=True))
+            restoring = in_background(lambda: job.restore_tensor(tensor_of(1)))
+            time.sleep(6)
+        assert np.array_equal(restoring.result(PATIENCE)[1], tensor_of(1))

@@ -105,7 +105,14 @@ class Fleet:
             for is_damaged, listing in enumerate((holding.intact, holding.damaged))
             for index in listing.get(segment.id, ())
         ]
-        return Placement(segment, [(index, address) for _, _, index, address in sorted(ranked)], keeper)
+        holders = [(index, address) for _, _, index, address in sorted(ranked)]
+        return Placement(segment, holders, keeper, is_complete=all(node.up for node in self.nodes.values()))
+
+    async def refresh(self) -> None:
+        """Ask the nodes now, without waiting long for any."""
+        idle = [node for node in self.nodes.values() if not node.surveying.locked()]
+        if surveys := [self._background.spawn(self.survey(node)) for node in idle]:
+            await asyncio.wait(surveys, timeout=_SURVEY_SECONDS)
 
     async def confirm(self, save: SaveId, segments: Collection[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of them."""

@@ -127,6 +127,7 @@ class Reign:
             case api.ListSteps(run):
                 return api.Steps([checkpoint.step for checkpoint in self._ledger.run(run).checkpoints])
             case api.ListCheckpoints():
+                await self._fleet.refresh()
                 kept = [(name, each) for name, run in sorted(self._ledger.runs.items()) for each in run.checkpoints]
                 return api.Checkpoints([await self._library.describe(name, each) for name, each in kept])
         return self._status()

@@ -62,8 +62,8 @@ class SegmentReader:
                     self._report_damage(fetch)
             finally:
                 self._shunned_until.update(dict.fromkeys(await fetch.close(), time.monotonic() + _SHUN_SECONDS))
-        kind = UnavailableError if any(isinstance(each, UnavailableError) for each in fetch.errors) else DataLossError
-        raise kind(
+        has_hope = not placement.is_complete or any(isinstance(each, UnavailableError) for each in fetch.errors)
+        raise (UnavailableError if has_hope else DataLossError)(
             f"A part of run {save.run!r} cannot be read: it needs {segment.k} intact fragments of {segment.width}, "
             f"and {len(fetch.records)} came, intact or not{''.join(f'; {each}' for each in fetch.errors[:3])}"
         )

@@ -155,6 +155,8 @@ class Placement(msgspec.Struct, array_like=True):
     """Pairs of fragment index and node address, the most promising first."""
     keeper: str = ""
     """An agent that had the segment in memory a moment ago."""
+    is_complete: bool = True
+    """Not so while a node is silent, since it may hold more than the leader knows."""
 
 
 class Placements(Message):
