@@ -225,3 +225,20 @@ The long runs, the ten machines and the soak were not repeated. Two shortened ru
 | 76d9ec6, `--faults 150` | 162 | 0 | 2.7 | 0 |
 
 So that store started slowly before the change too, and ended at 144 MB. Why it does is not known. Neither run was repeated.
+
+## The full check repeated on 76d9ec6
+
+By somebody who wrote none of it, once each, on virtual machines. The run without `fsync` was not repeated.
+
+| Run | Faults | Cold: commits, restores | Warm: commits (overlapped), restores | From memory | Violations |
+|---|---|---|---|---|---|
+| long, seed 1, 557 s | 1,025 | 1,784, 2,150 | 492 (461), 1,515 | 4.9 GB | 0 |
+| long, seed 3, 459 s | 1,026 | 1,673, 2,182 | 537 (486), 1,383 | 4.6 GB | 0 |
+| ten machines, 225 s | the same as above | 812, 433 | 166 (156), 286 | 1.2 GB | 0 |
+
+Both long runs met every floor of *works*, which the two shortened runs had missed. `skip-staged-early` was caught as *bytes* in 104 s, by three violations.
+With seed 1, five damaged fragments in two stores were never mended; their segments were destroyed, and no checkpoint missed them.
+
+**Cold commits are 35 to 39% fewer than on 5d63b2c in all three runs, and the cause is not known.** Only 634 and 568 of the long runs' came during a fault, against
+some 1,800 on f1d4a38. These machines differ in speed, and 633c0a9 and e89780a had low counts too, but the two commits were not run side by side.
+The long runs had `SHARDLINE_PEER_PORTS=7200-7299`. On ten machines, cold commits paused for 26, 15, 9 and 23 s at the four power cuts to all (the first pause runs into a partition), where the first such run saw under 4 s.

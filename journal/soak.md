@@ -152,3 +152,15 @@ A buffer's first 2 MiB no longer use huge pages, and repair gives its buffers ba
 | `--etcd 3`, 466 s | 939 | 56.6, 56.7, 56.7, 57.7 | 73.9, 74.0 | 59.8, 60.4 |
 
 No quarter shows a burst now. The node still gains 1 or 2 MB in a run. The etcd member went from 115.7 to 115.1 MB, and its database from 1.3 to 1.6.
+
+## Repeated on 76d9ec6: all three runs pass
+
+Every copy is now made on a thread of its own. Once each, on virtual machines with 4 cores. Only the saves that lacked a rank failed.
+
+| Run | Committed | The node's memory in each quarter, MB | Agent, quarters 2 and 4 | Workers |
+|---|---|---|---|---|
+| SQLite, 408 s | 936 | 56.7, 56.8, 57.8, 57.8 | 77.1, 77.5 | 61.0, 62.5 |
+| `--warm`, 408 s | 936 | 55.6, 55.6, 57.2, 57.7 | 74.9, 75.0 | 61.1, 62.6 |
+| `--etcd 3`, 485 s | 939 | 56.6, 56.7, 56.7, 57.7 | 73.9, 76.1 | 61.1, 63.8 |
+
+The etcd member went from 113.5 to 114.2 MB. On etcd the workers gained about 1.2 MB in every quarter, which is within the limit but not level.
