@@ -242,3 +242,6 @@ With seed 1, five damaged fragments in two stores were never mended; their segme
 **Cold commits are 35 to 39% fewer than on 5d63b2c in all three runs, and the cause is not known.** Only 634 and 568 of the long runs' came during a fault, against
 some 1,800 on f1d4a38. These machines differ in speed, and 633c0a9 and e89780a had low counts too, but the two commits were not run side by side.
 The long runs had `SHARDLINE_PEER_PORTS=7200-7299`. On ten machines, cold commits paused for 26, 15, 9 and 23 s at the four power cuts to all (the first pause runs into a partition), where the first such run saw under 4 s.
+
+**On bebfca8**, the long run on one 32-core machine: 1,026 faults and no violation with seed 1 (3,976 cold commits) and with seed 3 (4,869). The ten machines and the
+soaks were not repeated.
