@@ -41,8 +41,23 @@ It reaches 4.9 to 5.3 GB/s, which is 54 to 59%. Raw TCP copies a byte once on th
 while decoding and checking, and into the worker's array. A profile of the agent at full speed: 22% decoding's copy, 17% the socket's, 21% waking threads, 7% checksums, 3% the
 interpreter. A new agent also spends 0.1 to 0.2 s touching its buffers. More extents in flight only made each slower, and nodes that use `sendfile` changed nothing.
 
-Next would be to receive each cell straight into its place in the window. That saves one copy of three, and half of the agent's memory. It needs a native receive loop,
-and a decode that works in place when a spare fragment wins. Not built.
+I took the next step to be receiving each cell straight into its place in the window. Before building that, I measured what it could give at best, with a decoder that
+copies nothing and delivers wrong bytes. Restores of 12 GiB, alternately, in GB/s:
+
+| Tried | With | Without |
+|---|---|---|
+| No copy in decoding (a ceiling, not a design) | 7.8, 6.7, 6.2 | 7.0, 6.1, 6.1 |
+| ... and nodes that use `sendfile` | 4.4, 5.0, 4.6 | the same runs |
+| Decoding in the cache, then streaming stores into the window | 6.1, 5.5 | 7.6, 5.5 |
+| ... with 14 extents in flight | 4.9, 5.0 | the same runs |
+| `TCP_NOTSENT_LOWAT` of 128 KiB, to keep socket buffers in the cache | 6.6, 6.3 | 6.1, 5.4 |
+
+The ceiling is 3 to 11% higher, and the target 20%, so it was not built. The last row is within the noise. What limits this test is the machine's memory: raw loopback levels off
+at 24 GB/s with 16 streams, which is 48 GB/s of copying. Here the nodes share that memory with the agent, so a byte is copied five times, and 6 to 7.5 GB/s is 30 to 37. The
+design needs 3.7 GB/s a host.
+
+One node is held back by its turns as well. With room for all 16 clients at once it reached 60 to 73% of loopback, against 52 to 58%. But turns are what keeps a slow link usable
+([requests and links](requests-and-links.md)), and real readers outnumber any limit, so they stay.
 
 ## Missed in part: a commit at 80% of plain writes
 

@@ -23,6 +23,17 @@ Longer timeouts would also be longer waits for real failures. Instead a node adm
 are queued. A client that stalls loses its turn. Readers ask a spare node only once half of the answers have come, or if a node has said
 nothing at all. The same command then committed at 95% of the links' rate and restored at 84%, reading 1.001 times the checkpoint.
 
+**On still slower links, a busy node was taken for a bad one.** Turns ran out after 2 s, as if their clients had stalled, so soon everybody was let in after all. And a writer whose
+first three fragments were quick gave up on the nodes where it was still queued, and sent the segment again as a narrower stripe. Now a turn that runs out lengthens the next ones, and
+time in a node's queue is not held against it. Stored over unique bytes, which should be 1.5, on loopback with BBR and 64 KiB packets; one run each:
+
+| | Before | After |
+|---|---|---|
+| 64 hosts, 50 Mbit/s | 1.55 (1.6 and 1.9 with more data) | 1.50, at 99% of the links |
+| 32 hosts, 10 Mbit/s | 3.14, in 80 s | 2.00, in 53 s; the links allow 34 |
+
+At 10 Mbit/s a single packet takes 50 ms and the flows share the link very unevenly, so that case is better but not cured.
+
 ## 3. A request for each run of blocks
 
 Sharing first made a small restore *slower* than the baseline: 13.0 s against 9.9 for 4 GiB onto 24 workers. It cuts runs where shared and unshared blocks

@@ -89,7 +89,9 @@ def test_a_node_that_queues_a_read_for_ever_is_read_around() -> None:
             holders.append((index, f"127.0.0.1:{listener.getsockname()[1]}"))
         with contextlib.closing(Client("token")) as client:
             async with asyncio.timeout(PATIENCE):
-                await SegmentReader(client).read_whole(fragment.save, Placement(fragment.segment, holders), out)
+                await SegmentReader(client).read(
+                    fragment.save, Placement(fragment.segment, holders), fragment.segment.blocks, out
+                )
         await nodes.close()
 
     with contextlib.ExitStack() as stack:

@@ -10,7 +10,7 @@ SEGMENT_BYTES = 32 * MIB
 
 PIECE_BYTES_MIN = 1 * MIB
 """A replicated shard is cut no finer than this among its holders: every piece is work for every reader."""
-EXTENT_BYTES = 32 * MIB
+EXTENT_BYTES = SEGMENT_BYTES
 """The most that a restore fetches in one go: any blocks of one segment, adjacent or not."""
 EXTENT_BLOCKS = EXTENT_BYTES // BLOCK_BYTES
 
@@ -29,4 +29,4 @@ QUEUED_SECONDS = 2.0
 TRANSFER_SECONDS = 30.0
 """The silence that ends a transfer. Generous, since stragglers are routed around long before."""
 
-assert SEGMENT_BYTES % EXTENT_BYTES == 0 and EXTENT_BYTES % BLOCK_BYTES == 0
+assert SEGMENT_BYTES % BLOCK_BYTES == 0

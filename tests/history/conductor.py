@@ -43,7 +43,7 @@ class Conductor:
         self._answers: Counter[int] = Counter()
         self._joined: set[int] = set()
         self._ended: set[int] = set()
-        """Launches of which a rank has gone."""
+        """Launches of which a rank has gone, or will never come."""
         self._working: set[tuple[int, int]] = set()
         self._stopping = threading.Event()
         self._lanes = [
@@ -170,5 +170,8 @@ class Conductor:
             self.note(event)
             return None
         with self._lock:
+            if event.after is None:  # it has restarted, and will never begin the launches that it missed
+                missed = {each.number for each in self._launches if event.host in each.hosts}
+                self._ended |= missed - self._joined
             self._polled[event.host] = time.monotonic()
             return len(self._launches), [] if event.after is None else self._launches[event.after :]

@@ -63,17 +63,16 @@ class Home:
                     buffer = await stack.enter_async_context(self._warm_buffers.borrow())
                 data = buffer[: segment.plain_size(request.wanted)]
                 if checksums := await self._read_warm(request, data):
+                    if request.strips is not None:  # the reader cannot check strips against the writer
+                        await maybe_in_thread(len(data), verify, request, checksums, data)
                     connection.silence_seconds = CONTROL_SECONDS  # others wait for the buffer
-                    return await self._send(request, connection, data, checksums)
+                    return await self._send(request, connection, [data], checksums)
         held = self._find(request)
         while not held.checksums.done() and not (await asyncio.wait([held.checksums], timeout=_LOADING_SECONDS))[0]:
             if time.monotonic() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
                 raise UnavailableError("this host gets no word from storage")
             await connection.send(Queued())
-        parts, checksums = self._take(request, held)
-        if len(parts) > 1:
-            parts = [(await maybe_in_thread(sum(map(len, parts)), np.concatenate, parts)).data]
-        return await self._send(request, connection, parts[0], checksums)
+        return await self._send(request, connection, *self._take(request, held))
 
     async def read(self, request: GetBlocks, out: memoryview) -> bytes:
         """For this host's own workers. Fill `out` with the wanted blocks, and return their checksums."""
@@ -97,11 +96,14 @@ class Home:
             self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(out)
         return checksums
 
-    async def _send(self, request: GetBlocks, connection: Connection, data: memoryview, checksums: bytes) -> None:
+    async def _send(
+        self, request: GetBlocks, connection: Connection, parts: list[memoryview], checksums: bytes
+    ) -> None:
         if request.strips is not None:
-            data, checksums = await maybe_in_thread(len(data) // 8, _cut, request, request.strips, data, checksums)
-        await connection.send(Served(checksums), data)
-        self._traffic.bytes_out += len(data)
+            packed, checksums = await maybe_in_thread(sum(map(len, parts)) // 8, _cut, request, request.strips, parts)
+            parts = [packed]
+        await connection.send(Served(checksums), *parts)
+        self._traffic.bytes_out += sum(map(len, parts))
 
     def _find(self, request: GetBlocks) -> _Held:
         segment, extent = request.placement.segment, request.extent
@@ -162,9 +164,9 @@ def verify(request: GetBlocks, checksums: bytes, blocks: memoryview) -> None:
         raise DataLossError("its blocks fail their checksums")
 
 
-def _cut(request: GetBlocks, strips: bytes, data: memoryview, checksums: bytes) -> tuple[memoryview, bytes]:
+def _cut(request: GetBlocks, strips: bytes, parts: list[memoryview]) -> tuple[memoryview, bytes]:
     segment, blocks = request.placement.segment, request.wanted
-    verify(request, checksums, data)  # the reader cannot check strips against the writer
+    data = parts[0] if len(parts) == 1 else np.concatenate(parts).data
     cutter = Cutter(segment, blocks, unpack_strips(strips))
     if cutter.size > len(data):
         raise InvalidInputError("The strips are larger than their blocks.")

@@ -72,7 +72,7 @@ class Peers:
         """A home that says it is waiting for storage is not stuck: going elsewhere would only lengthen the queue."""
         started = last_heard = time.monotonic()
 
-        def heard() -> None:
+        def heard(_: object) -> None:
             nonlocal last_heard
             last_heard = time.monotonic()
 

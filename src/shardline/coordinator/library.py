@@ -55,7 +55,7 @@ class Library:
                 data = bytearray(sum(segment.size for segment in checkpoint.manifest))
                 for number, segment in enumerate(checkpoint.manifest):
                     out = memoryview(data)[number * SEGMENT_BYTES :]
-                    await self._reader.read_whole(save, self._fleet.placement(save, segment), out)
+                    await self._reader.read(save, self._fleet.placement(save, segment), segment.blocks, out)
                 self._remember(save, unpack_manifest(data))
             self._manifests.move_to_end(save)
             return self._manifests[save]

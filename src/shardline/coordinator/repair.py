@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from shardline.coordinator import rules
 from shardline.coordinator.fleet import Fleet, NodeState, intact_holders
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
@@ -110,6 +111,8 @@ class Repair:
             started = time.monotonic()
             if started > stop:
                 break
+            if fragment.save.serial not in rules.readable(self._ledger.run(fragment.save.run)):
+                continue  # retired while it waited
             request = Rebuild(fragment, self._fleet.placement(fragment.save, fragment.segment).holders)
             try:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)

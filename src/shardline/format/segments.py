@@ -23,7 +23,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, SEGMENT_BYTES
 from shardline.native.copy import Copies
 from shardline.native.library import Memory, isal, kernels, pointer_to
 from shardline.plan.boxes import Ints, Mask, expand, starts_of
@@ -79,7 +79,6 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 FRAGMENT_BYTES_MAX = Segment(0, SEGMENT_BYTES, 1, 1).fragment_size
-EXTENT_RECORDS_BYTES_MAX = Segment(0, EXTENT_BYTES, 1, 1).fragment_size
 
 
 class Decoded(NamedTuple):

@@ -27,7 +27,7 @@ Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.Kee
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _REBUILD_IDLE_SECONDS = 1.0
-"""Repair is in no hurry, and its buffers are the largest."""
+"""How long its buffers and connections outlast a rebuild. Repair is in no hurry."""
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
 _SCRUB_BYTES_PER_SECOND_IDLE, _SCRUB_BYTES_PER_SECOND_BUSY = 32 * MIB, 4 * MIB
@@ -106,7 +106,7 @@ class Node:
         segment = fragment.segment
         async with self._rebuild_buffers.borrow() as buffer:
             plain, coded = buffer[: segment.size], carve(buffer[SEGMENT_BYTES:], segment.width, segment.fragment_size)
-            await self._reader.read_whole(fragment.save, placement, plain)
+            await self._reader.read(fragment.save, placement, segment.blocks, plain)
             await in_thread(encode, segment, spans_of(plain), coded)
             await in_thread(self._disk.put, fragment, coded[fragment.index])
 
@@ -140,4 +140,5 @@ class Node:
         while True:
             self._has_trash.clear()
             await in_thread(self._disk.sweep)
+            self._client.close_unused(_REBUILD_IDLE_SECONDS)
             await wait_for_event(self._has_trash, _SWEEP_SECONDS)

@@ -37,24 +37,26 @@ class Turnstile:
             must_wait = self.has_queue or self._buffers.are_all_lent
             async with reassuring(connection) if must_wait else contextlib.nullcontext():
                 await self._turns.acquire()
-                turn = _Turn(self._turns, max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(self._durations)))
+                turn = _Turn(self._turns, self._durations)
                 stack.callback(turn.release)
                 buffer = await stack.enter_async_context(self._buffers.borrow())
             if must_wait and connection.is_stale():
                 raise ConnectionResetError("the client has turned to another node")
-
-            def finish() -> None:
-                self._durations.append(time.monotonic() - turn.began)
-                turn.release()
-
-            yield buffer, finish
+            yield buffer, turn.end
 
 
 class _Turn:
-    def __init__(self, turns: asyncio.Semaphore, seconds: float) -> None:
-        self.began = time.monotonic()
+    def __init__(self, turns: asyncio.Semaphore, durations: deque[float]) -> None:
+        self._began = time.monotonic()
         self._turns = turns
-        self._expiry = asyncio.get_running_loop().call_later(seconds, self.release)
+        self._durations = durations
+        seconds = max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(durations))
+        self._expiry = asyncio.get_running_loop().call_later(seconds, self.end)
+
+    def end(self) -> None:
+        """A turn that runs out counts as a duration too. If all do, it is the link that is slow, and turns grow."""
+        self._durations.append(time.monotonic() - self._began)
+        self.release()
 
     def release(self) -> None:
         if not self._expiry.cancelled():

@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import EXTENT_RECORDS_BYTES_MAX, M_MAX, Blocks, Segment, check, decode, salvage
-from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, TRANSFER_SECONDS
+from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, Segment, check, decode, salvage
+from shardline.limits import BLOCK_BYTES, TRANSFER_SECONDS
 from shardline.storage.buffers import IDLE_SECONDS, Buffers, carve
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Placement
@@ -30,17 +30,12 @@ class SegmentReader:
         self.last_heard = 0.0
         """When any node last gave a sign of life."""
         self._client = client
-        self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * EXTENT_RECORDS_BYTES_MAX, idle_seconds)
+        self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * FRAGMENT_BYTES_MAX, idle_seconds)
         self._shunned_until: dict[str, float] = {}
         self._background = Background()
 
-    async def read_whole(self, save: SaveId, placement: Placement, out: memoryview) -> None:
-        blocks = placement.segment.blocks
-        for first in blocks[::EXTENT_BLOCKS]:
-            await self.read(save, placement, blocks[first : first + EXTENT_BLOCKS], out[first * BLOCK_BYTES :])
-
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
-        """Fill `out` with at most an extent's worth of blocks, and return their checksums.
+        """Fill `out` with these blocks, and return their checksums.
 
         Raise `UnavailableError` if nodes that are silent now might help, and `DataLossError` if none can.
         """
@@ -149,7 +144,7 @@ class _Fetch:
         request = GetRecords(Fragment(self.save, self.segment, index), tuple(self.blocks))
         room = self._room[index]
 
-        def heard() -> None:
+        def heard(_: object) -> None:
             self._unheard.discard(index)
             self._reader.last_heard = time.monotonic()
 

@@ -18,7 +18,7 @@ from shardline.storage.buffers import Buffers, carve
 from shardline.storage.placement import choose_code
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet
-from shardline.wire.messages import Done
+from shardline.wire.messages import Done, Message, Queued
 from shardline.wire.node_api import Fragment, PutFragment
 from shardline.wire.tasks import cancel_all, in_thread
 
@@ -52,6 +52,7 @@ class SegmentWriter:
         self._nodes = nodes
         self._failed: dict[str, str] = {}
         self._slow_until: dict[str, float] = {}
+        self._last_queued: dict[str, float] = {}
 
     def avoid(self, nodes: Iterable[str]) -> None:
         """For a while, and only where the stripe can do without them."""
@@ -122,13 +123,20 @@ class SegmentWriter:
                     return
             elif durable >= max(2, segment.width / 2):
                 half_at = half_at or now
-                if now - half_at > max(_CRAWLER_SECONDS_MIN, 4 * (half_at - started)):
+                # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
+                since = max([half_at, *(self._last_queued.get(puts[put], 0) for put in pending)])
+                if now - since > max(_CRAWLER_SECONDS_MIN, 4 * (half_at - started)):
                     self._failed.update({puts[put]: f"{puts[put]} is too slow" for put in pending})
                     return
 
     async def _put(self, node: str, fragment: Fragment, data: memoryview) -> int | None:
+        def heard(message: Message) -> None:
+            if isinstance(message, Queued):
+                self._last_queued[node] = time.monotonic()
+
+        request = PutFragment(fragment)
         try:
-            await self._client.call(node, PutFragment(fragment), Done, payload=data, silence_seconds=TRANSFER_SECONDS)
+            await self._client.call(node, request, Done, payload=data, silence_seconds=TRANSFER_SECONDS, on_heard=heard)
         except ShardlineError as error:
             self._failed[node] = str(error)
             return None

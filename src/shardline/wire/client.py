@@ -38,7 +38,7 @@ class Client:
         payload: memoryview = _NOTHING,
         into: memoryview | None = None,
         silence_seconds: float = CONTROL_SECONDS,
-        on_heard: Callable[[], None] = lambda: None,
+        on_heard: Callable[[Message], None] = lambda _: None,
     ) -> R:
         """Raise the server's error, or `UnavailableError`.
 
@@ -48,7 +48,7 @@ class Client:
             await connection.send(request)
             while True:
                 reply: R | Failure | Queued | Proceed = await connection.receive(_reply_decoder(reply_type))
-                on_heard()
+                on_heard(reply)
                 if isinstance(reply, Proceed):
                     await connection.send(Payload(), payload)
                 elif not isinstance(reply, Queued):
@@ -87,10 +87,10 @@ class Client:
         for connection, _ in self._idle.pop(address, ()):
             connection.close()
 
-    def close_unused(self) -> None:
-        """A restore leaves a connection to each of hundreds of peers."""
+    def close_unused(self, seconds: float = IDLE_SECONDS / 2) -> None:
+        """A restore leaves a connection to each of hundreds of peers, and a repair to each node."""
         for address, idle in list(self._idle.items()):
-            while idle and time.monotonic() - idle[0][1] > IDLE_SECONDS / 2:
+            while idle and time.monotonic() - idle[0][1] > seconds:
                 idle.pop(0)[0].close()
             if not idle:
                 del self._idle[address]

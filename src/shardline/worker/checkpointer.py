@@ -130,8 +130,8 @@ class Checkpointer:
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
         """Copy the state and return. A state that cannot be saved raises; trouble in the store is an outcome.
 
-        With `overlap` it returns at once, and another thread copies. Plain values are taken now, but leave the
-        arrays alone until `Save.wait_staged()` has returned.
+        With `overlap` it does not wait for the copy. Plain values are taken now, but leave the arrays alone until
+        `Save.wait_staged()` has returned.
         """
         started = time.monotonic()
         self._require_open()
