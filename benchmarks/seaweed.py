@@ -62,7 +62,7 @@ def running(folder: Path) -> Iterator[Buckets]:
     weed = shutil.which("weed", path=sysconfig.get_path("scripts")) or "weed"
     with ExitStack() as stack:
         ports = Ports()
-        stack.callback(ports.release)
+        stack.callback(ports.close)
 
         def free_port() -> int:
             while not ports.claim((port := ports.claim_any()) + GRPC_PORT_OFFSET):

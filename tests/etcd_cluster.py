@@ -55,7 +55,7 @@ class EtcdCluster:
 def etcd_cluster(dir: Path, size: int) -> Iterator[EtcdCluster]:
     with ExitStack() as undo:
         ports = Ports()
-        undo.callback(ports.release)
+        undo.callback(ports.close)
         cluster = EtcdCluster(Layout(dir, nodes=0, etcd=size).with_ports(ports.claim_any))
         undo.callback(cluster.children.stop)
         cluster.start(*cluster.members)

@@ -138,4 +138,4 @@ def test_stores_that_start_together_get_different_ports() -> None:
     assert len({port for ports in claimed for port in ports}) == 120
     assert not stores[1].claim(claimed[0][0])  # though nothing listens on it
     for ports in stores:
-        ports.release()
+        ports.close()

@@ -17,6 +17,10 @@ class LaunchError(ShardlineError):
     """The workers of a launch do not fit together, or a newer launch has taken the run."""
 
 
+class NotSavedError(ShardlineError):
+    """A save was skipped or has failed, and its caller has no `Outcome` to learn that from."""
+
+
 class PinExpiredError(ShardlineError):
     """A restore outlived the pin on its checkpoint."""
 

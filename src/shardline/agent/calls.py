@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.link import Call
@@ -10,9 +12,12 @@ from shardline.agent.services import Services
 from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS
-from shardline.wire.agent_api import Admitted, Resolve, Resolved
+from shardline.wire.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.wire.coordinator_api import ListSteps, RestoreId, Steps
+from shardline.wire.manifests import list_tensors
 from shardline.wire.tasks import Background, Pulse
+
+T = TypeVar("T")
 
 _ABSENT_SECONDS_MAX = 5.0
 _LOOK_SECONDS = 0.25
@@ -69,9 +74,17 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
 
 
 async def list_steps(services: Services, run: str, call: Call) -> None:
+    call.answer(await _persist(call, lambda: services.leader.call(ListSteps(run), Steps)))
+
+
+async def list_contents(services: Services, save: SaveId, prefix: str, call: Call) -> None:
+    call.answer(Contents(await _persist(call, lambda: list_tensors(services.leader, save, prefix))))
+
+
+async def _persist(call: Call, attempt: Callable[[], Awaitable[T]]) -> T:
     while True:
         try:
-            return call.answer(await services.leader.call(ListSteps(run), Steps))
+            return await attempt()
         except UnavailableError as error:
             call.still_waiting(error)
             await asyncio.sleep(RETRY_SECONDS)

@@ -11,7 +11,7 @@ from shardline.agent.services import Services
 from shardline.agent.upload import PendingSave, Staging, Uploader
 from shardline.errors import ShardlineError
 from shardline.format.records import Attempt, Verdict
-from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.limits import RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.wire.agent_api import Decided
 from shardline.wire.coordinator_api import LaunchId, Member, NodeSet, Tell, Told, Upload, View, Watch, Watched
@@ -163,7 +163,7 @@ class HostLaunch:
             hold = _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
             watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive)
             try:
-                view = (await self._services.leader.call(watch, Watched, silence_seconds=hold + CONTROL_SECONDS)).view
+                view = (await self._services.leader.call(watch, Watched, held_seconds=hold)).view
             except ShardlineError as error:
                 self.trouble = error
                 await asyncio.sleep(RETRY_SECONDS)

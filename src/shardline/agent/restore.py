@@ -14,6 +14,7 @@ from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SEGMENT_BYTES
+from shardline.plan.batches import batched_by_size
 from shardline.plan.restore import PieceFinder, Pieces, span_of
 from shardline.plan.sharing import Trip
 from shardline.storage.reader import EXTENTS_AT_ONCE
@@ -162,13 +163,4 @@ class Delivery:
 def _batches(trips: list[Trip]) -> Iterator[list[Trip]]:
     """Small trips share a slot of the window, since waking eight workers costs more than copying them does."""
     most = min(_BATCH_BLOCKS_MAX, sum(len(trip.wanted) for trip in trips) // (4 * EXTENTS_AT_ONCE))
-    batch: list[Trip] = []
-    blocks = 0
-    for trip in trips:
-        if batch and blocks + len(trip.wanted) > most:
-            yield batch
-            batch, blocks = [], 0
-        batch.append(trip)
-        blocks += len(trip.wanted)
-    if batch:
-        yield batch
+    return batched_by_size(trips, lambda trip: len(trip.wanted), most)

@@ -148,6 +148,8 @@ class Conversation:
                     await self._batches.read(launch, restore, save, self._reader)
                 case api.AskSteps():
                     await calls.list_steps(self._services, launch.id.run, call)
+                case api.AskContents():
+                    await calls.list_contents(self._services, SaveId(launch.id.run, ask.serial), ask.prefix, call)
                 case api.LetGo():
                     self._services.keeper.forget_orphans()
                     call.answer(Done())

@@ -13,10 +13,11 @@ from shardline.format.lookup import Lookup
 from shardline.format.records import SaveId
 from shardline.format.strips import Strips
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
-from shardline.limits import CONTROL_SECONDS, SEGMENT_BYTES
+from shardline.limits import SEGMENT_BYTES
 from shardline.plan.restore import PieceFinder, Pieces, span_of
 from shardline.plan.sharing import NO_LOT, Lots, Trip, no_lots, plan_trips, wants_of
 from shardline.wire import coordinator_api as api
+from shardline.wire.manifests import get_pages, get_root
 from shardline.wire.peer_api import GetBlocks
 from shardline.wire.tasks import in_thread
 
@@ -26,15 +27,9 @@ _RELOCATE_SECONDS = 0.25
 
 
 async def look_up(services: Services, save: SaveId, layouts: list[bytes]) -> list[Pieces | ShardlineError]:
-    async def pages(numbers: list[int]) -> api.Pages:
-        return await services.leader.call(api.GetPages(save, numbers), api.Pages)
-
-    root = (await pages([])).root
-    assert root is not None
-    lookup = Lookup(root, [unpack_layout(layout) for layout in layouts])
-    numbers = lookup.tensor_pages()
-    numbers = await in_thread(lookup.chunk_pages, dict(zip(numbers, (await pages(numbers)).pages, strict=True)))
-    return await in_thread(lookup.pieces, (await pages(numbers)).pages)
+    lookup = Lookup(await get_root(services.leader, save), [unpack_layout(layout) for layout in layouts])
+    numbers = await in_thread(lookup.chunk_pages, await get_pages(services.leader, save, lookup.tensor_pages()))
+    return await in_thread(lookup.pieces, list((await get_pages(services.leader, save, numbers)).values()))
 
 
 class Source:
@@ -56,7 +51,7 @@ class Source:
         hold = _HOLD_SECONDS * max(1, restore.world_size / 768)  # so that a large job asks no more often in all
         want = api.Want(restore, ranks, self._nonce, self._services.peer_address, pack_table(self._wants), hold)
         while not self._homes.is_ready:
-            self._homes = await self._services.leader.call(want, api.Homes, silence_seconds=hold + CONTROL_SECONDS)
+            self._homes = await self._services.leader.call(want, api.Homes, held_seconds=hold)
             on_waiting()
         if self._homes.lots:
             self._lots = unpack_table(Lots, self._homes.lots)

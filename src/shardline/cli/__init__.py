@@ -1,6 +1,7 @@
 """The `shardline` command. Each verb is the function of that name in the file of that name."""
 
 import importlib
+import keyword
 import os
 import sys
 
@@ -8,7 +9,7 @@ import typer
 
 from shardline.errors import InvalidInputError, ShardlineError
 
-_VERBS = ("up", "ls", "recover", "node", "coordinator", "agent", "etcd-member", "bench", "demo")
+_VERBS = ("up", "ls", "import", "export", "recover", "node", "coordinator", "agent", "etcd-member", "bench", "demo")
 
 
 def main() -> None:
@@ -18,7 +19,7 @@ def main() -> None:
     app.callback(help="A checkpoint store for very long training runs.")(lambda: None)
     # A host starts its agent while a job waits, so load only the verb that is asked for.
     for verb in [verb for verb in _VERBS if verb in sys.argv[1:2]] or _VERBS:
-        name = verb.replace("-", "_")
+        name = verb.replace("-", "_") + "_" * keyword.iskeyword(verb)
         app.command(verb)(getattr(importlib.import_module(f"shardline.cli.{name}"), name))
     try:
         app(prog_name="shardline")

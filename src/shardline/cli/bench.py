@@ -1,7 +1,6 @@
 """`shardline bench`. Versions are compared with it: add options, but keep these and their defaults."""
 
 import os
-import re
 import sys
 from contextlib import ExitStack
 from pathlib import Path
@@ -14,8 +13,8 @@ from shardline.bench import report
 from shardline.bench.job import Job, Settings, Trainer, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
 from shardline.bench.workload import Layout, Model, Workload
+from shardline.cli.options import parse_size
 
-UNITS = {"": 1, "KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
 READERS_HELP = (
     "A restore for each count, such as 12,24:transposed,4:weights. With ':weights' it reads no optimizer "
     "state; with ':transposed' what was split by rows is split by columns. '' for none."
@@ -51,7 +50,7 @@ def bench(
 
     Exits with 1 if anything fails or a byte is wrong, and with 2 for a bad option.
     """
-    workload = Workload(model, _parse_size(size), writers)
+    workload = Workload(model, parse_size(size), writers)
     layouts = tuple(_parse_layout(text) for text in readers.split(",") if text)
     settings = Settings(
         workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout, trainer
@@ -76,13 +75,6 @@ def bench(
         print(report.as_json(settings, saved, restored))
     elif machine == 0:
         Console(width=200).print(report.as_table(settings, saved, restored))
-
-
-def _parse_size(text: str) -> int:
-    match = re.fullmatch(r"(\d+(?:\.\d+)?) ?([KMG]i?B|)", text)
-    if not match:
-        raise BadParameter(f"--size is like 500MB or 2GiB, not {text!r}.")
-    return int(float(match[1]) * UNITS[match[2]])
 
 
 def _parse_layout(text: str) -> Layout:

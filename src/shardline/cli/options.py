@@ -4,6 +4,7 @@ import asyncio
 import faulthandler
 import gc
 import logging
+import re
 import resource
 import socket
 import sys
@@ -18,6 +19,7 @@ from shardline.wire.config import parse_address
 log = logging.getLogger(__name__)
 
 _COLLECTION_SECONDS = 10.0
+_UNITS = {"": 1, "KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
 
 Store = Annotated[str, typer.Option(envvar="SHARDLINE_STORE", help="The coordinators: shardline://host:port,...")]
 Listen = Annotated[str, typer.Option(help="The host:port to listen on.")]
@@ -25,6 +27,16 @@ Advertise = Annotated[
     str | None, typer.Option(help="The host:port at which others reach this server, if not --listen.")
 ]
 Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the store.")]
+Json = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
+Run = Annotated[str, typer.Argument(help="The run's name.")]
+Step = Annotated[int | None, typer.Option(help="By default, the latest.", min=-(1 << 63), max=(1 << 63) - 1)]
+
+
+def parse_size(text: str) -> int:
+    match = re.fullmatch(r"(\d+(?:\.\d+)?) ?([KMG]i?B|)", text)
+    if not match:
+        raise typer.BadParameter(f"A size is like 500MB or 2GiB, not {text!r}.")
+    return int(float(match[1]) * _UNITS[match[2]])
 
 
 def advertised(listen: str, advertise: str | None) -> str:

@@ -35,6 +35,7 @@ Request = (
     | api.GetPages
     | api.Locate
     | api.ListSteps
+    | api.Find
     | api.Announce
     | api.IsLeading
     | api.ListCheckpoints
@@ -126,6 +127,8 @@ class Reign:
         match request:
             case api.ListSteps(run):
                 return api.Steps([checkpoint.step for checkpoint in self._ledger.run(run).checkpoints])
+            case api.Find(run, step):
+                return api.Found(rules.require_step(self._ledger.run(run), step))
             case api.ListCheckpoints():
                 await self._fleet.refresh()
                 kept = [(name, each) for name, run in sorted(self._ledger.runs.items()) for each in run.checkpoints]

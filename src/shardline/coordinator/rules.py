@@ -8,7 +8,7 @@ A save's bytes live exactly as long as its serial is in `live_serials`, and seri
 
 from collections.abc import Collection
 
-from shardline.errors import LaunchError
+from shardline.errors import LaunchError, NotFoundError
 from shardline.format.records import Attempt, Checkpoint, Launch, OpenSave, Pin, Run, Verdict
 
 _LAUNCHES_KEPT = 64
@@ -18,6 +18,18 @@ _PINS_MAX = 64
 
 def find_launch(run: Run, token: str) -> Launch | None:
     return next((launch for launch in run.launches if launch.token == token), None)
+
+
+def find_step(run: Run, step: int | None) -> Checkpoint | None:
+    return next((each for each in reversed(run.checkpoints) if step in (None, each.step)), None)
+
+
+def require_step(run: Run, step: int | None) -> Checkpoint:
+    if checkpoint := find_step(run, step):
+        return checkpoint
+    if not run.checkpoints:
+        raise NotFoundError(f"Run {run.name!r} has no checkpoint. `shardline ls` lists those that have.")
+    raise NotFoundError(f"Run {run.name!r} has no step {step}; its latest is {run.checkpoints[-1].step}.")
 
 
 def why_fenced(run: Run, launch: Launch | None) -> str:
@@ -91,8 +103,7 @@ def pin_restore(run: Run, token: str, number: int, step: int | None) -> None:
     launch = find_launch(run, token)
     if launch is None or (number < launch.restores and number not in launch.unasked):
         return
-    found = next((each for each in reversed(run.checkpoints) if step in (None, each.step)), None)
-    launch.pins = [*launch.pins, Pin(number, step, found)][-_PINS_MAX:]
+    launch.pins = [*launch.pins, Pin(number, step, find_step(run, step))][-_PINS_MAX:]
     unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
     launch.restores = max(launch.restores, number + 1)

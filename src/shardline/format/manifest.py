@@ -40,6 +40,10 @@ class Root(msgspec.Struct, array_like=True):
     def pages_of_names(self, names: Iterable[str]) -> list[int]:
         return sorted({bisect_right(self.first_names, name) - 1 for name in names} - {-1})
 
+    def pages_of_prefix(self, prefix: str) -> list[int]:
+        first = max(bisect_right(self.first_names, prefix) - 1, 0)
+        return list(range(first, bisect_right(self.first_names, prefix, key=lambda name: name[: len(prefix)])))
+
     def pages_of_keys(self, keys: Ints) -> list[int]:
         first = np.searchsorted(self.last_keys, keys)
         _, pages = expand(first, np.searchsorted(self.first_keys, keys, "right") - first)

@@ -41,7 +41,7 @@ class Ports:
                 return port
         raise UnavailableError(f"No port from {ports[0]} to {ports[-1]} is free.")
 
-    def release(self) -> None:
+    def close(self) -> None:
         while self._claims:
             self._claims.pop().close()
 

@@ -120,7 +120,7 @@ class LocalStore:
         if self._etcd != known["etcd"] or self._nodes < known["nodes"]:
             raise InvalidInputError(f"{self.dir} needs --nodes {known['nodes']} (or more) and --etcd {known['etcd']}.")
         ports = Ports()
-        undo.callback(ports.release)
+        undo.callback(ports.close)
         for name, port in known["ports"].items():
             if not ports.claim(port):
                 raise UnavailableError(f"Port {port} is in use. Is {name} of {self.dir} still running?")

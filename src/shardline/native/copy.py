@@ -11,10 +11,17 @@ from shardline.native.library import kernels
 Ints = NDArray[np.int64]
 
 _TO_TARGETS, _MEASURE, _PACK, _UNPACK = range(4)
+_SAMPLED_ITEMS = 32  # as in copy.c
 _TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
 kernels.visit_range.argtypes, kernels.visit_range.restype = [*_TABLE, *[c_int64] * 5], c_int64
 kernels.sample_boxes.argtypes = [*_TABLE, c_void_p]
+
+
+def sampled_positions(volume: int) -> list[int]:
+    """Which items of a box `Copies.sample` takes, counting in C order."""
+    taken = min(volume, _SAMPLED_ITEMS)
+    return [number * (volume - 1) // max(taken - 1, 1) for number in range(taken)]
 
 
 class Copies:

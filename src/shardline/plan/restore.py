@@ -1,7 +1,7 @@
 """Maps stored chunks onto the boxes that readers want."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -78,6 +78,25 @@ def unfilled_boxes(wanted: Boxes, pieces: Pieces) -> Ints:
 def span_of(base: int, blocks: Sequence[int]) -> tuple[int, int]:
     """The addresses from the first to the last of these blocks of the segment at `base`."""
     return base + blocks[0] * BLOCK_BYTES, base + (blocks[-1] + 1) * BLOCK_BYTES
+
+
+def boxes_within(
+    address: int, counts: Sequence[int], strides: Sequence[int], start: int, stop: int
+) -> Iterator[tuple[int, tuple[range, ...]]]:
+    """Cut the bytes of a box that lie in [start, stop) into a few boxes: each one's address, and its sides.
+
+    The box is in C order, and its last axis counts bytes.
+    """
+    (count, *inner_counts), (stride, *inner_strides) = counts, strides
+    span = 1 + sum((each - 1) * step for each, step in zip(inner_counts, inner_strides, strict=True))
+    touched = range(max((start - address - span) // stride + 1, 0), min(-((address - stop) // stride), count))
+    whole = range(max(-((address - start) // stride), 0), min((stop - address - span) // stride + 1, count))
+    if whole:
+        yield address + whole.start * stride, (whole, *map(range, inner_counts))
+    for edge in {*touched[:1], *touched[-1:]}:
+        if edge not in whole:
+            for first, sides in boxes_within(address + edge * stride, inner_counts, inner_strides, start, stop):
+                yield first, (range(edge, edge + 1), *sides)
 
 
 class PieceFinder:

@@ -3,6 +3,7 @@
 import msgspec
 
 from shardline.format.records import Attempt, Pin, Verdict
+from shardline.plan.boxes import Tensor
 from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.wire.messages import Done, Failure, Message
 
@@ -64,6 +65,11 @@ class AskSteps(Ask):
     pass
 
 
+class AskContents(Ask):
+    serial: int
+    prefix: str
+
+
 class LetGo(Ask):
     """The worker is short of memory, so the agent should not keep saves whose workers have gone."""
 
@@ -88,6 +94,10 @@ class Decided(Message):
 
 class Resolved(Message):
     pin: Pin
+
+
+class Contents(Message):
+    tensors: list[Tensor]
 
 
 class Plan(Message):
@@ -118,7 +128,7 @@ class Waiting(Message):
     why: Failure | None = None
 
 
-Content = Admitted | Resolved | Plan | Fill | Filled | Steps | Done | Waiting | Failure
+Content = Admitted | Resolved | Contents | Plan | Fill | Filled | Steps | Done | Waiting | Failure
 
 
 class Answer(Message):
@@ -139,7 +149,6 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-FromWorker = (
-    GetTraffic | Hello | Staged | Refused | Alive | Join | Resolve | Read | AskSteps | LetGo | Copied | RestoreDone
-)
+Question = Join | Resolve | Read | AskSteps | AskContents | LetGo
+FromWorker = GetTraffic | Hello | Staged | Refused | Alive | Question | Copied | RestoreDone
 FromAgent = Answer | Decided

@@ -125,21 +125,22 @@ def _reply_decoder(reply_type: Any) -> msgspec.msgpack.Decoder[Any]:
 class Leader:
     """Finds the coordinator that leads. Every request to it is safe to repeat."""
 
-    def __init__(self, client: Client, store: str) -> None:
-        self._client = client
+    def __init__(self, client: Client, store: str, patience: float = 0, silence_seconds: float = CONTROL_SECONDS):
+        """A call tries every coordinator once, and goes on trying for `patience` seconds."""
+        self.client = client
         self._store = store
         self._addresses = parse_store(store)
+        self._patience = patience
+        self._silence_seconds = silence_seconds
 
-    async def call(
-        self, request: Message, reply_type: type[R], patience: float = 0, silence_seconds: float = CONTROL_SECONDS
-    ) -> R:
-        """Try every coordinator once, and go on trying for `patience` seconds."""
-        deadline = time.monotonic() + patience
+    async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
+        """`held_seconds` is how long the request asks the leader to hold its answer back."""
+        deadline, silence = time.monotonic() + self._patience, self._silence_seconds + held_seconds
         while True:
             troubles = []
             for address in list(self._addresses):
                 try:
-                    reply = await self._client.call(address, request, reply_type, silence_seconds=silence_seconds)
+                    reply = await self.client.call(address, request, reply_type, silence_seconds=silence)
                 except UnavailableError as error:
                     troubles.append(str(error))
                 else:

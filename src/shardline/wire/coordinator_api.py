@@ -7,7 +7,7 @@ Neither is a stream of events, so a lost message or a new leader needs no care: 
 import msgspec
 
 from shardline.format.manifest import Root
-from shardline.format.records import Attempt, Pin, SaveId, Verdict
+from shardline.format.records import Attempt, Checkpoint, Pin, SaveId, Verdict
 from shardline.format.segments import Segment
 from shardline.wire.messages import Failure, Message
 
@@ -198,6 +198,17 @@ class ListSteps(Message):
 
 class Steps(Message):
     steps: list[int]
+
+
+class Find(Message):
+    """Like a restore, but it pins nothing. Answered by `Found`."""
+
+    run: str
+    step: int | None
+
+
+class Found(Message):
+    checkpoint: Checkpoint
 
 
 class Announce(Message):

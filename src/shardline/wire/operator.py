@@ -1,23 +1,31 @@
 """Blocking calls to the store, for commands and scripts."""
 
 import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from shardline.limits import TRANSFER_SECONDS
 from shardline.wire.client import Client, Leader, R
 from shardline.wire.coordinator_api import CheckpointInfo, Checkpoints, GetStatus, ListCheckpoints, Status
 from shardline.wire.messages import Message
 
+T = TypeVar("T")
+
+
+def converse(store: str, token: str, job: Callable[[Leader], Awaitable[T]], timeout: float) -> T:
+    """Run a job that makes any number of calls. Each waits up to `timeout` for a leader."""
+
+    async def run() -> T:
+        with contextlib.closing(Client(token)) as client:
+            silence = min(max(timeout / 4, 1), TRANSFER_SECONDS)
+            return await job(Leader(client, store, patience=timeout, silence_seconds=silence))
+
+    return asyncio.run(run())
+
 
 def ask(store: str, token: str, request: Message, reply_type: type[R], timeout: float) -> R:
-    async def call() -> R:
-        client = Client(token)
-        try:
-            silence = min(max(timeout / 4, 1), TRANSFER_SECONDS)
-            return await Leader(client, store).call(request, reply_type, timeout, silence)
-        finally:
-            client.close()
-
-    return asyncio.run(call())
+    return converse(store, token, lambda leader: leader.call(request, reply_type), timeout)
 
 
 def status(store: str, token: str, timeout: float) -> Status:

@@ -7,16 +7,15 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Self, TypeVar
+from typing import Self
 
 import msgspec
 
 from shardline.errors import InvalidInputError, NotFoundError, StagingError, UnavailableError
-from shardline.format.records import Attempt, Checkpoint, Verdict, check_run_name
-from shardline.format.tables import pack_layout
+from shardline.format.records import Attempt, Verdict, check_run_name
 from shardline.limits import CONTROL_SECONDS, WORLD_SIZE_MAX
 from shardline.wire import agent_api as api
 from shardline.wire.config import parse_store, token_from_environment
@@ -26,11 +25,10 @@ from shardline.worker.attempts import Attempts
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Save, log_trouble
+from shardline.worker.pinned import Pinned
 from shardline.worker.sideline import Sideline
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
-
-C = TypeVar("C")
 
 log = logging.getLogger("shardline")
 
@@ -98,7 +96,7 @@ class Checkpointer:
             raise InvalidInputError(f"`launch` must be a string of 1 to 256 characters, and is {launch!r}.")
         self._stall_limit = _seconds("stall_limit", stall_limit)
         self._save_deadline = _seconds("save_deadline", save_deadline)
-        self._timeout = _seconds("timeout", timeout)
+        self._timeout = timeout = _seconds("timeout", timeout)
 
         self._member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), keep_last)
         token = token_from_environment()
@@ -111,21 +109,14 @@ class Checkpointer:
         hello = api.Hello(LaunchId(run, launch), self._member)
         self._link = AgentLink(store, host or socket.gethostname(), token, hello, self._on_verdict)
         try:
-            self._member.epoch = self._ask(lambda call: api.Join(call, self._timeout), api.Admitted).epoch
+            self._member.epoch = self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout).epoch
         except BaseException:
             self.close()
             raise
 
     def prepare(self, state: State) -> None:
         """Get the staging memory ready, so that the first save is as quick as the rest."""
-        self._require_open()
-        if not self._member.read_only and self._in_flight is None:
-            try:
-                self._stager.prepare(state)
-            except StagingError:
-                with contextlib.suppress(UnavailableError):
-                    self._ask(api.LetGo, Done, CONTROL_SECONDS)
-                self._stager.prepare(state)
+        self._prepare(state)
 
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
         """Copy the state and return. A state that cannot be saved raises; trouble in the store is an outcome.
@@ -161,33 +152,21 @@ class Checkpointer:
 
         All ranks call this, and all get the same step. If it raises, the arrays hold no usable state.
         """
-        self._require_open()
-        step = None if step is None else _integer("step", step, _INT64)
-        number = self._member.restores_done
-        try:
-            if (in_flight := self._in_flight) and (in_flight.has_returned or in_flight.copier.locked()):
-                in_flight.save.wait_staged()
-            checkpoint = self._ask(lambda call: api.Resolve(call, number, step), api.Resolved).pin.checkpoint
-            if checkpoint:
-                self._fill(state, number, checkpoint)
-        finally:
-            self._member.restores_done = number + 1
-            self._link.send(api.RestoreDone(number + 1))
-        if checkpoint is None and step is not None:
-            raise NotFoundError(
-                f"Run {self.run!r} has no committed step {step}. Omit `step` to restore the latest, "
-                "or call `steps()` to see what is kept."
-            )
-        try:
-            self.prepare(state)
-        except StagingError as error:
-            log.warning("Saves will fail: %s", error)
-        return checkpoint.step if checkpoint else None
+        with self._pinning(step) as pinned:
+            if pinned:
+                self._fill(pinned, state)
+        self._prepare_if_possible(state)
+        return pinned.checkpoint.step if pinned else None
+
+    def wait_staged(self) -> None:
+        """Return when no save is copying the state any more."""
+        if (in_flight := self._in_flight) and (in_flight.has_returned or in_flight.copier.locked()):
+            in_flight.save.wait_staged()
 
     def steps(self) -> list[int]:
         """The committed steps, latest last."""
         self._require_open()
-        return self._ask(api.AskSteps, Steps, min(self._timeout, _STEPS_SECONDS_MAX)).steps
+        return self._link.ask_for(api.AskSteps, Steps, min(self._timeout, _STEPS_SECONDS_MAX)).steps
 
     def close(self) -> None:
         """Wait, within its deadline, for a save in flight."""
@@ -213,27 +192,57 @@ class Checkpointer:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _fill(self, state: State, number: int, checkpoint: Checkpoint) -> None:
-        filling = Filling(state, self.rank, self.world_size, checkpoint.world_size)
+    def _prepare(self, state: State) -> None:
+        self._require_open()
+        if not self._member.read_only and self._in_flight is None:
+            try:
+                self._stager.prepare(state)
+            except StagingError:
+                with contextlib.suppress(UnavailableError):
+                    self._link.ask_for(api.LetGo, Done, CONTROL_SECONDS)
+                self._stager.prepare(state)
+
+    def _prepare_if_possible(self, state: State) -> None:
+        try:
+            self._prepare(state)
+        except StagingError as error:
+            log.warning("Saves will fail: %s", error)
+
+    @contextlib.contextmanager
+    def _pinning(self, step: int | None) -> Iterator[Pinned | None]:
+        """Counts as one restore, however much is read within it."""
+        self._require_open()
+        step = None if step is None else _integer("step", step, _INT64)
+        number = self._member.restores_done
+        try:
+            self.wait_staged()
+            resolve = partial(api.Resolve, number=number, step=step)
+            checkpoint = self._link.ask_for(resolve, api.Resolved, self._timeout).pin.checkpoint
+            if checkpoint is None and step is not None:
+                raise NotFoundError(
+                    f"Run {self.run!r} has no committed step {step}. Omit `step` to restore the latest, "
+                    "or call `steps()` to see what is kept."
+                )
+            yield Pinned(checkpoint, number, self._link, self._timeout) if checkpoint else None
+        finally:
+            self._member.restores_done = number + 1
+            self._link.send(api.RestoreDone(number + 1))
+
+    def _fill(self, pinned: Pinned, state: State) -> None:
+        filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
         if not self._member.read_only and self._in_flight is None:
             with contextlib.suppress(StagingError):  # `prepare` will say so
                 self._stager.begin_preparing(filling.layout)
-        layout = pack_layout(filling.layout)
-        read = partial(api.Read, number=number, serial=checkpoint.serial, layout=layout, timeout=self._timeout)
-        answers = self._link.ask(read, self._timeout)
-        for content, window in answers:
-            match content:
-                case api.Plan() if window:
-                    filling.begin(content, window)
-                case api.Fill():
-                    filling.copy(content)
-                case api.Filled():
-                    break
-        filling.finish()
+        pinned.fill(filling)
 
-    def _ask(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float | None = None) -> C:
-        answers = self._link.ask(make, timeout or self._timeout)
-        return next(content for content, _ in answers if isinstance(content, kind))
+    def _decline(self, step: int, error: BaseException) -> None:
+        """For a caller that fails before it gets to `save`. The other ranks must not wait for this one."""
+        with self._lock:
+            attempt, _ = self._attempts.begin(_integer("step", step, _INT64))
+        self._link.refuse(Verdict(attempt, "failed", self._blame(error)))
+
+    def _blame(self, error: BaseException) -> str:
+        return f"On rank {self.rank}: {str(error) or type(error).__name__}"
 
     def _stage(self, flight: _InFlight, copy: Copy, staged: api.Staged, copy_deadline: float) -> None:
         if not flight.copier.acquire(blocking=False):
@@ -255,7 +264,7 @@ class Checkpointer:
         if (flight := self._in_flight) and flight.save is save:
             if flight.copier.acquire(blocking=False):
                 save._copy_is_over.set()
-                self._give_up(flight, f"On rank {self.rank}: {str(error) or type(error).__name__}")
+                self._give_up(flight, self._blame(error))
             flight.has_returned = True
             save._copy_is_over.wait()
 

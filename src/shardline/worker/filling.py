@@ -12,20 +12,21 @@ from shardline.format.values import unpack_value
 from shardline.limits import BLOCK_BYTES
 from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, dot
-from shardline.plan.restore import PieceFinder, Pieces, span_of
+from shardline.plan.restore import PieceFinder, Pieces, boxes_within, span_of
 from shardline.wire.agent_api import Fill, Plan
 from shardline.wire.local import SharedMemory
-from shardline.worker.state import Array, Box, Flat, Slot, State, layout_of, locate
+from shardline.worker.foreign import DeviceArray
+from shardline.worker.state import Box, Flat, Slot, State, layout_of, locate
 
 
 class Filling:
     def __init__(self, state: State, rank: int, world_size: int, saved_world_size: int) -> None:
         flat = Flat(state)
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
-            if not array.flags.writeable:
+            if isinstance(array, np.ndarray) and not array.flags.writeable:
                 raise InvalidInputError(f"{box.name!r} on rank {rank} is a read-only array, and cannot be filled.")
         self._is_resized = world_size != saved_world_size
-        self._arrays: list[Array] = flat.arrays
+        self._arrays: list[Any] = flat.arrays
         self._value_boxes: list[tuple[Slot, range]] = []
         for slot in flat.slots:
             boxes = self._boxes_of(slot, rank, world_size, saved_world_size)
@@ -54,8 +55,12 @@ class Filling:
         ):
             raise ShardlineError("The agent's plan does not fit the arrays.")
         targets = pointers[pieces.box] + dot(pieces.offset, strides)
-        self._copies = Copies.of(pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides)
-        self._finder = PieceFinder(pieces)
+        columns = pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides
+        on_device = np.array([isinstance(array, DeviceArray) for array in arrays], np.bool_)[pieces.box]
+        self._copies = Copies.of(*(column[~on_device] for column in columns))
+        self._finder = PieceFinder(pieces[~on_device])
+        self._device_pieces = pieces[on_device]
+        self._device_finder = PieceFinder(self._device_pieces) if on_device.any() else None
         self._window = window.mapped()
 
     def copy(self, fill: Fill) -> None:
@@ -65,6 +70,22 @@ class Filling:
                 copies, memory = self._copies[rows], self._window.pointer + extent.offset
                 for run, position in runs_of(extent.blocks):
                     copies.run_from(*span_of(extent.base, run), memory + position * BLOCK_BYTES)
+            for run, position in runs_of(extent.blocks) if self._device_finder else ():
+                self._copy_to_devices(*span_of(extent.base, run), extent.offset + position * BLOCK_BYTES)
+
+    def _copy_to_devices(self, start: int, stop: int, place: int) -> None:
+        """The addresses [start, stop) are at `place` in the window."""
+        assert self._device_finder
+        pieces = self._device_pieces[self._device_finder.within(start, stop)]
+        for box, offset, counts, address, strides, itemsize in zip(
+            *(c.tolist() for c in pieces.columns()), strict=True
+        ):
+            array = self._arrays[self._box_of_row[box]]
+            axes = slice(len(array.shape))
+            offset, counts, strides = [*offset[axes], 0], [*counts[axes], itemsize], [*strides[axes], 1]
+            for first, sides in boxes_within(address, counts, strides, start, stop):
+                host = np.ndarray(tuple(map(len, sides)), np.uint8, self._window.view, place + first - start, strides)
+                array.write(tuple(slice(at + s.start, at + s.stop) for at, s in zip(offset, sides, strict=True)), host)
 
     def finish(self) -> None:
         for slot, boxes in self._value_boxes:

@@ -13,7 +13,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -24,6 +24,8 @@ from shardline.wire import agent_api as api
 from shardline.wire.local import Channel, SharedMemory
 from shardline.wire.messages import Failure, Message
 from shardline.worker.spawn import agent_log, connect_to_agent
+
+C = TypeVar("C")
 
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
 _HEARTBEAT_SECONDS = 1.0
@@ -106,6 +108,9 @@ class AgentLink:
         finally:
             with self._lock:
                 self._ask = None if self._ask is ask else self._ask
+
+    def ask_for(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float) -> C:
+        return next(content for content, _ in self.ask(make, timeout) if isinstance(content, kind))
 
     def close(self) -> None:
         self._closed.set()

@@ -1,6 +1,8 @@
 """The local copy: the only part of a save that training waits for."""
 
+import math
 import mmap
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -10,10 +12,11 @@ from shardline.format.tables import pack_layout
 from shardline.format.values import pack_value
 from shardline.limits import MIB
 from shardline.memory import available_bytes
-from shardline.native.copy import Copies
+from shardline.native.copy import Copies, sampled_positions
 from shardline.plan.boxes import PER_RANK, c_strides, dot
 from shardline.plan.layout import Layout, arena_offsets, owned_parts, sizes_of
 from shardline.wire.local import Arena
+from shardline.worker.foreign import DeviceArray, Transfer
 from shardline.worker.sideline import Sideline
 from shardline.worker.state import Array, Box, Flat, State, layout_of, locate
 
@@ -29,13 +32,15 @@ class Copy(NamedTuple):
     layout: bytes
     parts: Copies
     whole_boxes: Copies
-    arrays: list[Array]
+    from_devices: Callable[[float], bool]
+    arrays: list[Array | DeviceArray]
     """Kept alive, since the copies know only their addresses."""
 
     def make(self, deadline: float) -> bytes | None:
         """Return samples of the whole boxes, or None if the copy was not done by the deadline."""
         self.arena.begin_overwriting()
-        return self.whole_boxes.sample().tobytes() if self.parts.run(deadline) else None
+        is_done = self.from_devices(deadline) and self.parts.run(deadline)
+        return self.whole_boxes.sample().tobytes() if is_done else None
 
 
 class _Recipe:
@@ -50,15 +55,36 @@ class _Recipe:
         self.offsets, self.size = arena_offsets(sizes)
         self.is_owned = sizes > 0
 
-    def copies(self, arrays: list[Array], arena: int) -> tuple[Copies, Copies]:
-        """Return the copies of the owned parts into the arena, and the whole boxes for sampling."""
-        held, owned, mine = self.held, self.owned, self.is_owned
-        pointers, strides = locate([arrays[row] for row in self.rows], held.dimensions)
+    def plan(self, arrays: list[Array | DeviceArray], arena: Arena) -> Copy:
+        held, owned, arrays = self.held, self.owned, [arrays[row] for row in self.rows]
+        mine, extents, transfers = self.is_owned.copy(), held.hi - held.lo, list[Transfer]()
+        for row, array in enumerate(arrays):
+            if isinstance(array, DeviceArray):
+                arrays[row] = stand_in = self._fetch(row, array, arena, transfers)
+                mine[row], extents[row] = False, (*stand_in.shape, *[1] * (held.dimensions - stand_in.ndim))
+        pointers, strides = locate(arrays, held.dimensions)
         counts = owned.hi - owned.lo
-        sources = pointers + dot(owned.lo - held.lo, strides)
-        parts = sources, arena + self.offsets, owned.itemsize, counts, strides, c_strides(counts, owned.itemsize)
-        whole = Copies.of(pointers, pointers, held.itemsize, held.hi - held.lo, strides, strides)
-        return Copies.of(*(column[mine] for column in parts)), whole
+        sources, targets = pointers + dot(owned.lo - held.lo, strides), arena.pointer + self.offsets
+        columns = sources, targets, owned.itemsize, counts, strides, c_strides(counts, owned.itemsize)
+        parts = Copies.of(*(column[mine] for column in columns))
+        whole = Copies.of(pointers, pointers, held.itemsize, extents, strides, strides)
+        from_devices = transfers[0].array.plan_reads(transfers) if transfers else lambda _: True
+        return Copy(arena, self.packed_layout, parts, whole, from_devices, arrays)
+
+    def _fetch(self, row: int, array: DeviceArray, arena: Arena, transfers: list[Transfer]) -> Array:
+        """Add what must come from a device. Return an array on the host that will have the same sample."""
+        first, stop = ((edge[row] - self.held.lo[row]).tolist() for edge in (self.owned.lo, self.owned.hi))
+        part = tuple(map(slice, first, stop))[: len(array.shape)]
+        shape = tuple(each.stop - each.start for each in part)
+        if self.is_owned[row]:
+            host = np.ndarray((*shape, array.itemsize), np.uint8, arena.view, int(self.offsets[row]))
+            transfers.append(Transfer(array, part, host))
+        if not self.is_owned[row] or shape != array.shape:
+            positions = sampled_positions(math.prod(array.shape))
+            index = np.unravel_index(positions, array.shape) if array.shape else ()
+            host = np.empty((len(positions), array.itemsize) if index else array.itemsize, np.uint8)
+            transfers.append(Transfer(array, index, host))
+        return host.view(f"V{array.itemsize}")[..., 0]
 
 
 class Stager:
@@ -83,7 +109,7 @@ class Stager:
     def plan(self, state: State) -> Copy:
         flat, recipe, arena = self._get_ready(state)
         self._touched_bytes = arena.capacity
-        return Copy(arena, recipe.packed_layout, *recipe.copies(flat.arrays, arena.pointer), flat.arrays)
+        return recipe.plan(flat.arrays, arena)
 
     def release(self) -> None:
         self._is_touching, self._arena = False, None
@@ -122,14 +148,18 @@ class Stager:
         flat = Flat(state)
         for slot in flat.slots:
             is_per_rank = slot.kind == PER_RANK
-            try:
-                data = pack_value(slot.value.value if is_per_rank else slot.value)
-            except (TypeError, ValueError, RecursionError) as error:
-                raise InvalidInputError(f"{slot.name!r} cannot be saved, since nothing is pickled: {error}.") from None
+            data = pack_plain(slot.name, slot.value.value if is_per_rank else slot.value)
             whole, offset, shape = ((self._world_size,), (self._rank,), (1,)) if is_per_rank else ((), (), ())
             flat.boxes.append(Box(slot.name, slot.kind, whole, offset, shape, len(data)))
             flat.arrays.append(np.frombuffer(data, f"V{len(data)}").reshape(shape))
         return flat
+
+
+def pack_plain(name: str, value: object) -> bytes:
+    try:
+        return pack_value(value)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InvalidInputError(f"{name!r} cannot be saved, since nothing is pickled: {error}.") from None
 
 
 def _allocate(size: int, rank: int) -> Arena:

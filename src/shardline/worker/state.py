@@ -13,6 +13,7 @@ from shardline.errors import InvalidInputError
 from shardline.limits import DIMENSIONS_MAX
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor, padded
 from shardline.plan.layout import Holdings, Layout
+from shardline.worker.foreign import DeviceArray, Typed
 
 State = Mapping[Any, Any]
 Array = NDArray[Any]
@@ -22,7 +23,8 @@ Array = NDArray[Any]
 class Shard:
     """The box of a tensor that starts at `offset`. `replicas` workers hold it, and this is number `replica`."""
 
-    data: Array
+    data: Any
+    """A NumPy array, or what `foreign` describes."""
     global_shape: Sequence[int]
     offset: Sequence[int]
     replica: int = 0
@@ -77,7 +79,7 @@ class Flat:
 
     def __init__(self, state: State) -> None:
         self.boxes: list[Box] = []
-        self.arrays: list[Array] = []
+        self.arrays: list[Array | DeviceArray] = []
         self.slots: list[Slot] = []
         self._names: set[str] = set()
         if not isinstance(state, Mapping):
@@ -105,16 +107,20 @@ class Flat:
 
     def _add(self, name: str, shard: Shard) -> None:
         data = shard.data
-        if not isinstance(data, np.ndarray | np.generic) or data.dtype.hasobject:
+        if isinstance(data, Typed):
+            data, dtype = data
+        elif isinstance(data, np.ndarray | np.generic) and not data.dtype.hasobject:
+            data, dtype = data if isinstance(data, np.ndarray) else _as_read_only_array(data), _name_of(data.dtype)
+        elif isinstance(data, DeviceArray):
+            dtype = data.dtype
+        else:
             raise InvalidInputError(f"The data of {name!r} must be a NumPy array with items of a fixed size.")
         try:
             place = tuple(shard.global_shape), tuple(shard.offset)
         except TypeError:
             raise InvalidInputError(f"The global shape and offset of {name!r} must be tuples.") from None
-        self.boxes.append(
-            Box(name, _name_of(data.dtype), *place, data.shape, data.itemsize, shard.replica, shard.replicas)
-        )
-        self.arrays.append(data if isinstance(data, np.ndarray) else _as_read_only_array(data))
+        self.boxes.append(Box(name, dtype, *place, data.shape, data.itemsize, shard.replica, shard.replicas))
+        self.arrays.append(data)
 
 
 def layout_of(boxes: Sequence[Box], rank: int) -> tuple[Layout, list[int]]:
@@ -136,10 +142,11 @@ def layout_of(boxes: Sequence[Box], rank: int) -> tuple[Layout, list[int]]:
     return Layout([tensors[name] for name in numbers], Holdings(tensor_column, lo, hi, *others)), rows
 
 
-def locate(arrays: Sequence[Array], dimensions: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """Return the arrays' pointers and strides."""
-    pointers = np.array([array.ctypes.data for array in arrays], np.int64)
-    return pointers, padded([array.strides for array in arrays], dimensions, 0)
+def locate(arrays: Sequence[Array | DeviceArray], dimensions: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the arrays' pointers and strides. Those on a device have none, and get zeros."""
+    pointers = [array.ctypes.data if isinstance(array, np.ndarray) else 0 for array in arrays]
+    strides = [array.strides if isinstance(array, np.ndarray) else () for array in arrays]
+    return np.array(pointers, np.int64), padded(strides, dimensions, 0)
 
 
 def _check(box: Box, rank: int) -> Tensor:

@@ -1,0 +1,57 @@
+"""`shardline export`"""
+
+from enum import StrEnum
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from shardline.cli.options import Json, Run, Step, Store, Timeout, parse_size
+from shardline.cli.output import progress_bar, say
+from shardline.errors import InvalidInputError, NotFoundError
+from shardline.transfer import safetensors
+from shardline.transfer.exporting import exporting
+
+
+class Format(StrEnum):
+    SAFETENSORS = "safetensors"
+    DCP = "dcp"
+
+
+def export(
+    run: Run,
+    folder: Annotated[Path, typer.Argument(file_okay=False, help="Must be new or empty.")],
+    store: Store,
+    step: Step = None,
+    format: Annotated[Format, typer.Option(help="DCP needs PyTorch, and takes plain values too.")] = Format.SAFETENSORS,
+    match: Annotated[list[str] | None, typer.Option(help="Only names like this, such as 'model.*'. Repeats.")] = None,
+    strip_prefix: Annotated[str, typer.Option(help="Safetensors: is taken off the names, such as 'model.'.")] = "",
+    file_size: Annotated[str, typer.Option(help="Safetensors: the most in a file of several tensors.")] = "5GB",
+    json: Json = False,
+    timeout: Timeout = 30,
+) -> None:
+    """Write a checkpoint as sharded safetensors with an index, or as a DCP folder."""
+    file_bytes_max = parse_size(file_size)
+    if folder.exists() and any(folder.iterdir()):
+        raise InvalidInputError(f"{folder} is not empty.")
+    if strip_prefix and format is Format.DCP:
+        raise InvalidInputError("--strip-prefix is for safetensors only.")
+    with progress_bar("Exporting") as bar, exporting(store, run, step, timeout, bar.show) as exporter:
+        chosen = [each for each in exporter.tensors if any(fnmatchcase(each.name, glob) for glob in match or ["*"])]
+        names = {tensor: tensor.name.removeprefix(strip_prefix) for tensor in chosen}
+        if not chosen:
+            raise NotFoundError(f"Nothing in step {exporter.step} matches. `shardline show` lists the names.")
+        if len(set(names.values())) < len(names):
+            raise InvalidInputError(f"Without {strip_prefix!r}, two tensors have the same name. Narrow --match.")
+        folder.mkdir(parents=True, exist_ok=True)
+        if format is Format.DCP:
+            from shardline.torch.folders import write_folder
+
+            left_out = write_folder(exporter, chosen, folder)
+        else:
+            left_out = safetensors.write_files(exporter, names, folder, file_bytes_max)
+    count = len(chosen) - len(left_out)
+    remark = f" {len(left_out)} values such as {left_out[0]!r} do not fit this format." if left_out else ""
+    result = {"run": run, "step": exporter.step, "tensors": count, "left_out": left_out}
+    say(json, result, f"Wrote {count} entries of step {exporter.step} to {folder}.{remark}")

@@ -1,0 +1,48 @@
+"""`shardline import`"""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.filesize import decimal
+
+from shardline.cli.options import Json, Run, Store, Timeout
+from shardline.cli.output import progress_bar, say
+from shardline.errors import InvalidInputError
+from shardline.transfer import safetensors
+from shardline.transfer.importing import Importer, Incoming
+from shardline.wire.config import token_from_environment
+from shardline.wire.operator import converse
+
+
+def import_(
+    source: Annotated[Path, typer.Argument(exists=True, help="A DCP folder, or safetensors: file, index or folder.")],
+    run: Run,
+    store: Store,
+    step: Annotated[int, typer.Option(min=-(1 << 63), max=(1 << 63) - 1, help="The step to commit it as.")] = 0,
+    prefix: Annotated[str, typer.Option(help="Goes before every name, such as 'model.'.")] = "",
+    trust_pickle: Annotated[bool, typer.Option("--trust-pickle", help="Needed for a DCP folder.")] = False,
+    json: Json = False,
+    timeout: Timeout = 30,
+) -> None:
+    """Commit a DCP folder or safetensors as a step of a run. This fences a job that is still saving to that run."""
+    token = token_from_environment()
+    boxes = [each._replace(box=each.box._replace(name=prefix + each.box.name)) for each in _read(source, trust_pickle)]
+    importer = Importer(boxes)
+    with progress_bar("Importing", importer.size) as bar:
+        converse(store, token, lambda leader: importer.run(leader, run, step, bar.advance), timeout)
+    count = len({each.box.name for each in boxes})
+    result = {"run": run, "step": step, "tensors": count, "bytes": importer.size}
+    say(json, result, f"Committed {count} tensors and values, {decimal(importer.size)}, as step {step} of {run}.")
+
+
+def _read(source: Path, trust_pickle: bool) -> list[Incoming]:
+    if not (source / ".metadata").is_file():
+        if files := safetensors.find_files(source):
+            return safetensors.read_files(files)
+        raise InvalidInputError(f"{source} has neither DCP's .metadata nor any .safetensors file.")
+    if not trust_pickle:
+        raise InvalidInputError(f"{source} holds pickles, which can run any code. If you trust it, add --trust-pickle.")
+    from shardline.torch.folders import read_folder
+
+    return read_folder(source)

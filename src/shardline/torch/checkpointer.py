@@ -1,0 +1,76 @@
+"""The front door for a PyTorch training loop."""
+
+from contextlib import nullcontext
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.utils.hooks import RemovableHandle
+
+from shardline import worker
+from shardline.torch.group import failing_together, identity
+from shardline.torch.relay import Relay
+from shardline.torch.tensors import Sharder
+from shardline.torch.tree import Outline, Template, Tree
+from shardline.worker import Save
+from shardline.worker.state import State
+
+
+class Checkpointer(worker.Checkpointer):
+    """Saves and restores what `dcp.save` takes: dicts of tensors, DTensors, Stateful objects and plain values.
+
+        state = {"model": model, "optimizer": optimizer}
+        with Checkpointer(store, "llama-400b") as ckpt:
+            for step in range((ckpt.restore(state) or 0) + 1, end):
+                train(model, optimizer)
+                if step % 100 == 0:
+                    ckpt.save(step, state)
+
+    The options are those of `shardline.Checkpointer`. Unless `launch` is among them, it comes from the process
+    group, with `rank` and `world_size`. That takes one broadcast, so all ranks must construct this together.
+    """
+
+    def __init__(self, store: str, run: str, *, process_group: dist.ProcessGroup | None = None, **options: Any) -> None:
+        self._group = process_group
+        self._sharder = Sharder()
+        if "launch" not in options:
+            options = identity(process_group) | options
+        elif dist.is_initialized():
+            options = {"rank": dist.get_rank(process_group), "world_size": dist.get_world_size(process_group)} | options
+        super().__init__(store, run, **options)
+
+    def prepare(self, state: State) -> None:
+        """Get the staging memory ready. An optimizer has no state to make room for until its first step."""
+        super().prepare(Tree(state, self._sharder).flat)
+
+    def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
+        # Also when the save will be skipped, since some objects' `state_dict` needs all ranks.
+        try:
+            flat = Tree(state, self._sharder).flat
+        except BaseException as error:
+            self._decline(step, error)
+            raise
+        return super().save(step, flat, overlap=overlap)
+
+    def restore(self, state: State, step: int | None = None, *, broadcast: bool = False) -> int | None:
+        """Fill the state, and return its step. With no checkpoint, return None and leave the state as it is.
+
+        With `broadcast`, the replicas of a DTensor each read a part of it, and exchange those over its mesh.
+        """
+        with failing_together(self._group) if broadcast else nullcontext(), self._pinning(step) as pinned:
+            if pinned:
+                template = Template(state, self._sharder, pinned.tensors)
+                relay = Relay(template, self._sharder) if broadcast else None
+                self._fill(pinned, template.flat)
+        if not pinned:
+            self._prepare_if_possible(Outline(state, self._sharder).flat)
+            return None
+        if relay:
+            relay.complete()
+        template.settle()
+        self._prepare_if_possible(template.flat)
+        return pinned.checkpoint.step
+
+    def wait_before_step(self, optimizer: torch.optim.Optimizer) -> RemovableHandle:
+        """Have `optimizer.step()` wait for the copy of a `save(..., overlap=True)`."""
+        return optimizer.register_step_pre_hook(lambda *_: self.wait_staged())

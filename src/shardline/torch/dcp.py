@@ -1,0 +1,224 @@
+"""A backend for `dcp.save`, `dcp.async_save` and `dcp.load`. DCP still plans; Shardline stores and commits."""
+
+import io
+import os
+import secrets
+import threading
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from typing import Any, NamedTuple, TypeVar
+
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
+from torch.distributed.checkpoint.storage import WriteResult
+from torch.distributed.tensor import DTensor
+from torch.futures import Future
+
+from shardline.errors import InvalidInputError, NotSavedError, PinExpiredError
+from shardline.format.records import SaveId, check_run_name
+from shardline.plan.boxes import PER_RANK, Tensor
+from shardline.torch.group import identity
+from shardline.torch.tensors import Sharder, data_of, dtype_named
+from shardline.torch.values import from_plain, to_plain
+from shardline.wire import operator
+from shardline.wire.client import Leader
+from shardline.wire.config import parse_store, token_from_environment
+from shardline.wire.coordinator_api import Find, Found
+from shardline.wire.manifests import list_tensors
+from shardline.worker import Checkpointer, Shard
+
+T = TypeVar("T")
+Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
+
+_LISTING_SECONDS = 30.0
+
+
+class _Seat(NamedTuple):
+    """A rank's place in a launch. DCP's coordinator hands these out with the plans."""
+
+    rank: int
+    world_size: int
+    launch: str
+
+
+_launches: dict[tuple[str, str], tuple[_Seat, Checkpointer]] = {}
+"""By store and run. A job's saves share a launch, so that its staging memory is reused, and a newer job fences it."""
+_saving = threading.Lock()
+os.register_at_fork(after_in_child=_launches.clear)
+
+
+class StorageWriter(dcp.StorageWriter):
+    """Saves one step. `options` are those of `shardline.Checkpointer`, and count at a process's first save of a run.
+
+    The step is committed when `dcp.save` returns, and if it is skipped or fails, that raises.
+    """
+
+    def __init__(self, store: str, run: str, step: int, **options: Any) -> None:
+        parse_store(store)
+        self._key = store, check_run_name(run)
+        self._step = step
+        self._options = options
+        self._seat: _Seat | None = None
+
+    def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
+        if not kwargs.get("use_collectives", True) and dist.is_initialized():  # then there is no coordinator
+            self._seat = _launches[self._key][0] if self._key in _launches else _Seat(**identity(None))
+
+    def prepare_local_plan(self, plan: dcp.SavePlan) -> dcp.SavePlan:
+        return plan
+
+    def prepare_global_plan(self, plans: list[dcp.SavePlan]) -> list[dcp.SavePlan]:
+        seat = _launches[self._key][0] if self._key in _launches else None
+        return _seated(plans, seat.launch if seat and seat.world_size == len(plans) else secrets.token_hex(8))
+
+    def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
+        with _saving:
+            checkpointer = self._join(self._seat or plan.storage_data)
+            try:
+                state = _state_to_save(plan, planner)
+            except BaseException as error:
+                checkpointer._decline(self._step, error)
+                raise
+            save = checkpointer.save(self._step, state)
+        outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
+        if outcome.status != "committed":
+            raise NotSavedError(f"Step {self._step} is not saved ({outcome.status}). {outcome.reason}")
+        return _done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
+
+    def finish(self, metadata: dcp.Metadata, results: list[list[WriteResult]]) -> None:
+        """Nothing is left to do: the store has committed once every rank had written."""
+
+    def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
+        _refuse(checkpoint_id)
+
+    @classmethod
+    def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
+        return False
+
+    def _join(self, seat: _Seat) -> Checkpointer:
+        if self._key in _launches and _launches[self._key][0] != seat:
+            _launches.pop(self._key)[1].close()
+        if self._key not in _launches:
+            store, run = self._key
+            _launches[self._key] = seat, Checkpointer(store, run, **seat._asdict(), **self._options)
+        return _launches[self._key][1]
+
+
+class StorageReader(dcp.StorageReader):
+    """Loads a step, by default the latest. After `dcp.load`, `step` says which it was."""
+
+    def __init__(self, store: str, run: str, step: int | None = None, **options: Any) -> None:
+        parse_store(store)
+        self.step = step
+        self._store, self._run, self._asked_step = store, check_run_name(run), step
+        self._options = options
+
+    def read_metadata(self) -> dcp.Metadata:
+        """Each rank asks alone, so this serves only for planning. `read_data` chooses the step, once for all."""
+        seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
+        with ThreadPoolExecutor(1) as thread:  # the caller's may have an event loop
+            asking = thread.submit(operator.converse, self._store, token_from_environment(), self._list, seconds)
+        self._saved = {tensor.name: tensor for tensor in asking.result() if tensor.dtype != PER_RANK}
+        described = {name: _describe(tensor) for name, tensor in self._saved.items()}
+        return dcp.Metadata(described, planner_data={name: (name,) for name in described})
+
+    def set_up_storage_reader(self, metadata: dcp.Metadata, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
+        pass
+
+    def prepare_local_plan(self, plan: dcp.LoadPlan) -> dcp.LoadPlan:
+        return plan
+
+    def prepare_global_plan(self, plans: list[dcp.LoadPlan]) -> list[dcp.LoadPlan]:
+        return _seated(plans, secrets.token_hex(8))
+
+    def read_data(self, plan: dcp.LoadPlan, planner: dcp.LoadPlanner) -> Future[None]:
+        seat: _Seat = plan.storage_data
+        with Checkpointer(self._store, self._run, read_only=True, **seat._asdict(), **self._options) as checkpointer:
+            _refuse_strided(planner)
+            state: dict[str, Any] = defaultdict(list)
+            tensors = [self._aim(item, planner, state) for item in plan.items if item.type == LoadItemType.TENSOR]
+            values = [item for item in plan.items if item.type == LoadItemType.BYTE_IO]
+            state.update((item.storage_index.fqn, None) for item in values)
+            self.step = checkpointer.restore(state, self._asked_step)
+        for item, target, filled in tensors:
+            if filled is not target:
+                target.copy_(filled)
+            planner.commit_tensor(item, target)
+        for item in values:
+            # Planners expect a pickle. This one is made here, from a plain value.
+            torch.save(from_plain(item.storage_index.fqn, state[item.storage_index.fqn]), buffer := io.BytesIO())
+            planner.load_bytes(item, io.BytesIO(buffer.getvalue()))
+        return _done(None)
+
+    def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
+        _refuse(checkpoint_id)
+
+    @classmethod
+    def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
+        return False
+
+    async def _list(self, leader: Leader) -> list[Tensor]:
+        while True:
+            found = await leader.call(Find(self._run, self._asked_step), Found)
+            try:
+                return await list_tensors(leader, SaveId(self._run, found.checkpoint.serial))
+            except PinExpiredError:  # retired just now
+                continue
+
+    def _aim(
+        self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
+    ) -> tuple[dcp.ReadItem, torch.Tensor, torch.Tensor]:
+        """Add the item to the state. Return its tensor, and the one to fill: another if DCP would cast."""
+        saved, target = self._saved[item.storage_index.fqn], planner.resolve_tensor(item).detach()
+        dtype = dtype_named(saved.dtype, saved.name)
+        filled = target if target.dtype == dtype else torch.empty_like(target, dtype=dtype)
+        state[saved.name].append(Shard(data_of(saved.name, filled), saved.shape, tuple(item.storage_offsets)))
+        return item, target, filled
+
+
+def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
+    _refuse_strided(planner)
+    state: dict[str, Any] = defaultdict(list)
+    for item in plan.items:
+        name = item.index.fqn
+        if item.type == WriteItemType.BYTE_IO or item.tensor_data is None:
+            state[name] = to_plain(name, planner.lookup_object(item.index))  # `resolve_data` would pickle it
+        else:
+            data, chunk = planner.resolve_data(item), item.tensor_data.chunk
+            data = data if data.numel() else data.new_empty(chunk.sizes)
+            state[name].append(Shard(data_of(name, data), tuple(item.tensor_data.size), tuple(chunk.offsets)))
+    return state
+
+
+def _refuse_strided(planner: object) -> None:
+    """DCP plans one box for a rank's part of a DTensor, even where that part is several."""
+    sharder = Sharder()
+    for name, value in getattr(planner, "state_dict", {}).items():
+        if isinstance(value, DTensor) and (placing := sharder.placing(name, value)) and len(placing.boxes) > 1:
+            raise InvalidInputError(f"DCP misplaces the strided shards of {name!r}. Use shardline.torch.Checkpointer.")
+
+
+def _describe(tensor: Tensor) -> dcp.TensorStorageMetadata | dcp.BytesStorageMetadata:
+    """As one chunk, so that DCP asks for each local box whole, and leaves the resharding to us."""
+    if not tensor.is_array:
+        return dcp.BytesStorageMetadata()
+    properties, size = dcp.metadata.TensorProperties(dtype_named(tensor.dtype, tensor.name)), torch.Size(tensor.shape)
+    return dcp.TensorStorageMetadata(properties, size, [dcp.ChunkStorageMetadata(torch.Size([0] * len(size)), size)])
+
+
+def _seated(plans: list[Plan], launch: str) -> list[Plan]:
+    return [replace(plan, storage_data=_Seat(rank, len(plans), launch)) for rank, plan in enumerate(plans)]
+
+
+def _refuse(checkpoint_id: object) -> None:
+    if checkpoint_id:
+        raise InvalidInputError("Shardline names a checkpoint by its run and step. Leave `checkpoint_id` out.")
+
+
+def _done(result: T) -> Future[T]:
+    future: Future[T] = Future()
+    future.set_result(result)
+    return future

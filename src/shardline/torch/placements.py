@@ -1,0 +1,66 @@
+"""Which boxes of a DTensor a rank holds, worked out from its placements alone. Pure."""
+
+from collections.abc import Sequence
+from itertools import accumulate, product
+from typing import NamedTuple
+
+from torch.distributed.tensor.placement_types import Placement, Replicate, Shard, _StridedShard
+
+Runs = list[range]
+"""The global indexes along one axis that a rank holds, in the order in which it holds them."""
+
+
+class Placing(NamedTuple):
+    global_shape: tuple[int, ...]
+    local_shape: tuple[int, ...]
+    boxes: list[tuple[tuple[int, ...], tuple[slice, ...]]]
+    """For each, its offset in the global tensor and its place in the local one."""
+    replica: int
+    replicas: int
+
+
+def place(
+    shape: Sequence[int], placements: Sequence[Placement], mesh_shape: Sequence[int], coordinate: Sequence[int]
+) -> Placing:
+    """Raise ValueError for a placement that does not stand for boxes."""
+    axes = [[range(length)] for length in shape]
+    replica, replicas = 0, 1
+    for placement, count, position in zip(placements, mesh_shape, coordinate, strict=True):
+        if isinstance(placement, Replicate):
+            replica, replicas = replica * count + position, replicas * count
+        elif isinstance(placement, _StridedShard):
+            factor = int(placement.split_factor)
+            splits = (_chunk(axes[placement.dim], part, factor) for part in range(factor))
+            axes[placement.dim] = [run for split in splits for run in _chunk(split, position, count)]
+        elif isinstance(placement, Shard):
+            axes[placement.dim] = _chunk(axes[placement.dim], position, count)
+        else:
+            raise ValueError(f"its placement is {placement!r}. Redistribute it to Shard or Replicate first")
+    boxes = [
+        (tuple(start for start, _ in sides), tuple(local for _, local in sides))
+        for sides in product(*map(_locate, axes))
+    ]
+    return Placing(tuple(shape), tuple(sum(map(len, runs)) for runs in axes), boxes, replica, replicas)
+
+
+def _chunk(runs: Runs, position: int, count: int) -> Runs:
+    """As `torch.chunk` cuts: 5 rows on 4 ranks are 2, 2, 1 and 0."""
+    size = -(-sum(map(len, runs)) // count)
+    start, stop = position * size, (position + 1) * size
+    parts = (run[max(start - before, 0) : max(stop - before, 0)] for run, before in _with_starts(runs))
+    return [part for part in parts if part]
+
+
+def _locate(runs: Runs) -> list[tuple[int, slice]]:
+    """Join adjacent runs. Return where each begins globally, and where it is locally; one empty run if none."""
+    joined: Runs = []
+    for run in runs:
+        if joined and joined[-1].stop == run.start:
+            joined[-1] = range(joined[-1].start, run.stop)
+        else:
+            joined.append(run)
+    return [(run.start, slice(before, before + len(run))) for run, before in _with_starts(joined or [range(0)])]
+
+
+def _with_starts(runs: Runs) -> list[tuple[range, int]]:
+    return list(zip(runs, accumulate(map(len, runs), initial=0), strict=False))

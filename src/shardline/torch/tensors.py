@@ -1,0 +1,156 @@
+"""Tensors of any kind, on any device, as Shards."""
+
+import contextlib
+import time
+from collections.abc import Callable, Sequence
+from functools import cache
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch.distributed._shard.sharded_tensor import ShardedTensor
+from torch.distributed.checkpoint.metadata import MetadataIndex
+from torch.distributed.tensor import DTensor
+
+from shardline.errors import InvalidInputError
+from shardline.limits import MIB
+from shardline.plan.batches import batched_by_size
+from shardline.torch.placements import Placing, place
+from shardline.worker import Shard
+from shardline.worker.foreign import DeviceArray, Index, Transfer, Typed
+
+_KNOWN_TO_NUMPY = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64, 16: torch.complex128}
+_BYTES_PER_CALL = 64 * MIB
+"""Each call into torch must win the GIL back, and between two the clock is read."""
+
+
+@cache
+def name_of(dtype: torch.dtype) -> str:
+    """The same as in NumPy and ml_dtypes, so either library restores what the other saved."""
+    return str(dtype).removeprefix("torch.")
+
+
+def dtype_named(name: str, of: str) -> torch.dtype:
+    dtype = getattr(torch, name, None)
+    if not isinstance(dtype, torch.dtype):
+        raise InvalidInputError(f"{of!r} was saved as {name}, which PyTorch does not have.")
+    return dtype
+
+
+def bytes_of(tensor: torch.Tensor) -> torch.Tensor:
+    """A view with one more axis, along each item's bytes."""
+    return tensor.detach().unsqueeze(-1).view(torch.uint8)
+
+
+def data_of(name: str, tensor: torch.Tensor) -> Typed | DeviceArray:
+    """Share the tensor's memory. What is plainly on the host is copied by our own loop, which is the faster there."""
+    if tensor.layout != torch.strided or tensor.is_quantized or tensor.is_meta or tensor.is_conj() or tensor.is_neg():
+        raise InvalidInputError(f"{name!r} has no dense bytes: it is sparse, quantized, meta or a conjugate view.")
+    if not is_on_host(tensor):
+        return OnDevice(tensor)
+    plain = tensor.detach() if tensor.requires_grad else tensor
+    return Typed(plain.view(_KNOWN_TO_NUMPY[tensor.itemsize]).numpy(), name_of(tensor.dtype))
+
+
+def is_on_host(tensor: torch.Tensor) -> bool:
+    return tensor.is_cpu and type(tensor) in (torch.Tensor, torch.nn.Parameter)
+
+
+class OnDevice(DeviceArray):
+    """Copied by torch, straight to and from the memory that is shared with the agent."""
+
+    def __init__(self, tensor: torch.Tensor) -> None:
+        self.dtype, self.shape, self.itemsize = name_of(tensor.dtype), tuple(tensor.shape), tensor.itemsize
+        self._bytes = bytes_of(tensor)
+
+    @staticmethod
+    def plan_reads(transfers: Sequence[Transfer]) -> Callable[[float], bool]:
+        pairs = []
+        for array, part, host in transfers:
+            assert isinstance(array, OnDevice)
+            pairs.append((torch.from_numpy(host), array._bytes[part]))
+        batches = list(batched_by_size(pairs, lambda pair: pair[0].numel(), _BYTES_PER_CALL))
+        stream = _stream_after_pending_work()
+
+        def read(deadline: float) -> bool:
+            with stream:
+                for batch in batches:
+                    if time.monotonic() > deadline:
+                        break
+                    torch._foreach_copy_([target for target, _ in batch], [source for _, source in batch])
+            return time.monotonic() <= deadline
+
+        return read
+
+    def write(self, part: Index, host: NDArray[np.uint8]) -> None:
+        self._bytes[part].copy_(torch.from_numpy(host))
+
+
+def _stream_after_pending_work() -> contextlib.AbstractContextManager[object]:
+    """Copies on it see all that the trainer has queued so far, and do not hold up what it queues next."""
+    if not torch.accelerator.is_available():
+        return contextlib.nullcontext()
+    current = torch.accelerator.current_stream()
+    stream = torch.Stream(current.device)
+    stream.wait_stream(current)
+    return stream
+
+
+class Sharder:
+    """One rank's. It remembers placings, since working one out takes longer than copying a small tensor."""
+
+    def __init__(self) -> None:
+        self._placings: dict[object, Placing | None] = {}
+
+    def shards(self, name: str, tensor: torch.Tensor) -> list[Shard]:
+        """None on a rank that holds no part of it."""
+        if isinstance(tensor, DTensor):
+            return self._of_dtensor(name, tensor)
+        if isinstance(tensor, ShardedTensor):
+            shape, parts = tuple(tensor.size()), tensor.local_shards()
+            return [Shard(data_of(name, part.tensor), shape, part.metadata.shard_offsets) for part in parts]
+        if hasattr(tensor, "__create_chunk_list__"):
+            return _of_chunks(name, tensor)
+        return [Shard(data_of(name, tensor), tuple(tensor.shape), (0,) * tensor.ndim)]
+
+    def placing(self, name: str, tensor: DTensor) -> Placing | None:
+        """None on a rank outside its mesh."""
+        with contextlib.suppress(KeyError):
+            return self._placings[tensor._spec]
+        mesh, placing = tensor.device_mesh, None
+        if (coordinate := mesh.get_coordinate()) is not None:
+            try:
+                placing = place(tensor.shape, tensor.placements, mesh.shape, coordinate)
+            except ValueError as error:
+                raise InvalidInputError(f"{name!r} cannot be in a checkpoint: {error}.") from None
+        self._placings[tensor._spec] = placing
+        return placing
+
+    def _of_dtensor(self, name: str, tensor: DTensor) -> list[Shard]:
+        placing, local = self.placing(name, tensor), tensor._local_tensor
+        if placing is None:
+            return []
+        if type(local) is not torch.Tensor and hasattr(local, "__create_chunk_list__"):
+            return _of_chunks(name, tensor)
+        shape, local_shape, boxes, replica, replicas = placing
+        if local.shape != local_shape:
+            if local.numel() or all(local_shape):
+                raise InvalidInputError(
+                    f"{name!r} holds {tuple(local.shape)} on this rank, where its placements mean {local_shape}."
+                )
+            local = local.new_empty(local_shape)
+        return [
+            Shard(data_of(name, local[part] if len(boxes) > 1 else local), shape, offset, replica, replicas)
+            for offset, part in boxes
+        ]
+
+
+def _of_chunks(name: str, tensor: Any) -> list[Shard]:
+    """For subclasses that describe themselves to DCP."""
+    shards = []
+    for number, chunk in enumerate(tensor.__create_chunk_list__()):
+        if all(chunk.sizes):
+            part = tensor.__get_tensor_shard__(MetadataIndex(name, chunk.offsets, number))
+            shards.append(Shard(data_of(name, part), tuple(tensor.shape), tuple(chunk.offsets)))
+    return shards

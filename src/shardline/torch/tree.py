@@ -1,0 +1,197 @@
+"""A PyTorch state as the flat one that the worker's library takes, and the way back.
+
+Names are those that DCP gives, so checkpoints can pass between the two.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
+
+import numpy as np
+import torch
+from torch.distributed.tensor import DTensor
+
+from shardline.errors import InvalidInputError
+from shardline.plan.boxes import Tensor
+from shardline.torch.tensors import Sharder, dtype_named
+from shardline.torch.values import from_plain, to_plain
+from shardline.worker import PerRank, Shard
+from shardline.worker.state import State
+
+Contents = Callable[[str], list[Tensor]]
+"""What a checkpoint has under a prefix."""
+
+
+class Tree:
+    """A state as it is saved."""
+
+    def __init__(self, state: State, sharder: Sharder) -> None:
+        if not isinstance(state, Mapping):
+            raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
+        self.flat: dict[str, Any] = {}
+        self.dtensors: dict[str, DTensor] = {}
+        self._sharder = sharder
+        for key, value in state.items():
+            self._visit(str(key), value)
+
+    def _visit(self, name: str, value: Any) -> None:
+        if isinstance(value, torch.Tensor):
+            if isinstance(value, DTensor):
+                self.dtensors[name] = value
+            self._add(name, self._sharder.shards(name, value))
+        elif _is_array(value):
+            self._add(name, value)
+        elif isinstance(value, PerRank):
+            self._add(name, self._per_rank(name, value))
+        elif is_stateful(value):
+            self._visit(name, self._state_of(name, value))
+        elif _is_branch(value):
+            self._enter(name, value)
+        else:
+            self._add(name, self._plain(name, value))
+
+    def _enter(self, name: str, branch: Any) -> None:
+        for key, item in _items(branch):
+            self._visit(f"{name}.{key}", item)
+
+    def _add(self, name: str, leaf: object) -> None:
+        if name in self.flat:
+            raise InvalidInputError(f"Two entries of the state are both named {name!r}.")
+        self.flat[name] = leaf
+
+    def _state_of(self, name: str, stateful: Any) -> Any:
+        if getattr(type(stateful), "state_dict", None) is not torch.nn.Module.state_dict:
+            return stateful.state_dict()
+        # Detaching every DTensor would take longer than all else here. Buffers change in the forward pass, which an
+        # overlapped copy runs beside, so they are taken now.
+        entries = stateful.state_dict(keep_vars=True)
+        buffers = {id(buffer) for buffer in stateful.buffers()}
+        return {key: value.clone() if id(value) in buffers else value for key, value in entries.items()}
+
+    def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
+        value = wrapper.value
+        return PerRank(to_plain(name, value.state_dict() if is_stateful(value) else value))
+
+    def _plain(self, name: str, value: Any) -> Any:
+        return to_plain(name, value)
+
+
+class Outline(Tree):
+    """For `prepare` when there is nothing to restore. Asking a fresh optimizer for its state can change it."""
+
+    def _state_of(self, name: str, stateful: Any) -> Any:
+        return stateful.state_dict() if isinstance(stateful, torch.nn.Module) else {}
+
+    def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
+        return PerRank(None)
+
+
+class Template(Tree):
+    """A state to be filled. Tensors are filled in place, and `settle` does the rest."""
+
+    def __init__(self, state: State, sharder: Sharder, contents: Contents) -> None:
+        self._state = state
+        self._contents = contents
+        self._state_dicts: dict[str, Any] = {}
+        super().__init__(state, sharder)
+
+    def settle(self) -> None:
+        self._settle_branch("", self._state)
+
+    def _enter(self, name: str, branch: Any) -> None:
+        if _is_optimizer_state(branch) and not branch["state"]:
+            self._require_nothing_under(f"{name}.state")
+        super()._enter(name, branch)
+
+    def _state_of(self, name: str, stateful: Any) -> Any:
+        self._state_dicts[name] = state = stateful.state_dict()
+        if isinstance(stateful, torch.optim.Optimizer) and _is_optimizer_state(state):
+            _add_missing_state(stateful, state, f"{name}.state.", self._contents)
+        elif not isinstance(stateful, torch.nn.Module) and state == {}:
+            self._require_nothing_under(name)
+        return state
+
+    def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
+        if (merge := wrapper.merge) is None:
+            return PerRank(None)
+        return PerRank(None, lambda values: to_plain(name, merge([from_plain(name, value) for value in values])))
+
+    def _plain(self, name: str, value: Any) -> Any:
+        return [] if isinstance(value, list) and not value else None
+
+    def _require_nothing_under(self, name: str) -> None:
+        if saved := self._contents(f"{name}."):
+            raise InvalidInputError(
+                f"{name!r} is empty, so {saved[0].name!r} and {len(saved) - 1} more would not be restored. For an "
+                "optimizer, put the optimizer itself in the state, or use torch's `get_state_dict`."
+            )
+
+    def _settle(self, name: str, value: Any) -> Any:
+        """Return what belongs where `value` is."""
+        if isinstance(value, torch.Tensor) or _is_array(value):
+            pass
+        elif isinstance(value, PerRank) and is_stateful(value.value):
+            value.value.load_state_dict(from_plain(name, self.flat[name].value))
+        elif isinstance(value, PerRank):
+            value.value = from_plain(name, self.flat[name].value, value.value)
+        elif is_stateful(value):
+            value.load_state_dict(self._settle(name, self._state_dicts[name]))
+        elif _is_branch(value):
+            self._settle_branch(f"{name}.", value)
+        else:
+            return from_plain(name, self.flat[name], value)
+        return value
+
+    def _settle_branch(self, prefix: str, branch: Any) -> None:
+        for key, old in list(_items(branch)):
+            if (new := self._settle(f"{prefix}{key}", old)) is not old:
+                branch[key] = new
+
+
+def is_stateful(value: object) -> bool:
+    return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
+
+
+def _add_missing_state(optimizer: torch.optim.Optimizer, state: Any, prefix: str, contents: Contents) -> None:
+    """An optimizer makes a parameter's state at its first step. Until then, the checkpoint says what it will be."""
+    numbers = [number for group in state["param_groups"] for number in group["params"]]
+    parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
+    pairs = zip(numbers, parameters, strict=True)
+    fresh = {str(number): (number, parameter) for number, parameter in pairs if not state["state"].get(number)}
+    for saved in contents(prefix) if fresh else ():
+        owner, _, key = saved.name.removeprefix(prefix).partition(".")
+        if owner in fresh:
+            if "." in key:
+                raise InvalidInputError(f"{saved.name!r} is nested state, which a fresh optimizer has no place for.")
+            number, parameter = fresh[owner]
+            state["state"].setdefault(number, {})[key] = _blank(saved, parameter) if saved.is_array else None
+
+
+def _blank(saved: Tensor, parameter: torch.Tensor) -> torch.Tensor:
+    """Moments are sharded as their parameter is."""
+    dtype = dtype_named(saved.dtype, saved.name)
+    if saved.shape == parameter.shape and not saved.name.endswith(".step"):
+        return torch.empty_like(parameter, dtype=dtype)
+    return torch.empty(saved.shape, dtype=dtype, device="cpu")
+
+
+def _is_optimizer_state(value: object) -> bool:
+    return isinstance(value, Mapping) and "state" in value and "param_groups" in value
+
+
+def _is_array(value: object) -> bool:
+    """What the worker's library takes as it is."""
+    if isinstance(value, list | tuple):
+        return bool(value) and all(isinstance(item, Shard) for item in value)
+    return isinstance(value, Shard | np.ndarray)
+
+
+def _is_branch(value: object) -> bool:
+    """As in DCP, a list of plain values is one value, and so is any tuple."""
+    if isinstance(value, list):
+        leaves = torch.Tensor | np.ndarray | Shard | PerRank
+        return any(isinstance(item, leaves) or is_stateful(item) or _is_branch(item) for item in value)
+    return isinstance(value, Mapping)
+
+
+def _items(branch: Any) -> Iterable[tuple[Any, Any]]:
+    return branch.items() if isinstance(branch, Mapping) else enumerate(branch)

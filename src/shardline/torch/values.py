@@ -1,0 +1,68 @@
+"""Plain values with bits of PyTorch in them, such as a generator's state, as values that are wholly plain."""
+
+import io
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch.distributed._shard.sharded_tensor import ShardedTensor
+from torch.distributed.tensor import DTensor
+
+from shardline.errors import InvalidInputError
+from shardline.torch.tensors import bytes_of, dtype_named, name_of
+
+_TAG = "\0shardline.torch"
+"""Begins each tuple that stands for something else."""
+
+
+def to_plain(name: str, value: Any) -> Any:
+    """What it does not know it leaves as it is, for the save to refuse."""
+    match value:
+        case DTensor() | ShardedTensor():
+            raise InvalidInputError(f"{name!r} holds a sharded tensor in a tuple or a PerRank. Use a list or a dict.")
+        case torch.Tensor():
+            return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), bytes_of(value).cpu().numpy().tobytes()
+        case torch.Size():
+            return _TAG, "size", *value
+        case torch.dtype():
+            return _TAG, "dtype", name_of(value)
+        case torch.device():
+            return _TAG, "device", str(value)
+        case io.BytesIO():
+            return _TAG, "buffer", value.getvalue()
+    return _map_items(value, lambda _, item: to_plain(name, item))
+
+
+def from_plain(name: str, value: Any, old: Any = None) -> Any:
+    """Tensors go into those that `old` has in the same places, if they fit, and are otherwise new and on the CPU."""
+    if isinstance(value, tuple) and value and isinstance(value[0], str) and value[0] == _TAG:
+        match value[1:]:
+            case "tensor", dtype, shape, data:
+                return _tensor(dtype_named(dtype, name), shape, data, old)
+            case "size", *lengths:
+                return torch.Size(lengths)
+            case "dtype", dtype:
+                return dtype_named(dtype, name)
+            case "device", device:
+                return torch.device(device)
+            case "buffer", data:
+                return io.BytesIO(data)
+    olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple) else {}
+    return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key)))
+
+
+def _tensor(dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object) -> torch.Tensor:
+    fits = isinstance(old, torch.Tensor) and (old.dtype, old.shape) == (dtype, shape)
+    tensor = old if isinstance(old, torch.Tensor) and fits else torch.empty(shape, dtype=dtype, device="cpu")
+    if data:
+        bytes_of(tensor).copy_(torch.frombuffer(bytearray(data), dtype=torch.uint8).view(*shape, -1))
+    return tensor
+
+
+def _map_items(value: Any, change: Callable[[Any, Any], Any]) -> Any:
+    if isinstance(value, dict):
+        return {key: change(key, item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        items = [change(position, item) for position, item in enumerate(value)]
+        return items if isinstance(value, list) else tuple(items)
+    return value

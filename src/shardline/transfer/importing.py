@@ -1,0 +1,110 @@
+"""Streams boxes into a new checkpoint. A worker would stage them all first, so this plays a whole host itself."""
+
+import asyncio
+import hashlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from shardline.errors import InvalidInputError, NotSavedError
+from shardline.format.records import Attempt, SaveId, Verdict
+from shardline.format.segments import Segment, spans_of
+from shardline.format.tables import pack_layout
+from shardline.limits import MIB, SEGMENT_BYTES
+from shardline.plan.boxes import VALUE
+from shardline.plan.layout import sizes_of
+from shardline.storage.writer import SegmentWriter, coding_buffers
+from shardline.wire.client import Leader
+from shardline.wire.coordinator_api import HostSave, Report, View
+from shardline.wire.solo import Solo
+from shardline.wire.tasks import in_thread, run_all
+from shardline.worker.staging import pack_plain
+from shardline.worker.state import Box, layout_of
+
+READ_BYTES = 4 * MIB
+_SEGMENTS_AT_ONCE = 3
+_DEADLINE_SECONDS = 7 * 24 * 3600.0
+
+
+class Incoming(NamedTuple):
+    box: Box
+    read: Callable[[], Iterable[bytes]]
+    """Its bytes in C order, a few at a time."""
+
+
+def incoming_value(name: str, value: object) -> Incoming:
+    data = pack_plain(name, value)
+    return Incoming(Box(name, VALUE, (), (), (), len(data)), lambda: [data])
+
+
+class Importer:
+    def __init__(self, boxes: Sequence[Incoming]) -> None:
+        layout, rows = layout_of([each.box for each in boxes], rank=0)
+        self._parts = list(zip([boxes[row] for row in rows], sizes_of(layout.boxes).tolist(), strict=True))
+        self._layout = pack_layout(layout)
+        self.size: int = sum(size for _, size in self._parts)
+
+    async def run(self, leader: Leader, run: str, step: int, advance: Callable[[int], object]) -> None:
+        """Return once the step is committed. Like any launch this fences the run's older ones. It retires nothing."""
+        solo, attempt = Solo(leader, run, read_only=False), Attempt(step, 0)
+        digest = hashlib.blake2b(self._layout, digest_size=16).digest()
+        save = HostSave(attempt, [0], _DEADLINE_SECONDS, latecomers=0, restores_done={0}, layout_digest=digest)
+
+        async def until(condition: Callable[[View], object]) -> View:
+            while True:
+                solo.news.layouts = dict.fromkeys(solo.unknown_layouts, self._layout)
+                view = await solo.exchange()
+                for reason in [view.fenced, *(each.reason for each in view.verdicts if each.status != "committed")]:
+                    if reason:
+                        raise NotSavedError(reason)
+                if condition(view):
+                    return view
+
+        async with solo.joined():
+            solo.news.saves = [save]
+            try:
+                upload = (await until(lambda view: view.upload)).upload
+                assert upload is not None
+                writer = SegmentWriter(leader.client, coding_buffers(), SaveId(run, upload.serial), solo.nodes)
+                segments = await solo.during(self._upload(writer, advance))
+                save.report = Report(upload, segments, samples=bytes(8 * len(self._parts)), keeper="")
+                await until(lambda view: view.verdicts)
+            except BaseException:
+                solo.news.refusals = [Verdict(attempt, "failed", "The import was given up.")]
+                raise
+
+    async def _upload(self, writer: SegmentWriter, advance: Callable[[int], object]) -> list[Segment]:
+        stream, turns = _cut(self._stream()), asyncio.Lock()
+
+        async def write(number: int) -> Segment:
+            async with turns:  # jobs begin in order, and so they read in order
+                data = await in_thread(next, stream)
+            segment = (await writer.write(spans_of(data), number)).segment
+            advance(len(data))
+            return segment
+
+        return await run_all(map(write, range(-(-self.size // SEGMENT_BYTES))), _SEGMENTS_AT_ONCE)
+
+    def _stream(self) -> Iterator[bytes]:
+        for incoming, size in self._parts:
+            for data in incoming.read():
+                size -= len(data)
+                yield data
+            if size:
+                raise InvalidInputError(f"The file has more or fewer bytes of {incoming.box.name!r} than its shape.")
+
+
+def _cut(stream: Iterable[bytes]) -> Iterator[memoryview]:
+    """Yield the same bytes in whole segments. The last comes only when the stream has ended without an error."""
+    segment, filled = np.empty(SEGMENT_BYTES, np.uint8).data, 0
+    for part in stream:
+        data = memoryview(part)
+        while data:
+            if filled == SEGMENT_BYTES:
+                yield segment
+                segment, filled = np.empty(SEGMENT_BYTES, np.uint8).data, 0
+            count = min(len(data), SEGMENT_BYTES - filled)
+            segment[filled : filled + count], data = data[:count], data[count:]
+            filled += count
+    yield segment[:filled]

@@ -1,0 +1,41 @@
+"""What a `Shard` can hold besides a NumPy array. With these, an adapter brings in another library's tensors."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Index = tuple[slice, ...] | tuple[NDArray[np.int64], ...]
+
+
+class Typed(NamedTuple):
+    """An array whose items are really of a type that NumPy need not know, such as bfloat16."""
+
+    array: NDArray[Any]
+    dtype: str
+
+
+class Transfer(NamedTuple):
+    """A part of a device's array, and where its bytes are on the host. Items' bytes count as a last axis of both."""
+
+    array: "DeviceArray"
+    part: Index
+    host: NDArray[np.uint8]
+
+
+class DeviceArray(ABC):
+    """An array that only its own library can copy."""
+
+    dtype: str
+    shape: tuple[int, ...]
+    itemsize: int
+
+    @staticmethod
+    @abstractmethod
+    def plan_reads(transfers: Sequence[Transfer]) -> Callable[[float], bool]:
+        """Return what copies to the host, on any thread. Given a deadline, it says whether it finished in time."""
+
+    @abstractmethod
+    def write(self, part: Index, host: NDArray[np.uint8]) -> None: ...

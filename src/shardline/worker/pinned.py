@@ -1,0 +1,36 @@
+"""A checkpoint that a launch has chosen, and that retention spares while it is read."""
+
+from functools import partial
+
+from shardline.format.records import Checkpoint
+from shardline.format.tables import pack_layout
+from shardline.plan.boxes import Tensor
+from shardline.wire import agent_api as api
+from shardline.worker.filling import Filling
+from shardline.worker.link import AgentLink
+
+
+class Pinned:
+    def __init__(self, checkpoint: Checkpoint, number: int, link: AgentLink, timeout: float) -> None:
+        self.checkpoint = checkpoint
+        self._number = number
+        self._link = link
+        self._timeout = timeout
+
+    def tensors(self, prefix: str = "") -> list[Tensor]:
+        """The tensors and plain values whose names begin so, in order of name."""
+        ask = partial(api.AskContents, serial=self.checkpoint.serial, prefix=prefix)
+        return self._link.ask_for(ask, api.Contents, self._timeout).tensors
+
+    def fill(self, filling: Filling) -> None:
+        layout, serial = pack_layout(filling.layout), self.checkpoint.serial
+        read = partial(api.Read, number=self._number, serial=serial, layout=layout, timeout=self._timeout)
+        for content, window in self._link.ask(read, self._timeout):
+            match content:
+                case api.Plan() if window:
+                    filling.begin(content, window)
+                case api.Fill():
+                    filling.copy(content)
+                case api.Filled():
+                    break
+        filling.finish()

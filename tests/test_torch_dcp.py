@@ -1,0 +1,116 @@
+"""The store's promises, through `dcp.save`, `dcp.async_save` and `dcp.load`. Resharding is in test_torch_sharded."""
+
+import os
+import secrets
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from harness import PATIENCE, Cluster
+from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlanner
+from torch.distributed.checkpoint.state_dict_loader import _load_state_dict
+from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
+from torch.distributed.tensor import Shard
+from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
+
+from shardline.torch import Checkpointer, StorageReader, StorageWriter
+
+
+def state_at(step: int) -> Any:
+    weight = spread(random_tensor(step, (50, 900)), mesh_of(-1), [Shard(0)])
+    return {"model": {"w": weight, "b": random_tensor(step, (3,))}, "groups": [{"betas": (0.9, step)}]}
+
+
+def assert_is_at(state: Any, step: int) -> None:
+    assert is_identical(state["model"]["w"].full_tensor(), random_tensor(step, (50, 900)))
+    assert is_identical(state["model"]["b"], random_tensor(step, (3,)))
+    assert state["groups"] == [{"betas": (0.9, step)}]
+
+
+def save_steps(store: str, run: str, way: str, steps: range) -> None:
+    for step in steps:
+        options: Any = {"storage_writer": StorageWriter(store, run, step, keep_last=2)}
+        if way in ("thread", "process"):
+            saving: Any = dcp.async_save(state_at(step), async_checkpointer_type=AsyncCheckpointerType(way), **options)
+            saving.result()
+        else:
+            planner = dcp.DefaultSavePlanner(enable_plan_caching=way == "cached plans")
+            dcp.save(state_at(step), planner=planner, use_collectives=way != "no collectives", **options)
+
+
+def load_steps(store: str, run: str) -> None:
+    for asked, step in [(None, 3), (2, 2)]:
+        dcp.load(state := state_at(0), storage_reader=(reader := StorageReader(store, run, asked)))
+        assert_is_at(state, step)
+        assert reader.step == step
+    with pytest.raises(dcp.CheckpointException, match="has no step 1; its latest is 3"):
+        dcp.load(state_at(0), storage_reader=StorageReader(store, run, 1))
+    with Checkpointer(store, run, read_only=True) as ckpt:
+        assert ckpt.restore(state := state_at(0)) == 3
+    assert_is_at(state, 3)
+
+
+@pytest.mark.parametrize("way", ["plain", "thread", "process", "cached plans", "no collectives"])
+def test_each_way_of_saving_commits_and_retires(healthy: Cluster, way: str) -> None:
+    run = secrets.token_hex(8)
+    on_ranks(healthy, 2, save_steps, run, way, range(1, 4))
+    assert healthy.steps(run) == [2, 3]
+    on_ranks(healthy, 3, load_steps, run)
+
+
+def load_around_a_commit(store: str, run: str) -> None:
+    class Interrupted(StorageReader):
+        def read_metadata(self) -> dcp.Metadata:
+            early = super().read_metadata() if dist.get_rank() == 0 else None
+            save_steps(store, run, "plain", range(2, 5))
+            return early or super().read_metadata()
+
+    save_steps(store, run, "plain", range(1, 2))
+    dcp.load(state := state_at(0), storage_reader=Interrupted(store, run))
+    assert_is_at(state, 4)
+
+
+def test_ranks_load_one_step_though_commits_land_between_their_looks(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, load_around_a_commit, secrets.token_hex(8))
+
+
+def fail_on_one_rank(store: str, run: str) -> None:
+    state = state_at(1) | ({"odd": Path()} if dist.get_rank() else {})
+    with pytest.raises(dcp.CheckpointException, match="'odd' cannot be saved"):
+        dcp.save(state, storage_writer=StorageWriter(store, run, 1))
+    save_steps(store, run, "plain", range(2, 3))
+    Checkpointer(store, run).close()
+    with pytest.raises(dcp.CheckpointException, match="fenced"):
+        dcp.save(state_at(3), storage_writer=StorageWriter(store, run, 3))
+
+
+def test_a_save_that_fails_or_is_fenced_raises_and_is_not_visible(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, fail_on_one_rank, run := secrets.token_hex(8))
+    assert healthy.steps(run) == [2]
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_one_process_loads_another_dtype_a_part_or_everything(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, save_steps, run := secrets.token_hex(8), "plain", range(1, 2))
+    state: Any = {"model": {"b": torch.zeros(3, dtype=torch.float64), "new": torch.zeros(1)}}
+    partial = dcp.DefaultLoadPlanner(allow_partial_load=True)
+    dcp.load(state, storage_reader=StorageReader(healthy.store, run), planner=partial)
+    assert is_identical(state["model"]["b"], random_tensor(1, (3,)).double())
+    _load_state_dict(state := {}, StorageReader(healthy.store, run), planner=_EmptyStateDictLoadPlanner(), no_dist=True)
+    assert sorted(state) == ["groups.0.betas", "model.b", "model.w"]
+    assert is_identical(state["model.w"], random_tensor(1, (50, 900)))
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_rot_beyond_repair_is_an_error(cluster: Cluster) -> None:
+    on_ranks(cluster, 2, save_steps, "run", "plain", range(1, 2))
+    for path in cluster.fragments("run"):
+        if (size := path.stat().st_size) > 10_000:
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), b"rot", size // 3)
+    reader = StorageReader(cluster.store, "run", timeout=PATIENCE)
+    with pytest.raises(dcp.CheckpointException, match="DataLossError"):
+        dcp.load({"model": {"w": torch.zeros(50, 900)}}, storage_reader=reader)

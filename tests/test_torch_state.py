@@ -1,0 +1,196 @@
+"""What `shardline.torch.Checkpointer` makes of a state, on one rank."""
+
+import io
+import secrets
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+import pytest
+import torch
+from harness import PATIENCE, Cluster
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from layouts import Case, cases
+from torch import nn
+from torch.distributed.tensor import Shard as Split
+from torch.distributed.tensor.placement_types import _StridedShard
+from torch_ranks import Remote, is_identical, random_tensor
+
+from shardline import InvalidInputError, Outcome, Shard
+from shardline.torch import Checkpointer, PerRank
+from shardline.torch.placements import place
+from shardline.torch.tensors import OnDevice
+
+DTYPES = [torch.bfloat16, torch.float8_e4m3fn, torch.float8_e5m2, torch.float64, torch.bool, torch.complex128]
+
+
+@pytest.fixture
+def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        yield ckpt
+
+
+def commit(ckpt: Checkpointer, state: Any, step: int = 1) -> None:
+    assert ckpt.save(step, state).wait(PATIENCE) == Outcome("committed")
+
+
+def trainer(seed: int, steps: int, optimizer: Callable[..., torch.optim.Optimizer] = torch.optim.AdamW) -> Any:
+    torch.manual_seed(seed)
+    model: Any = nn.Sequential(nn.Linear(6, 6), nn.BatchNorm1d(6), nn.Linear(6, 6), nn.Linear(6, 6))
+    model[2].weight = model[0].weight
+    model[3].requires_grad_(False)
+    state = {"model": model, "optimizer": optimizer(model.parameters(), lr=0.1 + seed)}
+    for _ in range(steps):
+        train(state)
+    return state
+
+
+def train(state: Any) -> None:
+    state["model"](random_tensor(0, (4, 6))).square().sum().backward()
+    state["optimizer"].step()
+    state["optimizer"].zero_grad()
+
+
+def assert_same_trainer(left: Any, right: Any) -> None:
+    mine, theirs = ([each["model"].state_dict(), each["optimizer"].state_dict()["state"]] for each in (left, right))
+    torch.testing.assert_close(mine, theirs, rtol=0, atol=0)
+    assert left["optimizer"].state_dict()["param_groups"] == right["optimizer"].state_dict()["param_groups"]
+
+
+@pytest.mark.parametrize("home", [torch.Tensor.detach, Remote], ids=["host", "device"])
+def test_tensors_of_any_type_and_strides(ckpt: Checkpointer, home: Any) -> None:
+    def tensors(seed: int) -> dict[str, torch.Tensor]:
+        shapes = {"scalar": (), "empty": (0, 3), "large": (300, 501)}
+        made = {
+            f"{name}-{dtype}": random_tensor(seed, shape, dtype) for name, shape in shapes.items() for dtype in DTYPES
+        }
+        return made | {"strided": random_tensor(seed, (40, 50, 60)).permute(2, 0, 1)[::2]}
+
+    saved, restored = tensors(1), {name: tensor.zero_() for name, tensor in tensors(2).items()}
+    commit(ckpt, {name: home(tensor) for name, tensor in saved.items()})
+    assert ckpt.restore({name: home(tensor) for name, tensor in restored.items()}) == 1
+    assert [name for name in saved if not is_identical(saved[name], restored[name])] == []
+
+
+@settings(max_examples=15)
+@given(cases(ranks_max=4))
+def test_any_layout_on_devices_restores_any_other(shared_cluster: Cluster, case: Case) -> None:
+    """Even ranks save from a device and odd ones from the host, so copies also pass only if both are sampled alike."""
+
+    def on_device(shard: Shard) -> Shard:
+        items = torch.from_numpy(shard.data[..., None].view(np.uint8))
+        data = OnDevice(Remote(items[..., 0]))
+        data.dtype, data.itemsize, data._bytes = str(shard.data.dtype), shard.data.itemsize, Remote(items)
+        return replace(shard, data=data)
+
+    def is_forwards(shard: Shard) -> bool:  # torch has no negative strides
+        return min(shard.data.strides, default=0) >= 0
+
+    def moved(state: dict[str, list[Shard]]) -> dict[str, list[Shard]]:
+        return {name: [on_device(each) if is_forwards(each) else each for each in state[name]] for name in state}
+
+    run = secrets.token_hex(8)
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in shared_cluster.env.items():
+            patch.setenv(name, value)
+        with shared_cluster.launch(run, len(case.writers)) as job:
+            outcome = job.save(1, lambda rank: case.writers[rank] if rank % 2 else moved(case.writers[rank]))
+        assert outcome == Outcome("committed")
+        with shared_cluster.launch(run, len(case.readers), read_only=True) as job:
+            job.each(lambda reader: reader.restore(moved(case.readers[reader.rank])))
+    case.assert_readers_are_filled()
+
+
+@given(st.integers(0, 40), st.lists(st.tuples(st.integers(1, 4), st.integers(1, 4)), min_size=1, max_size=3), st.data())
+def test_boxes_are_where_torch_puts_them(length: int, cuts: list[tuple[int, int]], data: st.DataObject) -> None:
+    placements: Any = [_StridedShard(0, split_factor=factor) if factor > 1 else Split(0) for _, factor in cuts]
+    counts = [count for count, _ in cuts]
+    coordinate = [data.draw(st.integers(0, count - 1)) for count in counts]
+    held = torch.arange(length)
+    for placement, count, position in zip(placements, counts, coordinate, strict=True):
+        held = placement._split_tensor(held, count, with_padding=False)[0][position]
+    boxes = place([length], placements, counts, coordinate).boxes
+    assert [first + at for (first,), (part,) in boxes for at in range(part.stop - part.start)] == held.tolist()
+
+
+def test_numpy_restores_what_torch_saved(healthy: Cluster, ckpt: Checkpointer) -> None:
+    saved = random_tensor(1, (5, 7), torch.bfloat16)
+    commit(ckpt, {"model": {"w": saved}, "epoch": 3})
+    state: Any = {"model.w": np.zeros((5, 7), ml_dtypes.bfloat16), "epoch": None}
+    with healthy.launch(ckpt.run, 1, read_only=True) as job:
+        job.ranks[0].restore(state)
+    assert (state["model.w"].astype(np.float32).tolist(), state["epoch"]) == (saved.float().tolist(), 3)
+
+
+def test_values_keep_their_types(ckpt: Checkpointer) -> None:
+    values = {
+        "betas": (0.9, 0.95),
+        7: {8: [1, (2,)]},
+        "of torch": [torch.Size([2, 3]), torch.int8, torch.device("cpu")],
+    }
+    hidden, rng = (random_tensor(1, (3,)), 5), torch.manual_seed(4).get_state()
+    commit(ckpt, {**values, "file": io.BytesIO(b"abc"), "hidden": hidden, "rng": PerRank({"cpu": rng})})
+    place_for_hidden = torch.zeros(3)
+    state: Any = {"betas": 0, 7: {8: []}, "of torch": [], "file": None, "hidden": (place_for_hidden, 0)}
+    ckpt.restore(state := state | {"rng": PerRank(None)})
+    assert repr({key: state[key] for key in values}) == repr(values)
+    assert (state["file"].read(), state["hidden"][1]) == (b"abc", 5)
+    assert is_identical(place_for_hidden, hidden[0])
+    assert is_identical(state["rng"].value["cpu"], rng)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [object(), nn.functional.relu, torch.empty(2, device="meta"), torch.eye(2).to_sparse(), PerRank([object()])],
+    ids=["object", "function", "meta", "sparse", "per rank"],
+)
+def test_what_cannot_be_stored_is_refused_by_name(ckpt: Checkpointer, value: object) -> None:
+    with pytest.raises(InvalidInputError, match=r"'outer\.inner'"):
+        ckpt.save(1, {"outer": {"inner": value}})
+    commit(ckpt, {"fine": 1}, step=2)
+
+
+@pytest.mark.parametrize(
+    "optimizer", [torch.optim.AdamW, torch.optim.Adafactor, lambda *given, lr: torch.optim.SGD(*given, lr, 0.9)]
+)
+def test_a_fresh_optimizer_gets_its_state_and_trains_on_alike(ckpt: Checkpointer, optimizer: Any) -> None:
+    old, new = trainer(0, 3, optimizer), trainer(1, 0, optimizer)
+    commit(ckpt, old)
+    assert ckpt.restore(new) == 1
+    assert_same_trainer(old, new)
+    for state in (old, new):
+        train(state)
+    assert_same_trainer(old, new)
+
+
+def test_a_fresh_optimizer_s_dict_is_refused_where_it_would_restore_nothing(ckpt: Checkpointer) -> None:
+    commit(ckpt, {"optimizer": trainer(0, 1)["optimizer"].state_dict()})
+    with pytest.raises(InvalidInputError, match=r"'optimizer\.state' is empty, so 'optimizer\.state\.0\.exp_avg'"):
+        ckpt.restore({"optimizer": trainer(1, 0)["optimizer"].state_dict()})
+
+
+def test_with_no_checkpoint_nothing_is_asked_of_the_state(ckpt: Checkpointer) -> None:
+    class Touchy:
+        def state_dict(self) -> None:
+            raise AssertionError("as `get_state_dict`, this would take an optimizer step")
+
+        load_state_dict = state_dict
+
+    assert ckpt.restore({"app": Touchy(), "loader": PerRank(Touchy())}) is None
+
+
+def test_the_optimizer_waits_for_an_overlapped_copy(ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch) -> None:
+    state, expected = trainer(0, 2), trainer(0, 2)
+    held = torch.futures.Future[None]()
+    ckpt._sideline.run(held.wait)  # the copy can begin only once somebody waits for it
+    waiting = ckpt.wait_staged
+    monkeypatch.setattr(ckpt, "wait_staged", lambda: (held.done() or held.set_result(None), waiting()))
+    ckpt.wait_before_step(state["optimizer"])
+    save = ckpt.save(1, state, overlap=True)
+    train(state)  # its forward pass changes the batch norm's buffers
+    assert save.wait(PATIENCE) == Outcome("committed")
+    ckpt.restore(restored := trainer(1, 0))
+    assert_same_trainer(restored, expected)

@@ -1,0 +1,161 @@
+"""`shardline import` and `shardline export`, against the real safetensors library and stock DCP."""
+
+import json
+import math
+import secrets
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from commands import argv, shardline, shardline_json
+from harness import PATIENCE, Cluster
+from hypothesis import given
+from hypothesis import strategies as st
+from safetensors.torch import load_file, save_file
+from torch.distributed.tensor import Shard
+from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
+
+from shardline import Outcome
+from shardline.limits import MIB
+from shardline.plan.boxes import Tensor
+from shardline.torch import Checkpointer, PerRank
+from shardline.transfer.exporting import cut_into_slabs
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+
+TENSORS = {
+    "model.embed": random_tensor(1, (9001, 1001)),
+    "model.norm": random_tensor(2, (7, 3), torch.bfloat16),
+    "model.scale": random_tensor(3, (1, 5), torch.float8_e4m3fn),
+    "optimizer.step": random_tensor(4, (), torch.int64),
+    "optimizer.none": random_tensor(5, (0, 4), torch.bool),
+}
+VALUES = {"betas": (0.9, 0.95)}
+
+
+def blank() -> dict[str, Any]:
+    return {name: torch.zeros_like(tensor) for name, tensor in TENSORS.items()}
+
+
+def assert_has(state: dict[str, Any], expected: dict[str, torch.Tensor] = TENSORS) -> None:
+    assert [name for name, tensor in expected.items() if not is_identical(state[name], tensor)] == []
+
+
+def sharded() -> dict[str, Any]:
+    mesh = mesh_of(-1)
+    return {
+        name: spread(each, mesh, [Shard(1)]) if "model" in name else each for name, each in TENSORS.items()
+    } | VALUES
+
+
+def save(store: str, run: str) -> None:
+    with Checkpointer(store, run) as ckpt:
+        assert ckpt.save(7, sharded() | {"seed": PerRank(dist.get_rank())}).wait(PATIENCE) == Outcome("committed")
+
+
+def save_folder(_: str, folder: Path) -> None:
+    dcp.save(sharded() | {"transposed": TENSORS["model.norm"].T}, checkpoint_id=folder)
+
+
+def restored(cluster: Cluster, run: str, state: dict[str, Any], step: int) -> dict[str, Any]:
+    with Checkpointer(cluster.store, run, host=cluster.host("host-0"), read_only=True) as ckpt:
+        assert ckpt.restore(state) == step
+    return state
+
+
+def load_by_index(folder: Path) -> dict[str, torch.Tensor]:
+    files = json.loads((folder / "model.safetensors.index.json").read_text())["weight_map"]
+    return {name: load_file(folder / file)[name] for name, file in files.items()}
+
+
+@given(st.lists(st.integers(0, 6), max_size=4), st.integers(2, 200))
+def test_slabs_are_small_and_lie_end_to_end(shape: list[int], most: int) -> None:
+    whole = np.arange(math.prod(shape)).reshape(shape)
+    slabs = list(cut_into_slabs(Tensor("w", "int16", tuple(shape)), 2, most))
+    parts = [whole[tuple(slice(at, at + size) for at, size in zip(s.offset, s.shape, strict=True))] for s in slabs]
+    assert np.concatenate([part.ravel() for part in parts]).tolist() == list(range(whole.size))
+    assert max(slab.size for slab in slabs) <= most
+
+
+def test_exports_load_with_safetensors_and_with_dcp(healthy: Cluster, tmp_path: Path) -> None:
+    on_ranks(healthy, 3, save, run := secrets.token_hex(8))
+    result = shardline_json(healthy, "export", run, tmp_path / "all", "--file-size", "1MB")
+    assert (result["step"], result["left_out"]) == (7, ["betas", "seed"])
+    assert len(list((tmp_path / "all").glob("*.safetensors"))) == 2
+    assert_has(load_by_index(tmp_path / "all"))
+
+    shardline(healthy, "export", run, tmp_path / "some", "--match", "model.[ns]*", "--strip-prefix", "model.")
+    assert sorted(load_by_index(tmp_path / "some")) == ["norm", "scale"]
+
+    shardline(healthy, "export", run, tmp_path / "dcp", "--format", "dcp")
+    dcp.load(state := blank() | {"betas": None, "seed": None}, checkpoint_id=tmp_path / "dcp")
+    assert_has(state)
+    assert (state["betas"], state["seed"]) == ((0.9, 0.95), [0, 1, 2])
+    assert "not empty" in shardline(healthy, "export", run, tmp_path / "dcp", exits=2)
+
+
+def test_a_dcp_folder_is_imported_only_if_trusted_and_intact(healthy: Cluster, tmp_path: Path) -> None:
+    on_ranks(healthy, 3, save_folder, tmp_path)
+    run = secrets.token_hex(8)
+    assert "--trust-pickle" in shardline(healthy, "import", tmp_path, run, exits=2)
+    shardline(healthy, "import", tmp_path, run, "--step", 9, "--trust-pickle")
+    state = restored(healthy, run, blank() | {"betas": None, "transposed": torch.zeros(3, 7, dtype=torch.bfloat16)}, 9)
+    assert_has(state, TENSORS | {"transposed": TENSORS["model.norm"].T})
+    assert state["betas"] == VALUES["betas"]
+
+    data = bytearray((file := tmp_path / "__1_0.distcp").read_bytes())
+    data[len(data) // 2] ^= 1
+    file.write_bytes(data)
+    assert "'model.embed' in __1_0.distcp is damaged" in shardline(
+        healthy, "import", tmp_path, run, "--trust-pickle", exits=2
+    )
+    assert healthy.steps(run) == [9]
+
+
+def test_safetensors_are_imported_and_retire_nothing(healthy: Cluster, tmp_path: Path) -> None:
+    run, names = secrets.token_hex(8), list(TENSORS)
+    for number, part in enumerate([names[:2], names[2:]]):
+        save_file({name: TENSORS[name] for name in part}, tmp_path / f"{number}.safetensors")
+    for step in range(1, 5):
+        shardline(healthy, "import", tmp_path, run, "--step", step, "--prefix", "app.")
+    assert_has(restored(healthy, run, {"app": blank()}, 4)["app"])
+
+    (file := tmp_path / "0.safetensors").write_bytes(file.read_bytes()[:-1])
+    assert "cut short" in shardline(healthy, "import", file, run, exits=2)
+    file.write_bytes(b"junk" * 9)
+    assert "not a safetensors file" in shardline(healthy, "import", file, run, exits=2)
+    assert healthy.steps(run) == [1, 2, 3, 4]
+
+
+PEAK = (
+    "import resource as r, subprocess as s, sys; s.check_call(sys.argv[1:]); print(r.getrusage(r.RUSAGE_CHILDREN)[2])"
+)
+
+
+def peak_bytes_of(cluster: Cluster, *words: object) -> int:
+    """By way of a small process, since a child's peak begins at its parent's size."""
+    done = subprocess.run([sys.executable, "-c", PEAK, *argv(cluster, *words)], capture_output=True, text=True)
+    assert done.returncode == 0 and " of 1.3 GB" in done.stderr, done.stderr
+    return 1024 * int(done.stdout.split()[-1])
+
+
+def test_a_tensor_streams_through_both_formats_in_less_memory_than_it_takes(cluster: Cluster, tmp_path: Path) -> None:
+    whole = {"w": torch.arange(320 * MIB, dtype=torch.int32)}
+    dcp.save(whole, checkpoint_id=tmp_path / "in")
+    peaks = [
+        peak_bytes_of(cluster, "import", tmp_path / "in", "first", "--trust-pickle"),
+        peak_bytes_of(cluster, "export", "first", tmp_path / "between"),
+        peak_bytes_of(cluster, "import", tmp_path / "between", "second"),
+        peak_bytes_of(cluster, "export", "second", tmp_path / "out", "--format", "dcp"),
+    ]
+    dcp.load(state := {"w": torch.empty_like(whole["w"])}, checkpoint_id=tmp_path / "out")
+    for path in [*tmp_path.glob("*/*.distcp"), *tmp_path.glob("*/*.safetensors")]:
+        path.unlink()
+    assert torch.equal(state["w"], whole["w"])
+    assert max(peaks) < 0.75 * whole["w"].nbytes, peaks
