@@ -153,6 +153,7 @@ class HostLaunch:
             restores=dict(worker.restore for worker in self.workers.values() if worker.restore),
             layouts={each.digest: each.layout for each in packings if each.digest in self._told.unknown_layouts},
             asks_who_is_absent=self._asks_who_is_absent,
+            host=self._services.host,
         )
 
     async def _keep_watching(self) -> None:

@@ -38,11 +38,11 @@ def claim_host(store: str, host: str, token: str) -> socket.socket:
 
 
 class Agent:
-    def __init__(self, store: str, token: str, peer_listener: socket.socket | None, is_warm: bool) -> None:
+    def __init__(self, store: str, token: str, peer_listener: socket.socket | None, is_warm: bool, host: str) -> None:
         self._token = token
         self._peer_listener = peer_listener
         peer_address = "{}:{}".format(*peer_listener.getsockname()) if peer_listener else ""
-        self._services = Services(store, token, peer_address, is_warm)
+        self._services = Services(store, token, peer_address, is_warm, host)
         self._batches = calls.Batches(self._services)
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = Background()

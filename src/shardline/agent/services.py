@@ -15,7 +15,8 @@ from shardline.wire.server import listen
 
 
 class Services:
-    def __init__(self, store: str, token: str, peer_address: str, is_warm: bool) -> None:
+    def __init__(self, store: str, token: str, peer_address: str, is_warm: bool, host: str = "") -> None:
+        self.host = host
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
         self.keeper_address = peer_address if is_warm else ""

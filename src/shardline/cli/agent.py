@@ -38,4 +38,4 @@ def agent(
             peer_listener = listen_for_peers(store, peer_ports)
         except UnavailableError as error:  # sharing only ever saves time
             typer.echo(f"This host will read everything from storage. {error}", err=True)
-    run_server(Agent(store, token, peer_listener, warm).run(listener, idle_seconds))
+    run_server(Agent(store, token, peer_listener, warm, host).run(listener, idle_seconds))

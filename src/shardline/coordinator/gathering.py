@@ -1,24 +1,31 @@
 """What the hosts have told of one attempt to save. Pure: the time is passed in."""
 
 import hashlib
-from collections.abc import Set
+from collections import defaultdict
+from collections.abc import Mapping, Set
 
 from shardline.format.records import Attempt, Verdict
 from shardline.plan.ranks import name_ranks
-from shardline.wire.coordinator_api import HostSave, Report, Upload
+from shardline.wire.coordinator_api import HostSave, Report, SlowHost, Upload
 
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
+_SLOW_HOSTS_MAX = 8
 
 
 class Gathering:
-    def __init__(self, attempt: Attempt, world_size: int, now: float, seconds_left: float) -> None:
+    def __init__(
+        self, attempt: Attempt, world_size: int, names: Mapping[int, str], now: float, seconds_left: float
+    ) -> None:
+        """`names` gives each rank's host, as far as that is known at any time."""
         self.attempt = attempt
+        self.began = self._opened = now
         self.deadline = now + seconds_left
         self.upload: Upload | None = None
         self.refusal: Verdict | None = None
         self.has_latecomers = False
         self._world_size = world_size
+        self._names = names
         self._late_until: float | None = now + _LATE_SECONDS
         self._staged: set[int] = set()
         self._restores_done: set[int] = set()
@@ -51,6 +58,9 @@ class Gathering:
         if save.report and digest in self._hosts:
             self._reports[digest] = save.report
 
+    def open(self, upload: Upload, now: float) -> None:
+        self.upload, self._opened = upload, now
+
     def expect_everyone(self) -> None:
         self._late_until = None
 
@@ -82,6 +92,21 @@ class Gathering:
         slow = self._unreported() if self.upload else self._staged - self._host_of.keys()
         waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""
         return Verdict(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)
+
+    def slowest_hosts(self, now: float) -> list[SlowHost]:
+        """Some of the hosts that the save is waiting for, with the ranks that it lacks of each."""
+        awaited = self._unreported() if self.upload else set(range(self._world_size)) - self._host_of.keys()
+        hosts: defaultdict[str, set[int]] = defaultdict(set)
+        for rank in sorted(awaited):
+            hosts[self._names.get(rank, "")].add(rank)
+
+        def describe(name: str, ranks: set[int]) -> SlowHost:
+            if self.upload:
+                return SlowHost(name, name_ranks(ranks), "uploading", now - self._opened)
+            doing = "copying" if ranks & self._staged else "no word yet"
+            return SlowHost(name, name_ranks(ranks - self._staged or ranks), doing, now - self.began)
+
+        return [describe(*host) for host in list(hosts.items())[:_SLOW_HOSTS_MAX]]
 
     def _unreported(self) -> set[int]:
         done = {digest for digest, report in self._reports.items() if report.upload == self.upload}

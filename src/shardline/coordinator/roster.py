@@ -8,13 +8,15 @@ from shardline.wire.coordinator_api import Member
 class Roster:
     def __init__(self) -> None:
         self.members: dict[int, Member] = {}
+        self.hosts: dict[int, str] = {}
+        """The name of each rank's host."""
         self.departed: set[int] = set()
         self.broken = ""
         """A mistake among the first to join. There is no telling whose, so it fails them all."""
         self.digest: int | None = None
         """Set once every rank is there. Nobody is dropped after that."""
 
-    def add(self, member: Member, launch: Launch) -> str:
+    def add(self, member: Member, launch: Launch, host: str) -> str:
         """Take in a member, or news of one. Return the reason if it does not belong."""
         holder = self.members.get(member.rank)
         is_holder = holder is not None and holder.nonce == member.nonce
@@ -26,7 +28,7 @@ class Roster:
             if self.digest is None and launch.roster is None:
                 self.broken = self.broken or problem
             return problem
-        self.members[member.rank] = member
+        self.members[member.rank], self.hosts[member.rank] = member, host
         if member.left:
             self.departed.add(member.rank)
         else:  # a worker that hangs up on a stuck agent looks gone until it has called again

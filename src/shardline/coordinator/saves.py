@@ -64,10 +64,9 @@ class Saves:
     def resume(self, launch: Launch) -> None:
         """Take over a save that an earlier leader opened. Its hosts will tell the rest."""
         if launch.open:
-            attempt = launch.open.attempt
-            gathering = Gathering(attempt, launch.world_size, time.monotonic(), launch.open.deadline_seconds)
-            gathering.expect_everyone()
-            self.gatherings[attempt] = gathering
+            self._gathering(
+                launch.open.attempt, launch, time.monotonic(), launch.open.deadline_seconds
+            ).expect_everyone()
 
     def hear(self, tell: Tell, launch: Launch) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
@@ -134,7 +133,7 @@ class Saves:
         serial = await self._ledger.update(self._launch.run, lambda run: rules.open_save(run, token, attempt, seconds))
         for superseded in [each.attempt for each in self.gatherings.values() if each.upload]:
             del self.gatherings[superseded]
-        gathering.upload = Upload(attempt, serial, plan_digest)
+        gathering.open(Upload(attempt, serial, plan_digest), time.monotonic())
 
     async def _commit(self, gathering: Gathering, reports: list[Report]) -> None:
         prepared, upload, token = self._prepared, gathering.upload, self._launch.token
@@ -177,7 +176,7 @@ class Saves:
 
     def _gathering(self, attempt: Attempt, launch: Launch, now: float, seconds_left: float) -> Gathering:
         if attempt not in self.gatherings:
-            self.gatherings[attempt] = Gathering(attempt, launch.world_size, now, seconds_left)
+            self.gatherings[attempt] = Gathering(attempt, launch.world_size, self._roster.hosts, now, seconds_left)
         return self.gatherings[attempt]
 
     def _remember(self, verdict: Verdict) -> None:

@@ -76,7 +76,9 @@ class Session:
         self._has_news.set()
         launch, fenced = self._launch, self._why_fenced()
         told = Told(self._view.session, launch.epoch if launch else tell.epoch)
-        misfits = {member.nonce: self._roster.add(member, launch) for member in tell.members} if launch else {}
+        misfits = (
+            {member.nonce: self._roster.add(member, launch, tell.host) for member in tell.members} if launch else {}
+        )
         for member in tell.members:
             if member.epoch or member.left:
                 continue

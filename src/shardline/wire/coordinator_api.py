@@ -62,6 +62,15 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     report: Report | None = None
 
 
+class SlowHost(msgspec.Struct):
+    """A host that a save in flight is waiting for."""
+
+    host: str
+    ranks: str
+    doing: str
+    seconds: float
+
+
 class Tell(Message):
     launch: LaunchId
     epoch: int
@@ -72,6 +81,8 @@ class Tell(Message):
     """The step asked for, by the restore's number."""
     layouts: dict[bytes, bytes] = {}
     asks_who_is_absent: bool = False
+    host: str = ""
+    """The agent's name, for people to read."""
 
 
 class Told(Message):
