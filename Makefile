@@ -6,7 +6,7 @@ SOURCES := pyproject.toml $(wildcard src/shardline/native/*.[ch])
 # Most tests run a store of a dozen processes, so each gets about three cores.
 JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
 
-.PHONY: demo test
+.PHONY: demo test wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -18,6 +18,14 @@ test: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 	$(BIN)/pytest --numprocesses $(JOBS)
+
+# The wheel is built from the sdist, and tried where the checkout cannot make up for a file that either lacks.
+wheel: | $(BIN)/pip
+	$(PIP) build
+	rm -rf build/package
+	$(BIN)/python -m build --quiet --outdir build/package
+	away=$$(mktemp -d) && trap 'rm -rf "$$away"' EXIT && unset PYTHONPATH && $(BIN)/python -m venv "$$away/.venv" \
+		&& cd "$$away" && $(PIP) "$(CURDIR)"/build/package/*.whl && $(BIN)/shardline demo
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is needed: set PYTHON.")'

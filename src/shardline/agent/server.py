@@ -48,11 +48,11 @@ class Agent:
         self._background = Background()
         self._last_busy = time.monotonic()
 
-    async def run(self, listener: socket.socket, idle_seconds: float) -> None:
+    async def run(self, listener: socket.socket, idle_seconds: float, stays: bool) -> None:
         self._background.spawn(accept_forever(listener, self._serve))
         if self._peer_listener:
             self._background.spawn(serve(self._peer_listener, self._token, GetBlocks | IsKept, self._serve_peer))
-        while self._launches or time.monotonic() - self._last_busy < idle_seconds:
+        while stays or self._launches or time.monotonic() - self._last_busy < idle_seconds:
             await asyncio.sleep(1)
             self._services.home.forget_idle()
             self._services.keeper.forget_spent(idle_seconds)

@@ -18,6 +18,9 @@ def agent(
     idle_seconds: Annotated[
         float, typer.Option(envvar="SHARDLINE_AGENT_IDLE_SECONDS", help="Exit after this long with no workers.")
     ] = 300,
+    stay: Annotated[
+        bool, typer.Option("--stay", help="For a service: when idle, let the last save go but do not exit.")
+    ] = False,
     peer_ports: Annotated[
         str,
         typer.Option(
@@ -38,4 +41,4 @@ def agent(
             peer_listener = listen_for_peers(store, peer_ports)
         except UnavailableError as error:  # sharing only ever saves time
             typer.echo(f"This host will read everything from storage. {error}", err=True)
-    run_server(Agent(store, token, peer_listener, warm, host).run(listener, idle_seconds))
+    run_server(Agent(store, token, peer_listener, warm, host).run(listener, idle_seconds, stay))

@@ -1,0 +1,32 @@
+# Agents that outlive the trainers' pods. Use an image with the trainers' release of Shardline, and first:
+#
+#     kubectl create secret generic shardline-job --from-env-file /etc/shardline/job.env
+#
+# A trainer's pod needs the four settings marked "same" too, or it starts an agent of its own, which dies with it.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: shardline-agent
+spec:
+  selector:
+    matchLabels: {app: shardline-agent}
+  updateStrategy:
+    type: OnDelete # replacing an agent fails the save that it is uploading
+  template:
+    metadata:
+      labels: {app: shardline-agent}
+    spec:
+      hostNetwork: true # same: it gives both the network namespace and the host name
+      dnsPolicy: ClusterFirstWithHostNet # same
+      securityContext:
+        runAsUser: 1000 # same
+      tolerations:
+        - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
+      containers:
+        - name: agent
+          image: registry.example.com/trainer:1
+          command: [shardline, agent, --stay]
+          envFrom: # same
+            - secretRef: {name: shardline-job}
+          resources:
+            requests: {cpu: "2", memory: 2Gi} # see "Sizing" in docs/deployment.md

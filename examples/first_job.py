@@ -1,0 +1,27 @@
+"""Tries a new store, with NumPy alone: restores and checks the last step, then saves the next.
+
+python first_job.py RANK WORLD_SIZE LAUNCH
+"""
+
+import os
+import sys
+
+import numpy as np
+
+from shardline import Checkpointer, Shard
+
+SIZE = 1 << 24
+
+rank, world_size, launch = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
+mine = np.arange(SIZE * rank // world_size, SIZE * (rank + 1) // world_size)
+weights = mine.copy()
+state = {"weights": Shard(weights, global_shape=(SIZE,), offset=(mine[0],))}
+
+store = os.environ["SHARDLINE_STORE"]
+with Checkpointer(store, "first", rank=rank, world_size=world_size, launch=launch, timeout=60) as ckpt:
+    step = ckpt.restore(state) or 0
+    if not np.array_equal(weights, mine + step):
+        sys.exit(f"Step {step} came back wrong.")
+    weights += 1
+    outcome = ckpt.save(step + 1, state).wait()
+    print(f"Began at step {step}. Step {step + 1}: {outcome.status}. {outcome.reason}")
