@@ -1,4 +1,4 @@
-"""The ranks of peers.py: one state of DTensors, the two libraries that save it, and one stopwatch for both."""
+"""The ranks of peers.py and pytorch.py: one state of DTensors, two libraries that save it, and one stopwatch."""
 
 import logging
 import os
@@ -6,7 +6,7 @@ import secrets
 import shutil
 import socket
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -44,15 +44,15 @@ Seconds = dict[str, list[float]]
 
 
 class State:
-    """The same memory as DTensors and as Shards. Only the weights have a replica on each data-parallel rank."""
+    """The same memory as DTensors and as Shards. The `replicated` kinds are alike on all data-parallel ranks."""
 
-    def __init__(self, mesh_shape: Mesh, rows: int) -> None:
+    def __init__(self, mesh_shape: Mesh, rows: int, replicated: Container[str] = ("weight",)) -> None:
         mesh, shape = dist.init_device_mesh("cpu", mesh_shape), (rows, COLUMNS)
         self.dtensors: dict[str, Any] = {}
         self.shards: dict[str, Shard] = {}
         for layer in range(LAYERS):
             for kind, dtype in DTYPES.items():
-                name, is_replicated = f"layer{layer}.{kind}", kind == "weight"
+                name, is_replicated = f"layer{layer}.{kind}", kind in replicated
                 placements = [dtensor.Replicate() if is_replicated else dtensor.Shard(0), dtensor.Shard(layer % 2)]
                 self.dtensors[name] = dtensor.zeros(shape, dtype=dtype, device_mesh=mesh, placements=placements)
                 array = self.dtensors[name].to_local().view(torch.uint8).numpy().view(f"u{dtype.itemsize}")
@@ -134,7 +134,7 @@ class Dcp:
     @contextmanager
     def join(self, state: State) -> Iterator[Client]:
         stager = BlockingAsyncStager(cache_staged_state_dict=True)
-        options = {"planner": dcp.DefaultSavePlanner(enable_plan_caching=True)}
+        options: dict[str, Any] = {"planner": dcp.DefaultSavePlanner(enable_plan_caching=True)}
 
         def prepare() -> None:
             if not self.blocking:  # a private call, because the public way pins memory and so needs an accelerator
@@ -152,7 +152,7 @@ class Dcp:
             if self.blocking:
                 dcp.save(state.dtensors, **options)
                 return lambda _: True
-            future = dcp.async_save(state.dtensors, **options)
+            future: Any = dcp.async_save(state.dtensors, **options)
             return lambda seconds: _is_done(future, seconds)
 
         def restore(step: int) -> None:
@@ -210,18 +210,18 @@ def time_saves(state: State, system: System, idle_saves: int) -> Seconds:
             if dist.get_rank() == 0:
                 os.sync()
                 time.sleep(SETTLE_SECONDS)
-            start = _start_together()
+            start = start_together()
             has_committed = client.save(step)
             returned, on_core = time.perf_counter(), time.thread_time()
             if step <= idle_saves:
                 while not has_committed(60):
                     pass
-                _record(seconds, stall=returned - start, commit=time.perf_counter() - start)
+                record(seconds, stall=returned - start, commit=time.perf_counter() - start)
             else:
                 while not has_committed(0):
                     sum(number * number for number in range(20_000))
                 on_core, end = time.thread_time() - on_core, time.perf_counter()
-                _record(seconds, slowdown=max(0, end - returned - on_core), busy_commit=end - start)
+                record(seconds, slowdown=max(0, end - returned - on_core), busy_commit=end - start)
     return seconds
 
 
@@ -232,12 +232,12 @@ def time_restores(state: State, systems: list[System], files: Path, step: int, r
         state.spoil(step)
         if dist.get_rank() == 0:
             system.make_cold()
-            _drop_page_cache(files)
-        launched = _start_together()
+            drop_page_cache(files)
+        launched = start_together()
         with system.join(state) as client:
-            start = _start_together()
+            start = start_together()
             client.restore(step)
-            _record(seconds, join=start - launched, restore=time.perf_counter() - start)
+            record(seconds, join=start - launched, restore=time.perf_counter() - start)
         state.check(step)
     return results
 
@@ -268,12 +268,12 @@ def _run_rank(
     dist.destroy_process_group()
 
 
-def _start_together() -> float:
+def start_together() -> float:
     dist.barrier()
     return time.perf_counter()
 
 
-def _record(seconds: Seconds, **mine: float) -> None:
+def record(seconds: Seconds, **mine: float) -> None:
     slowest = torch.tensor(list(mine.values()), dtype=torch.float64)
     dist.all_reduce(slowest, dist.ReduceOp.MAX)
     for name, value in zip(mine, slowest.tolist(), strict=True):
@@ -303,7 +303,7 @@ def _is_committed(save: Save, seconds: float) -> bool:
     return True
 
 
-def _drop_page_cache(folder: Path) -> None:
+def drop_page_cache(folder: Path) -> None:
     os.sync()  # dirty pages would stay
     for path in filter(Path.is_file, folder.rglob("*")):
         with suppress(FileNotFoundError), path.open("rb") as file:

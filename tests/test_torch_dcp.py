@@ -9,14 +9,15 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from harness import PATIENCE, Cluster
+from harness import PATIENCE, Cluster, on_every_rank
 from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlanner
 from torch.distributed.checkpoint.state_dict_loader import _load_state_dict
 from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
 from torch.distributed.tensor import Shard
 from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
-from shardline.torch import Checkpointer, StorageReader, StorageWriter
+import shardline
+from shardline.torch import Checkpointer, StorageReader, StorageWriter, launches
 
 
 def state_at(step: int) -> Any:
@@ -48,8 +49,9 @@ def load_steps(store: str, run: str) -> None:
         assert reader.step == step
     with pytest.raises(dcp.CheckpointException, match="has no step 1; its latest is 3"):
         dcp.load(state_at(0), storage_reader=StorageReader(store, run, 1))
+    state = state_at(0)
     with Checkpointer(store, run, read_only=True) as ckpt:
-        assert ckpt.restore(state := state_at(0)) == 3
+        assert ckpt.restore(state) == 3
     assert_is_at(state, 3)
 
 
@@ -59,6 +61,50 @@ def test_each_way_of_saving_commits_and_retires(healthy: Cluster, way: str) -> N
     on_ranks(healthy, 2, save_steps, run, way, range(1, 4))
     assert healthy.steps(run) == [2, 3]
     on_ranks(healthy, 3, load_steps, run)
+
+
+def save_in_every_way(store: str, run: str) -> None:
+    ways = ["cached plans", "process", "cached plans", "ours", "process", "plain", "ours", "no collectives", "thread"]
+    for step, way in enumerate(ways):
+        if way == "ours":
+            with Checkpointer(store, run) as ckpt:
+                assert ckpt.save(step, state_at(step)).wait(PATIENCE).status == "committed"
+        else:
+            save_steps(store, run, way, range(step, step + 1))
+    writer = StorageWriter(store, run, 9, keep_last=1)
+    for step in (2, 3):
+        dcp.save(state_at(step), storage_writer=writer)
+    dcp.load(state := state_at(0), storage_reader=StorageReader(store, run))
+    assert_is_at(state, 3)
+
+
+def test_a_job_that_changes_its_way_of_saving_does_not_fence_itself(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, save_in_every_way, run := secrets.token_hex(8))
+    assert healthy.steps(run) == [9]
+
+
+def test_ranks_may_be_threads_and_one_may_be_replaced(healthy: Cluster) -> None:
+    """Takes DCP's steps by hand, as it would over a process group of threads."""
+    run, host = launches.Run(healthy.store, secrets.token_hex(8)), healthy.host("host-0")
+
+    def save(step: int) -> str:
+        writers = [StorageWriter(*run, step, host=host, timeout=PATIENCE) for _ in range(2)]
+        planners = [dcp.DefaultSavePlanner() for _ in writers]
+        for rank in range(2):
+            planners[rank].set_up_planner({f"w{rank}": torch.ones(3)})
+            writers[rank].set_up_storage_writer(rank == 0, rank=rank)
+        plans = [writers[rank].prepare_local_plan(planners[rank].create_local_plan()) for rank in range(2)]
+        plans = writers[0].prepare_global_plan(plans)
+        on_every_rank(range(2), lambda rank: writers[rank].write_data(plans[rank], planners[rank]))
+        return str(plans[0].storage_data.launch)
+
+    try:
+        first, second = save(1), save(2)
+        launches._close(run, 1)
+        assert first == second != save(3)
+    finally:
+        launches.end(run)
+    assert healthy.steps(run.name) == [1, 2, 3]
 
 
 def load_around_a_commit(store: str, run: str) -> None:
@@ -82,9 +128,9 @@ def fail_on_one_rank(store: str, run: str) -> None:
     with pytest.raises(dcp.CheckpointException, match="'odd' cannot be saved"):
         dcp.save(state, storage_writer=StorageWriter(store, run, 1))
     save_steps(store, run, "plain", range(2, 3))
-    Checkpointer(store, run).close()
+    shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job").close()
     with pytest.raises(dcp.CheckpointException, match="fenced"):
-        dcp.save(state_at(3), storage_writer=StorageWriter(store, run, 3))
+        dcp.save(state_at(3), storage_writer=StorageWriter(store, run, 3, keep_last=2))
 
 
 def test_a_save_that_fails_or_is_fenced_raises_and_is_not_visible(healthy: Cluster) -> None:

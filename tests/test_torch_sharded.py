@@ -143,7 +143,7 @@ class App:
 
 
 def train_or_resume(store: str, run: str, mesh: Any, steps: int, is_wrapped: bool) -> list[Any]:
-    trainer = parallel_trainer(*mesh, steps)
+    trainer = parallel_trainer(mesh[0], mesh[1], steps)
     state = {"app": App(**trainer)} if is_wrapped else trainer
     with Checkpointer(store, run) as ckpt:
         assert ckpt.save(1, state).wait(PATIENCE) == Outcome("committed") if steps else ckpt.restore(state) == 1

@@ -2,8 +2,10 @@
 
 import io
 import secrets
+import threading
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import ml_dtypes
@@ -154,7 +156,7 @@ def test_what_cannot_be_stored_is_refused_by_name(ckpt: Checkpointer, value: obj
 
 
 @pytest.mark.parametrize(
-    "optimizer", [torch.optim.AdamW, torch.optim.Adafactor, lambda *given, lr: torch.optim.SGD(*given, lr, 0.9)]
+    "optimizer", [torch.optim.AdamW, torch.optim.Adafactor, partial(torch.optim.SGD, momentum=0.9)]
 )
 def test_a_fresh_optimizer_gets_its_state_and_trains_on_alike(ckpt: Checkpointer, optimizer: Any) -> None:
     old, new = trainer(0, 3, optimizer), trainer(1, 0, optimizer)
@@ -184,10 +186,17 @@ def test_with_no_checkpoint_nothing_is_asked_of_the_state(ckpt: Checkpointer) ->
 
 def test_the_optimizer_waits_for_an_overlapped_copy(ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch) -> None:
     state, expected = trainer(0, 2), trainer(0, 2)
-    held = torch.futures.Future[None]()
-    ckpt._sideline.run(held.wait)  # the copy can begin only once somebody waits for it
-    waiting = ckpt.wait_staged
-    monkeypatch.setattr(ckpt, "wait_staged", lambda: (held.done() or held.set_result(None), waiting()))
+    held = threading.Event()
+
+    def hold() -> None:  # the copy can begin only once somebody waits for it
+        held.wait(PATIENCE)
+
+    def let_go_and_wait() -> None:
+        held.set()
+        Checkpointer.wait_staged(ckpt)
+
+    ckpt._sideline.run(hold)
+    monkeypatch.setattr(ckpt, "wait_staged", let_go_and_wait)
     ckpt.wait_before_step(state["optimizer"])
     save = ckpt.save(1, state, overlap=True)
     train(state)  # its forward pass changes the batch norm's buffers

@@ -25,7 +25,7 @@ def on_ranks(cluster: Cluster, count: int, work: Callable[..., T], *arguments: o
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["shardline.torch", "torch.distributed.fsdp", "torch._dynamo"])
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(count, context) as pool:
-        common = count, Path(folder), dict(os.environ), work, (cluster.store, *arguments)
+        common: Any = count, Path(folder), dict(os.environ), work, (cluster.store, *arguments)
         return [each.result() for each in [pool.submit(_rank, rank, *common) for rank in range(count)]]
 
 
@@ -69,8 +69,8 @@ class Remote(torch.Tensor):
 
     def __new__(cls, hidden: torch.Tensor) -> "Remote":
         tensor = torch.Tensor._make_wrapper_subclass(cls, hidden.shape, hidden.stride(), dtype=hidden.dtype)
-        tensor.hidden = hidden  # type: ignore[attr-defined]
-        return tensor  # type: ignore[return-value]
+        tensor.hidden = hidden
+        return tensor
 
     @classmethod
     def __torch_dispatch__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]

@@ -8,6 +8,7 @@ import torch.distributed as dist
 from torch.utils.hooks import RemovableHandle
 
 from shardline import worker
+from shardline.torch import launches
 from shardline.torch.group import failing_together, identity
 from shardline.torch.relay import Relay
 from shardline.torch.tensors import Sharder
@@ -37,6 +38,8 @@ class Checkpointer(worker.Checkpointer):
             options = identity(process_group) | options
         elif dist.is_initialized():
             options = {"rank": dist.get_rank(process_group), "world_size": dist.get_world_size(process_group)} | options
+        if not options.get("read_only"):
+            launches.end(launches.Run(store, run))
         super().__init__(store, run, **options)
 
     def prepare(self, state: State) -> None:

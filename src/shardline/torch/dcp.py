@@ -3,11 +3,10 @@
 import io
 import os
 import secrets
-import threading
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import torch
 import torch.distributed as dist
@@ -20,7 +19,9 @@ from torch.futures import Future
 from shardline.errors import InvalidInputError, NotSavedError, PinExpiredError
 from shardline.format.records import SaveId, check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
+from shardline.torch import launches
 from shardline.torch.group import identity
+from shardline.torch.launches import Run, Seat
 from shardline.torch.tensors import Sharder, data_of, dtype_named
 from shardline.torch.values import from_plain, to_plain
 from shardline.wire import operator
@@ -36,56 +37,56 @@ Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
 _LISTING_SECONDS = 30.0
 
 
-class _Seat(NamedTuple):
-    """A rank's place in a launch. DCP's coordinator hands these out with the plans."""
-
-    rank: int
-    world_size: int
-    launch: str
-
-
-_launches: dict[tuple[str, str], tuple[_Seat, Checkpointer]] = {}
-"""By store and run. A job's saves share a launch, so that its staging memory is reused, and a newer job fences it."""
-_saving = threading.Lock()
-os.register_at_fork(after_in_child=_launches.clear)
-
-
 class StorageWriter(dcp.StorageWriter):
-    """Saves one step. `options` are those of `shardline.Checkpointer`, and count at a process's first save of a run.
+    """Saves one step. `options` are those of `shardline.Checkpointer`.
 
     The step is committed when `dcp.save` returns, and if it is skipped or fails, that raises.
     """
 
+    _last_dealt = ""
+    """The launch that is in the plans that DCP has cached."""
+
     def __init__(self, store: str, run: str, step: int, **options: Any) -> None:
         parse_store(store)
-        self._key = store, check_run_name(run)
-        self._step = step
+        self.step = step
+        self._run = Run(store, check_run_name(run))
         self._options = options
-        self._seat: _Seat | None = None
+        self._seat: Seat | None = None
+        self._has_coordinator = True
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
-        if not kwargs.get("use_collectives", True) and dist.is_initialized():  # then there is no coordinator
-            self._seat = _launches[self._key][0] if self._key in _launches else _Seat(**identity(None))
+        self._seat = launches.current_seat(self._run, kwargs.get("rank", 0), self._options)
+        self._has_coordinator = kwargs.get("use_collectives", True) or not dist.is_initialized()
+        if not self._has_coordinator and not self._seat:
+            self._seat = Seat(**identity(None))
 
     def prepare_local_plan(self, plan: dcp.SavePlan) -> dcp.SavePlan:
-        return plan
+        return replace(plan, storage_data=self._seat)
 
     def prepare_global_plan(self, plans: list[dcp.SavePlan]) -> list[dcp.SavePlan]:
-        seat = _launches[self._key][0] if self._key in _launches else None
-        return _seated(plans, seat.launch if seat and seat.world_size == len(plans) else secrets.token_hex(8))
+        """Go on with the launch if all ranks are still in it."""
+        if not self._has_coordinator:
+            return [replace(plan, storage_data=self._seat) for plan in plans]
+        if not all(plan.usable for plan in plans):
+            return _seated(plans, StorageWriter._last_dealt)
+        launch = self._seat.launch if self._seat else ""
+        if any(plan.storage_data != (rank, len(plans), launch) for rank, plan in enumerate(plans)):
+            launch = secrets.token_hex(8)
+        StorageWriter._last_dealt = launch
+        return _seated(plans, launch)
 
     def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
-        with _saving:
-            checkpointer = self._join(self._seat or plan.storage_data)
+        launch = launches.join(self._run, plan.storage_data, self._options)
+        with launch.turns:
             try:
                 state = _state_to_save(plan, planner)
             except BaseException as error:
-                checkpointer._decline(self._step, error)
+                launch.checkpointer._decline(self.step, error)
                 raise
-            save = checkpointer.save(self._step, state)
+            save = launch.checkpointer.save(self.step, state)
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
         if outcome.status != "committed":
-            raise NotSavedError(f"Step {self._step} is not saved ({outcome.status}). {outcome.reason}")
+            raise NotSavedError(f"Step {self.step} is not saved ({outcome.status}). {outcome.reason}")
         return _done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
 
     def finish(self, metadata: dcp.Metadata, results: list[list[WriteResult]]) -> None:
@@ -98,13 +99,15 @@ class StorageWriter(dcp.StorageWriter):
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
 
-    def _join(self, seat: _Seat) -> Checkpointer:
-        if self._key in _launches and _launches[self._key][0] != seat:
-            _launches.pop(self._key)[1].close()
-        if self._key not in _launches:
-            store, run = self._key
-            _launches[self._key] = seat, Checkpointer(store, run, **seat._asdict(), **self._options)
-        return _launches[self._key][1]
+    def __getstate__(self) -> tuple[dict[str, Any], int]:
+        """`async_save` is sending this to its background process. That and this one must not fence each other."""
+        if launches.ranks_in(self._run):
+            launches.end(self._run)
+        return vars(self), launches.eras[self._run]
+
+    def __setstate__(self, state: tuple[dict[str, Any], int]) -> None:
+        vars(self).update(state[0])
+        launches.eras[self._run] = state[1]
 
 
 class StorageReader(dcp.StorageReader):
@@ -135,7 +138,7 @@ class StorageReader(dcp.StorageReader):
         return _seated(plans, secrets.token_hex(8))
 
     def read_data(self, plan: dcp.LoadPlan, planner: dcp.LoadPlanner) -> Future[None]:
-        seat: _Seat = plan.storage_data
+        seat: Seat = plan.storage_data
         with Checkpointer(self._store, self._run, read_only=True, **seat._asdict(), **self._options) as checkpointer:
             _refuse_strided(planner)
             state: dict[str, Any] = defaultdict(list)
@@ -210,7 +213,7 @@ def _describe(tensor: Tensor) -> dcp.TensorStorageMetadata | dcp.BytesStorageMet
 
 
 def _seated(plans: list[Plan], launch: str) -> list[Plan]:
-    return [replace(plan, storage_data=_Seat(rank, len(plans), launch)) for rank, plan in enumerate(plans)]
+    return [replace(plan, storage_data=Seat(rank, len(plans), launch)) for rank, plan in enumerate(plans)]
 
 
 def _refuse(checkpoint_id: object) -> None:
