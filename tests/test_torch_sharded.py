@@ -188,8 +188,11 @@ def save_what_cannot_be(store: str, run: str) -> str:
         DTensor.from_local(torch.ones(4), mesh_of(2), [Partial()]),
         layouts()["strided"](WHOLES["even"]),
     )
+    with pytest.raises(dcp.CheckpointException, match="key:w has overlapping chunks"):
+        dcp.save({"w": strided}, storage_writer=StorageWriter(store, run, 0))
+    dcp.save({"w": WHOLES["even"]}, storage_writer=StorageWriter(store, run, 0))
     with pytest.raises(dcp.CheckpointException, match="strided shards of 'w'"):
-        dcp.save({"w": strided}, storage_writer=StorageWriter(store, run, 1))
+        dcp.load({"w": strided}, storage_reader=StorageReader(store, run))
     with Checkpointer(store, run) as ckpt:
         if ckpt.rank == 0:
             return ckpt.save(1, {"sum": torch.ones(4)}).wait(PATIENCE).reason

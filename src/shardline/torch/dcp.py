@@ -183,7 +183,6 @@ class StorageReader(dcp.StorageReader):
 
 
 def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
-    _refuse_strided(planner)
     state: dict[str, Any] = defaultdict(list)
     for item in plan.items:
         name = item.index.fqn
@@ -197,7 +196,7 @@ def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
 
 
 def _refuse_strided(planner: object) -> None:
-    """DCP plans one box for a rank's part of a DTensor, even where that part is several."""
+    """DCP plans one box for a rank's part of a DTensor, even where that part is several. Only a save notices."""
     sharder = Sharder()
     for name, value in getattr(planner, "state_dict", {}).items():
         if isinstance(value, DTensor) and (placing := sharder.placing(name, value)) and len(placing.boxes) > 1:

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import os
 import pickle
 import zipfile
 from collections.abc import Iterator, Sequence
@@ -12,7 +13,6 @@ from typing import Any
 import torch
 import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.planner import TensorWriteData, WriteItemType
-from torch.distributed.checkpoint.utils import _create_file_view
 
 from shardline.errors import InvalidInputError, NotFoundError
 from shardline.plan.boxes import PER_RANK, Tensor
@@ -40,12 +40,32 @@ def read_folder(folder: Path) -> list[Incoming]:
     return found
 
 
+class _Window(io.RawIOBase):
+    """A part of a file. DCP has such a class, but that seeks the wrong way from the end, where a zip's index is."""
+
+    def __init__(self, descriptor: int, start: int, length: int) -> None:
+        self._descriptor, self._start, self._length, self._position = descriptor, start, length, 0
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        self._position = offset + {os.SEEK_SET: 0, os.SEEK_CUR: self._position, os.SEEK_END: self._length}[whence]
+        return self._position
+
+    def readinto(self, buffer: Any, /) -> int:
+        room = memoryview(buffer)[: max(0, self._length - self._position)]
+        count = os.preadv(self._descriptor, [room], self._start + self._position)
+        self._position += count
+        return count
+
+
 @contextlib.contextmanager
 def _open(folder: Path, place: Any) -> Iterator[Any]:
     if place.transform_descriptors:
         raise InvalidInputError(f"{folder} was written with {place.transform_descriptors}, which cannot be imported.")
     with (folder / place.relative_path).open("rb") as file:
-        yield _create_file_view(file, place.offset, place.length)
+        yield _Window(file.fileno(), place.offset, place.length)
 
 
 def _read_chunk(folder: Path, place: Any, box: Box) -> Iterator[bytes]:

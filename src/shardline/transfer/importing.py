@@ -79,7 +79,9 @@ class Importer:
 
         async def write(number: int) -> Segment:
             async with turns:  # jobs begin in order, and so they read in order
-                data = await in_thread(next, stream)
+                data = await in_thread(lambda: next(stream, None))
+            if data is None:  # the job before this one has raised the stream's error
+                raise asyncio.CancelledError
             segment = (await writer.write(spans_of(data), number)).segment
             advance(len(data))
             return segment
