@@ -75,7 +75,9 @@ class Host:
         self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
         self.layouts = [layout_of(rank, world_size, writers) for rank in self.ranks]
         self.world_size = world_size
-        self.services = Services(store, token_from_environment(), f"host-{number}:1", is_warm=False)
+        self.services = Services(
+            store, token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}"
+        )
         self.launch = HostLaunch(launch, self.services)
         self.mailbox = Mailbox()
         self.link = cast(Link, self.mailbox)
@@ -90,7 +92,10 @@ class Host:
 
     async def save(self, step: int) -> None:
         for worker, layout in zip(self.workers, self.layouts, strict=True):
-            staged = api.Staged(Attempt(step, 0), layout, bytes(8 * TENSORS), time.monotonic() + PATIENCE, False, 0)
+            now = time.monotonic()
+            staged = api.Staged(
+                Attempt(step, 0), layout, bytes(8 * TENSORS), now + PATIENCE, False, 0, copied=(now, now)
+            )
             self.launch.stage(worker, Staging(self.link, staged, self.arena))
         for _ in self.workers:
             verdict = (await self._next(api.Decided)).verdict

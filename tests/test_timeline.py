@@ -1,9 +1,28 @@
 """Who a save waits for, and what `show` and `report` say of it afterwards."""
 
-from shardline.coordinator.gathering import Gathering
-from shardline.format.records import Attempt
-from shardline.wire.coordinator_api import HostSave, Report, SlowHost, Upload
+import html
+import re
+import subprocess
+import time
+from pathlib import Path
 
+import msgspec
+import numpy as np
+from commands import argv, shardline, shardline_json
+from harness import PATIENCE, Cluster, State, eventually, in_background, outcome_of, split, tensor_of
+from proxy import GET, PUT, before_nodes, holding
+
+from shardline.coordinator.chronicle import Chronicle, Diary
+from shardline.coordinator.gathering import Gathering
+from shardline.format import FORMAT_VERSION
+from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
+from shardline.format.records import Attempt
+from shardline.format.timeline import TALLY, Account, Doing, NodeLane, Span, Timeline, pack_timeline, unpack_timeline
+from shardline.report.page import draw_page
+from shardline.report.stragglers import Straggler, headline
+from shardline.wire.coordinator_api import HostSave, LaunchId, Occasion, Report, SlowHost, Upload
+
+NOT_FOUND = 1
 ATTEMPT = Attempt(1, 0)
 UPLOAD = Upload(ATTEMPT, 1, b"plan")
 
@@ -28,3 +47,146 @@ def test_a_save_in_flight_names_the_hosts_that_it_waits_for() -> None:
     gathering.add(told([4, 5], has_uploaded=True), 106)
     assert gathering.slowest_hosts(107) == [SlowHost("b", "ranks 2, 3", "uploading", 2)]
     assert len(Gathering(ATTEMPT, 99, {rank: str(rank) for rank in range(99)}, 0, 600).slowest_hosts(1)) == 8
+
+
+def account(
+    host: str, rank: int, clock: float, sent: float, uploaded: float | None, node_seconds: float = 1
+) -> Account:
+    """It copies from 0 to 1 and uploads from 2, on a clock that is ahead by `clock`."""
+    marks: list[tuple[Doing, float, float]] = [("copying", 0, 1), ("waiting", 1, 2), ("uploading", 2, uploaded or sent)]
+    spans = [Span(doing, clock + start, clock + end) for doing, start, end in marks]
+    tallies = np.array([(clock + 2, clock + (uploaded or sent), 100, 2, 2 * node_seconds, 0, 0)], TALLY).tobytes()
+    return Account(host, [rank], clock + sent, spans, uploaded is not None, 100, "n:1", tallies, 1)
+
+
+def test_hosts_whose_clocks_disagree_land_on_one_timeline() -> None:
+    chronicle = Chronicle("save", 7, 2, 50)
+    chronicle.add(account("a", 0, clock=9000, sent=3, uploaded=3), now=53)
+    chronicle.add(account("b", 1, clock=-40, sent=2, uploaded=None), now=52)
+    chronicle.add(account("b", 1, clock=-40, sent=6, uploaded=6, node_seconds=3), now=59)  # three seconds under way
+    timeline = unpack_timeline(pack_timeline(chronicle.timeline({"node": "n:1", "idle": "n:2"})))
+    assert [host.spans[-1] for host in timeline.hosts] == [Span("uploading", 2, 3), Span("uploading", 2, 6)]
+    assert timeline.nodes == [NodeLane("idle"), NodeLane("node", 2, 6, 200, 4, mean_seconds=2)]
+    assert headline(timeline).startswith("b (rank 1) took 4.0 s to upload")
+
+
+def test_nonsense_from_a_host_does_not_fail_a_commit() -> None:
+    chronicle = Chronicle("save", 7, 2, 50)
+    chronicle.add(account("a", 0, clock=np.nan, sent=3, uploaded=3, node_seconds=np.inf), now=53)
+    assert len(unpack_timeline(pack_timeline(chronicle.timeline({"node": "n:1"}))).hosts) == 1
+
+
+def test_the_diary_keeps_the_latest_of_few_occasions_and_runs() -> None:
+    def occasion(run: int, number: int) -> Occasion:
+        return Occasion(LaunchId(str(run), "launch"), "restore", 1, number)
+
+    diary = Diary()
+    for run in range(100):
+        for number in (1, 2, 3, 0):  # the last is a straggler's, from long ago
+            diary.keep(occasion(run, number), Chronicle("restore", 1, 1, now=number))
+    assert diary.last("99", "restore").began == 3
+    assert diary.find(occasion(99, 1)) is diary.find(occasion(0, 3)) is None
+
+
+def test_a_manifest_from_before_timelines_is_read() -> None:
+    index = Index(Root(1, [], [], []), [])
+    assert unpack_manifest(bytes([FORMAT_VERSION]) + msgspec.msgpack.encode([[], index, []])) == Manifest([], index)
+
+
+def test_a_page_of_many_hosts_names_few_and_trusts_no_name() -> None:
+    chronicle = Chronicle("save", 7, 300, 0)
+    for rank in range(300):
+        end = 9 if rank == 123 else 3
+        chronicle.add(account(f"<script>{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
+    page = draw_page("<script>", chronicle.timeline({"<script>": "n:1"}))
+    assert "<h1>&lt;script&gt;123 (rank 123) took 7.0 s" in page
+    assert page.count('<rect class="uploading"') > 300 > 4 * page.count("<text")
+    assert not re.search("<script|http|src=|href=|url\\(", page)
+
+
+def test_show_tells_how_each_tensor_is_cut(healthy: Cluster) -> None:
+    rows, wide = tensor_of(1, (1001, 6)), tensor_of(2, (3, 40))
+
+    def state(rank: int) -> State:
+        # So many chunks that they are listed in buckets, whose edges they straddle.
+        fine = [split(rows, 25 * rank + part, 100) for part in range(25)]
+        return {"a": {"rows": fine, "[wide]": split(wide, rank, 4, axis=1)}, "lr": 0.1, "none": np.zeros((0, 2))}
+
+    with healthy.launch("shown", 4) as job:
+        assert job.save(5, state).status == "committed"
+        job.commit(6)
+    shown = shardline_json(healthy, "show", "shown", "--step", 5)
+    assert (shown["step"], shown["world_size"], shown["segments"]) == (5, 4, {"4+2": 2})
+    assert sum(each["bytes"] for each in shown["tensors"]) == shown["bytes"]
+    assert {host["name"] for host in shown["timings"]["slowest_hosts"]} == {"host-0", "host-1"}
+    assert 0 < shown["timings"]["stall_seconds"] <= shown["timings"]["commit_seconds"]
+    text = shardline(healthy, "show", "shown", "--step", 5, "--match", "a.*")
+    assert re.search(r"a\.rows +int32 +\(1001, 6\) +24\.0 kB +100 of \(10-11, 6\)", text)
+    assert re.search(r"a\.\[wide\] .* 4 of \(3, 10\)", text)
+    assert "lr" not in text
+    assert "matches" in shardline(healthy, "show", "shown", "--match", "a.*", exits=NOT_FOUND)
+
+
+def can_draw(cluster: Cluster, folder: Path, *words: str) -> bool:
+    return subprocess.run(argv(cluster, "report", *words), cwd=folder, timeout=PATIENCE).returncode == 0
+
+
+def drawn(cluster: Cluster, folder: Path, run: str, *options: str) -> tuple[Timeline, list[Straggler]]:
+    result = shardline_json(cluster, "report", run, *options, "--out", folder / "page.html")
+    stragglers = msgspec.convert(result["stragglers"], list[Straggler])
+    assert all(html.escape(each.sentence) in (folder / "page.html").read_text() for each in stragglers)
+    return msgspec.convert(result["timeline"], Timeline), stragglers
+
+
+def test_a_late_host_is_named_even_by_the_next_leader(cluster: Cluster, tmp_path: Path) -> None:
+    with cluster.launch("run", 3, hosts=3) as job:
+        saves = job.begin(1, ranks=[0, 2])
+        time.sleep(4)
+        assert outcome_of(saves + job.begin(1, ranks=[1])).status == "committed"
+    cluster.restart(cluster.processes("coordinator")[0].name)
+    timeline, stragglers = drawn(cluster, tmp_path, "run", "--timeout", str(PATIENCE))
+    assert any(each.name == "host-1" and "called late" in each.sentence for each in stragglers), timeline
+    assert sum(host.bytes for host in timeline.hosts) == tensor_of(1).nbytes
+    assert sum(node.requests for node in timeline.nodes) >= 3 * 6
+    assert "no restore" in shardline(cluster, "report", "run", "--restore", exits=NOT_FOUND)
+    assert "only one" in shardline(cluster, "report", "run", "--restore", "--failed", exits=2)
+
+
+def test_a_node_that_does_not_answer_a_save_is_named(cluster: Cluster, tmp_path: Path) -> None:
+    nodes = before_nodes(cluster)
+    with cluster.launch("run", 2) as job, holding(nodes[2:3], PUT):
+        job.commit(1)
+    timeline, stragglers = drawn(cluster, tmp_path, "run")
+    assert (stragglers[0].name, timeline.nodes[2].bytes) == ("node-2", 0)
+    assert timeline.nodes[2].outrun == timeline.nodes[2].requests == 2
+
+
+def test_a_node_that_does_not_answer_a_restore_is_named(cluster: Cluster, tmp_path: Path) -> None:
+    nodes, whole = before_nodes(cluster), tensor_of(1)
+    with cluster.launch("run", 1) as job:
+        job.commit(1)
+    with cluster.launch("run", 1, read_only=True) as reader, holding(nodes, GET) as gets:
+        restoring = in_background(lambda: reader.restore_tensor(whole))
+        gets.wait()
+        holds = [node.hold for node in nodes if node.hold]
+        silent = next(number for number, hold in enumerate(holds) if hold.caught.is_set())
+        for hold in holds[:silent] + holds[silent + 1 :]:
+            hold.released.set()
+        assert restoring.result(PATIENCE)[0] == 1
+    eventually(lambda: can_draw(cluster, tmp_path, "run", "--restore"))
+    timeline, stragglers = drawn(cluster, tmp_path, "run", "--restore")
+    (host,) = timeline.hosts
+    assert (timeline.kind, timeline.step, host.bytes, host.is_finished) == ("restore", 1, whole.nbytes, True)
+    assert [span.doing for span in host.spans] == ["gathering", "planning", "fetching"]
+    assert (stragglers[0].name, timeline.nodes[silent].outrun) == (f"node-{silent}", 1)
+
+
+def test_a_failed_save_names_the_host_that_never_came(healthy: Cluster, tmp_path: Path) -> None:
+    with healthy.launch("lacking", 4, save_deadline=3) as job:
+        assert outcome_of(job.begin(1, ranks=[0, 1])).status == "failed"
+    eventually(lambda: can_draw(healthy, tmp_path, "lacking", "--failed"))
+    assert (tmp_path / "lacking-failed-save-1.html").exists()
+    timeline, stragglers = drawn(healthy, tmp_path, "lacking", "--failed")
+    assert [each.sentence for each in stragglers] == ["host-1 (ranks 2, 3) was not heard from."]
+    assert "deadline" in timeline.reason
+    assert timeline.hosts[0].spans[-1].doing == "waiting"

@@ -9,11 +9,12 @@ from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.link import Call
 from shardline.agent.restore import Delivery, Reader
 from shardline.agent.services import Services
+from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.wire.agent_api import Admitted, Contents, Resolve, Resolved
-from shardline.wire.coordinator_api import ListSteps, RestoreId, Steps
+from shardline.wire.coordinator_api import ListSteps, Occasion, Recount, RestoreId, Steps
 from shardline.wire.manifests import list_tensors
 from shardline.wire.tasks import Background, Pulse
 
@@ -121,11 +122,17 @@ class Batches:
         def is_nobody_coming() -> bool:
             return not any(worker.is_about_to_read(restore.number) for worker in launch.present())
 
-        readers = self._forming[restore]
+        readers, stopwatch = self._forming[restore], Stopwatch()
+        stopwatch.begin("gathering")
         await self._grown.until(lambda: len(readers) >= len(launch.present()), _BATCH_SECONDS)
         # A worker that has its step is on its way, however long it takes to describe a large state.
         give_up = time.monotonic() + _BATCH_SECONDS_MAX
         while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and time.monotonic() < give_up:
             for reader in readers:
                 reader.call.still_waiting(None)
-        await Delivery(self._services, restore, save, self._forming.pop(restore)).run()
+        ranks, pins = {reader.rank for reader in readers}, launch.view.pins if launch.view else []
+        await Delivery(self._services, restore, save, self._forming.pop(restore), stopwatch).run()
+        for pin in pins:
+            if pin.number == restore.number and pin.checkpoint:
+                occasion = Occasion(launch.id, "restore", pin.checkpoint.step, pin.number)
+                self._services.recount(Recount(occasion, stopwatch.account(self._services.host, ranks)))

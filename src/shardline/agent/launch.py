@@ -11,10 +11,23 @@ from shardline.agent.services import Services
 from shardline.agent.upload import PendingSave, Staging, Uploader
 from shardline.errors import ShardlineError
 from shardline.format.records import Attempt, Verdict
+from shardline.format.timeline import Account
 from shardline.limits import RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.wire.agent_api import Decided
-from shardline.wire.coordinator_api import LaunchId, Member, NodeSet, Tell, Told, Upload, View, Watch, Watched
+from shardline.wire.coordinator_api import (
+    LaunchId,
+    Member,
+    NodeSet,
+    Occasion,
+    Recount,
+    Tell,
+    Told,
+    Upload,
+    View,
+    Watch,
+    Watched,
+)
 from shardline.wire.messages import Failure
 from shardline.wire.tasks import Background, Pulse, cancel_all, wait_for_event
 
@@ -148,12 +161,17 @@ class HostLaunch:
             self.id,
             max([self._told.epoch, *(member.epoch for member in members)]),
             members,
-            saves=[save.describe() for save in self._saves.values()],
+            saves=[save.describe(self._account(save)) for save in self._saves.values()],
             refusals=self._refusals[self._refusals_told :],
             restores=dict(worker.restore for worker in self.workers.values() if worker.restore),
             layouts={each.digest: each.layout for each in packings if each.digest in self._told.unknown_layouts},
             asks_who_is_absent=self._asks_who_is_absent,
             host=self._services.host,
+        )
+
+    def _account(self, save: PendingSave) -> Account | None:
+        return save.account(
+            self._services.host, {each.member.rank for each in self.workers.values() if each.member.epoch}
         )
 
     async def _keep_watching(self) -> None:
@@ -205,7 +223,7 @@ class HostLaunch:
     def _start_upload(self, save: PendingSave, upload: Upload, packing: Packing) -> None:
         async def run(stagings: list[Staging]) -> None:
             try:
-                save.report = await self._uploader.upload(upload, packing, stagings)
+                save.report = await self._uploader.upload(upload, packing, stagings, save.stopwatch)
             except ShardlineError as error:
                 self._fail(save, f"The upload of {name_ranks(save.stagings)} failed. {error}")
             else:
@@ -234,6 +252,9 @@ class HostLaunch:
             await cancel_all(save.tasks)
             for staging in save.stagings.values():
                 staging.link.send(Decided(verdict))
+            if verdict.status == "failed" and (account := self._account(save)):
+                occasion = Occasion(self.id, "failed save", save.attempt.step, save.attempt.number)
+                self._services.recount(Recount(occasion, account))
 
         if self._saves.get(save.attempt) is save:
             del self._saves[save.attempt]

@@ -10,6 +10,7 @@ from typing import TypeVar
 from shardline.agent.link import Call
 from shardline.agent.services import Services
 from shardline.agent.source import Source, look_up
+from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
@@ -73,7 +74,10 @@ class Reader:
 class Delivery:
     """A worker that stops copying is left behind, lest it hold up the others. It starts over when it wakes."""
 
-    def __init__(self, services: Services, restore: RestoreId, save: SaveId, readers: list[Reader]) -> None:
+    def __init__(
+        self, services: Services, restore: RestoreId, save: SaveId, readers: list[Reader], stopwatch: Stopwatch
+    ) -> None:
+        self._stopwatch = stopwatch
         self._services = services
         self._restore = restore
         self._save = save
@@ -82,8 +86,12 @@ class Delivery:
         self._progress_told_at = time.monotonic()
 
     async def run(self) -> None:
+        self._stopwatch.begin("planning")
         try:
-            await self._deliver()
+            with self._services.reader.counting(self._save, self._stopwatch.tally):
+                await self._deliver()
+            if not all(reader.is_finished for reader in self._readers):  # or they have given up
+                self._stopwatch.finish()
             ending: Filled | Failure = Filled()
         except ShardlineError as error:
             ending = Failure.of(error)
@@ -99,6 +107,7 @@ class Delivery:
             return
         source = Source(self._services, self._save, wanted, min(reader.timeout for reader in self._readers))
         trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
+        self._stopwatch.begin("fetching")
         free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
 
         async def deliver(batch: list[Trip]) -> None:
@@ -109,6 +118,7 @@ class Delivery:
                     await self._persist(partial(source.fetch, trip, window.view[offset:]))
                     fill.extents.append(Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), offset))
                     offset += len(trip.wanted) * BLOCK_BYTES
+                    self._stopwatch.size += source.size_of(trip)
                     self._tell_progress()
             await self._hand_over(fill)
             free_offsets.append(slot)

@@ -5,13 +5,16 @@ import socket
 
 from shardline.agent.home import Home
 from shardline.agent.keeper import Keeper
-from shardline.errors import InvalidInputError, UnavailableError
+from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import coding_buffers
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client, Leader
 from shardline.wire.config import parse_address, parse_store
+from shardline.wire.coordinator_api import Recount
+from shardline.wire.messages import Done
 from shardline.wire.server import listen
+from shardline.wire.tasks import Background
 
 
 class Services:
@@ -27,6 +30,16 @@ class Services:
         self.traffic = AgentTraffic()
         self.home = Home(peer_address, self.client, self.reader, self.keeper, self.traffic)
         self.coding_buffers = coding_buffers()
+        self._background = Background()
+
+    def recount(self, recount: Recount) -> None:
+        """Nobody waits for this, and if it is lost a timeline lacks a host."""
+
+        async def send() -> None:
+            with contextlib.suppress(ShardlineError):
+                await self.leader.call(recount, Done)
+
+        self._background.spawn(send())
 
 
 def listen_for_peers(store: str, ports: str) -> socket.socket:

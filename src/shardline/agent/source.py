@@ -59,6 +59,9 @@ class Source:
         await self._locate(sorted({trip.segment for trip in trips}))
         return trips
 
+    def size_of(self, trip: Trip) -> int:
+        return self._placements[trip.segment].segment.plain_size(trip.wanted.tolist())
+
     async def fetch(self, trip: Trip, out: memoryview) -> None:
         """Put the trip's blocks in `out`, checked: at least the bytes of them that are wanted."""
         placement, blocks = self._placements[trip.segment], tuple(trip.wanted.tolist())

@@ -11,8 +11,10 @@ from shardline.agent.keeper import StagedSegment
 from shardline.agent.link import Link
 from shardline.agent.packing import Packing
 from shardline.agent.services import Services
+from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.records import Attempt, SaveId
+from shardline.format.timeline import Account
 from shardline.limits import RETRY_SECONDS
 from shardline.storage.writer import SEGMENTS_AT_ONCE, SegmentWriter
 from shardline.wire.agent_api import Staged
@@ -35,6 +37,7 @@ class PendingSave:
         self.uploading: tuple[Upload, Packing] | None = None
         self.tasks: list[asyncio.Task[None]] = []
         self.report: Report | None = None
+        self.stopwatch = Stopwatch()
         self.may_have_reported = False
         """Until then the save cannot commit, so this host may fail it without asking anyone."""
 
@@ -53,11 +56,19 @@ class PendingSave:
         self.packing = last if last is not None and is_same else Packing(list(self.stagings), layouts)
         return self.packing
 
-    def describe(self) -> HostSave:
+    def account(self, host: str, ranks: set[int]) -> Account | None:
+        """`ranks` are all those of the host, staged or not."""
+        copies = [staging.staged.copied for staging in self.stagings.values() if staging.staged.copied]
+        if not copies:
+            return None
+        self.stopwatch.note_copies(copies, are_all=ranks <= self.stagings.keys())
+        return self.stopwatch.account(host, ranks | self.stagings.keys())
+
+    def describe(self, account: Account | None) -> HostSave:
         late = sum(staging.staged.late for staging in self.stagings.values())
         restores = {staging.staged.restores_done for staging in self.stagings.values()}
         digest, seconds = None if self.packing is None else self.packing.digest, self.deadline - time.monotonic()
-        return HostSave(self.attempt, list(self.stagings), seconds, late, restores, digest, self.report)
+        return HostSave(self.attempt, list(self.stagings), seconds, late, restores, digest, self.report, account)
 
 
 class Uploader:
@@ -67,15 +78,18 @@ class Uploader:
         self._nodes = nodes
         self._last_share: tuple[GetShare, HostShare] | None = None
 
-    async def upload(self, upload: Upload, packing: Packing, stagings: list[Staging]) -> Report:
+    async def upload(self, upload: Upload, packing: Packing, stagings: list[Staging], stopwatch: Stopwatch) -> Report:
         share = await self._share(GetShare(self._launch, upload.plan_digest, packing.digest))
+        stopwatch.begin("uploading")
         uploads = np.unpackbits(np.frombuffer(share.uploads, np.uint8), count=len(packing)).astype(np.bool_)
         arenas, save = [staging.arena for staging in stagings], SaveId(self._launch.run, upload.serial)
         segments = packing.segments(arenas, uploads)
-        writer = SegmentWriter(self._services.client, self._services.coding_buffers, save, self._nodes)
+        writer = SegmentWriter(self._services.client, self._services.coding_buffers, save, self._nodes, stopwatch.tally)
         writes = (writer.write(spans, number) for number, spans in enumerate(segments, share.first_segment))
         written = zip(await run_all(writes, SEGMENTS_AT_ONCE), segments, strict=True)
         stored = {segment: StagedSegment(spans, checksums) for (segment, checksums), spans in written}
+        stopwatch.size = sum(segment.size for segment in stored)
+        stopwatch.finish()
         if keeper := self._services.keeper_address:
             self._services.keeper.keep(self._launch, save, arenas, stored)
         return Report(upload, list(stored), packing.samples([staging.staged.samples for staging in stagings]), keeper)

@@ -9,7 +9,21 @@ import typer
 
 from shardline.errors import InvalidInputError, ShardlineError
 
-_VERBS = ("up", "ls", "import", "export", "recover", "node", "coordinator", "agent", "etcd-member", "bench", "demo")
+_VERBS = (
+    "up",
+    "ls",
+    "show",
+    "report",
+    "import",
+    "export",
+    "recover",
+    "node",
+    "coordinator",
+    "agent",
+    "etcd-member",
+    "bench",
+    "demo",
+)
 
 
 def main() -> None:

@@ -4,6 +4,7 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Mapping, Set
 
+from shardline.coordinator.chronicle import Chronicle
 from shardline.format.records import Attempt, Verdict
 from shardline.plan.ranks import name_ranks
 from shardline.wire.coordinator_api import HostSave, Report, SlowHost, Upload
@@ -24,6 +25,7 @@ class Gathering:
         self.upload: Upload | None = None
         self.refusal: Verdict | None = None
         self.has_latecomers = False
+        self.chronicle = Chronicle("save", attempt.step, world_size, now)
         self._world_size = world_size
         self._names = names
         self._late_until: float | None = now + _LATE_SECONDS
@@ -36,6 +38,8 @@ class Gathering:
 
     def add(self, save: HostSave, now: float) -> None:
         self.deadline = min(self.deadline, now + save.seconds_left)
+        if save.account:
+            self.chronicle.add(save.account, now)
         self._staged.update(save.ranks)
         self.has_latecomers |= save.latecomers > 0
         self._restores_done |= save.restores_done

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import Counter
 from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
 
 from shardline.coordinator import rules
+from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.keepers import Keepers
@@ -18,7 +20,8 @@ from shardline.coordinator.repair import Repair
 from shardline.coordinator.session import Session
 from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.manifest import Manifest
-from shardline.format.records import SaveId, check_run_name
+from shardline.format.records import Attempt, SaveId, check_run_name
+from shardline.format.timeline import pack_timeline
 from shardline.wire import coordinator_api as api
 from shardline.wire.client import Client
 from shardline.wire.messages import Done, Message
@@ -36,6 +39,9 @@ Request = (
     | api.Locate
     | api.ListSteps
     | api.Find
+    | api.Recount
+    | api.Recall
+    | api.Describe
     | api.Announce
     | api.IsLeading
     | api.ListCheckpoints
@@ -119,6 +125,12 @@ class Reign:
             case api.GetPages(save, numbers):
                 index = (await self._manifest(save)).index
                 return api.Pages([index.pages[number] for number in numbers], None if numbers else index.root)
+            case api.Recount():
+                self._hear(request)
+                return Done()
+            case api.Describe(save):
+                manifest = await self._library.manifest(save)
+                return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
             case api.Locate(save, numbers):
                 segments = (await self._manifest(save)).segments
                 pairs = zip(numbers, await self._keepers.of(save, numbers), strict=True)
@@ -127,6 +139,9 @@ class Reign:
         match request:
             case api.ListSteps(run):
                 return api.Steps([checkpoint.step for checkpoint in self._ledger.run(run).checkpoints])
+            case api.Recall(run, kind):
+                chronicle = self._library.diary.last(run, kind)
+                return api.Recalled(pack_timeline(chronicle.timeline(self._ledger.store.nodes)))
             case api.Find(run, step):
                 return api.Found(rules.require_step(self._ledger.run(run), step))
             case api.ListCheckpoints():
@@ -134,6 +149,19 @@ class Reign:
                 kept = [(name, each) for name, run in sorted(self._ledger.runs.items()) for each in run.checkpoints]
                 return api.Checkpoints([await self._library.describe(name, each) for name, each in kept])
         return self._status()
+
+    def _hear(self, recount: api.Recount) -> None:
+        occasion, diary, now = recount.occasion, self._library.diary, time.monotonic()
+        launch = rules.find_launch(self._ledger.run(occasion.launch.run), occasion.launch.token)
+        session = self._sessions.get(occasion.launch)
+        if launch and occasion.kind == "restore":
+            chronicle = diary.find(occasion) or Chronicle("restore", occasion.step, launch.world_size, now)
+            chronicle.add(recount.account, now)
+            diary.keep(occasion, chronicle)
+        elif failure := diary.find(occasion):
+            failure.add(recount.account, now)
+        elif session and (gathering := session.saves.gatherings.get(Attempt(occasion.step, occasion.number))):
+            gathering.chronicle.add(recount.account, now)  # the host has failed the save, and we have yet to
 
     async def _manifest(self, save: SaveId) -> Manifest:
         manifest = await self._library.manifest(save)

@@ -19,9 +19,10 @@ from shardline.format.manifest import Index, Manifest, build_index
 from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdict
 from shardline.format.segments import Segment
 from shardline.format.tables import unpack_layout
+from shardline.format.timeline import pack_timeline
 from shardline.plan.boxes import Tensor
 from shardline.plan.save import Share, Twins, compare_copies, plan_save
-from shardline.wire.coordinator_api import GetShare, HostShare, LaunchId, Report, Tell, Upload
+from shardline.wire.coordinator_api import GetShare, HostShare, LaunchId, Occasion, Report, Tell, Upload
 from shardline.wire.tasks import in_thread
 
 log = logging.getLogger(__name__)
@@ -64,9 +65,8 @@ class Saves:
     def resume(self, launch: Launch) -> None:
         """Take over a save that an earlier leader opened. Its hosts will tell the rest."""
         if launch.open:
-            self._gathering(
-                launch.open.attempt, launch, time.monotonic(), launch.open.deadline_seconds
-            ).expect_everyone()
+            gathering = self._gathering(launch.open.attempt, launch, time.monotonic(), launch.open.deadline_seconds)
+            gathering.expect_everyone()
 
     def hear(self, tell: Tell, launch: Launch) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
@@ -152,7 +152,9 @@ class Saves:
         save = SaveId(self._launch.run, upload.serial)
         segments = [segment for report in reports for segment in report.segments]
         keepers = [(report.keeper, len(report.segments)) for report in reports]
-        manifest = await self._library.store(save, Manifest(segments, prepared.index, keepers))
+        timeline = gathering.chronicle.timeline(self._ledger.store.nodes)
+        packed = pack_timeline(timeline) if timeline.hosts else b""
+        manifest = await self._library.store(save, Manifest(segments, prepared.index, keepers, packed))
         await self._confirm(save, [*segments, *manifest])
         checkpoint = Checkpoint(save.serial, upload.attempt.step, launch.epoch, launch.world_size, sum(sizes), manifest)
         keep_last = self._roster.keep_last()
@@ -171,7 +173,10 @@ class Saves:
         # If a commit's own outcome was in doubt, the mandate has ended and this raises: nobody hears "failed".
         await self._ledger.update(self._launch.run, lambda run: rules.abort_save(run, self._launch.token, verdict))
         log.warning("Run %r aborted step %d: %s", self._launch.run, verdict.attempt.step, verdict.reason)
-        self.gatherings.pop(verdict.attempt, None)
+        if gathering := self.gatherings.pop(verdict.attempt, None):
+            occasion = Occasion(self._launch, "failed save", verdict.attempt.step, verdict.attempt.number)
+            gathering.chronicle.fail(verdict.reason, self._roster.hosts, time.monotonic())
+            self._library.diary.keep(occasion, gathering.chronicle)
         self._remember(verdict)
 
     def _gathering(self, attempt: Attempt, launch: Launch, now: float, seconds_left: float) -> Gathering:

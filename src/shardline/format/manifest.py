@@ -68,6 +68,8 @@ class Manifest(msgspec.Struct, array_like=True):
     index: Index
     keepers: list[tuple[str, int]] = []
     """For each host in turn: where it may still serve its segments from memory, and how many they are."""
+    timeline: bytes = b""
+    """Packed, so that readers pay nothing for it. Empty if no agent timed the save."""
 
 
 def build_index(tensors: Sequence[Tensor], chunks: Chunks) -> Index:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +13,7 @@ from shardline.format.records import SaveId
 from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, TRANSFER_SECONDS
 from shardline.storage.buffers import IDLE_SECONDS, Buffers, carve
+from shardline.storage.tally import Tally
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Placement
 from shardline.wire.messages import Done
@@ -32,7 +34,18 @@ class SegmentReader:
         self._client = client
         self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * FRAGMENT_BYTES_MAX, idle_seconds)
         self._shunned_until: dict[str, float] = {}
+        self._tallies: dict[SaveId, Tally] = {}
         self._background = Background()
+
+    @contextlib.contextmanager
+    def counting(self, save: SaveId, tally: Tally) -> Iterator[None]:
+        """Count all reads of this save meanwhile, those for peers too. If two count at once, the later gets them."""
+        self._tallies[save] = tally
+        try:
+            yield
+        finally:
+            if self._tallies.get(save) is tally:
+                del self._tallies[save]
 
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
         """Fill `out` with these blocks, and return their checksums.
@@ -42,7 +55,8 @@ class SegmentReader:
         segment, now = placement.segment, time.monotonic()
         holders = sorted(placement.holders, key=lambda holder: self._shunned_until.get(holder[1], 0) > now)
         async with self._buffers.borrow() as buffer:
-            fetch = _Fetch(self, self._client, save, segment, blocks, holders, buffer)
+            tally = self._tallies.get(save) or Tally()
+            fetch = _Fetch(self, self._client, tally, save, segment, blocks, holders, buffer)
             try:
                 for enough in range(segment.k, segment.width + 1):
                     if not await fetch.gather(enough):
@@ -80,6 +94,7 @@ class _Fetch:
         self,
         reader: SegmentReader,
         client: Client,
+        tally: Tally,
         save: SaveId,
         segment: Segment,
         blocks: Blocks,
@@ -92,6 +107,7 @@ class _Fetch:
         self.errors: list[ShardlineError] = []
         self._reader = reader
         self._client = client
+        self._tally = tally
         self._unheard: set[int] = set()
         self._untried = holders
         self._room = carve(buffer, segment.width, segment.records_size(blocks))
@@ -128,6 +144,7 @@ class _Fetch:
     async def close(self) -> set[str]:
         """End the requests, and return the nodes that were too slow or silent."""
         outrun = self._laggards & {self.sources[index] for index in self._pending}
+        self._tally.outrun(outrun)
         await cancel_all(self._pending.values())
         return outrun
 
@@ -150,7 +167,10 @@ class _Fetch:
 
         self._unheard.add(index)
         try:
-            await self._client.call(node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard)
+            with self._tally.request(node, len(room)):
+                await self._client.call(
+                    node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard
+                )
             self.records[index] = room
         except ShardlineError as error:
             self.errors.append(error)

@@ -16,6 +16,7 @@ from shardline.limits import TRANSFER_SECONDS
 from shardline.plan.boxes import Ints
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.placement import choose_code
+from shardline.storage.tally import Tally
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet
 from shardline.wire.messages import Done, Message, Queued
@@ -45,7 +46,10 @@ def coding_buffers() -> Buffers:
 class SegmentWriter:
     """Writes the segments of one save, and remembers which nodes have let it down."""
 
-    def __init__(self, client: Client, buffers: Buffers, save: SaveId, nodes: Callable[[], NodeSet]) -> None:
+    def __init__(
+        self, client: Client, buffers: Buffers, save: SaveId, nodes: Callable[[], NodeSet], tally: Tally | None = None
+    ) -> None:
+        self._tally = tally or Tally()
         self._client = client
         self._buffers = buffers
         self._save = save
@@ -102,6 +106,7 @@ class SegmentWriter:
             try:
                 await self._await_puts(puts, segment, durable_before=segment.width - len(missing))
                 missing -= {put.result() for put in puts if put.done()}
+                self._tally.outrun(node for put, node in puts.items() if not put.done())
             finally:
                 await cancel_all(puts)
         return len(missing) < segment.m
@@ -136,7 +141,10 @@ class SegmentWriter:
 
         request = PutFragment(fragment)
         try:
-            await self._client.call(node, request, Done, payload=data, silence_seconds=TRANSFER_SECONDS, on_heard=heard)
+            with self._tally.request(node, len(data)):
+                await self._client.call(
+                    node, request, Done, payload=data, silence_seconds=TRANSFER_SECONDS, on_heard=heard
+                )
         except ShardlineError as error:
             self._failed[node] = str(error)
             return None

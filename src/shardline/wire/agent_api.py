@@ -25,6 +25,8 @@ class Staged(Message):
     restores_done: int
     repeated: bool = False
     """An earlier agent was given it too, and may have reported it."""
+    copied: tuple[float, float] | None = None
+    """When `save` was called and when its copy was done, on the same clock."""
 
 
 class Refused(Message):

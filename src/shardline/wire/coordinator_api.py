@@ -9,6 +9,7 @@ import msgspec
 from shardline.format.manifest import Root
 from shardline.format.records import Attempt, Checkpoint, Pin, SaveId, Verdict
 from shardline.format.segments import Segment
+from shardline.format.timeline import Account, Kind
 from shardline.wire.messages import Failure, Message
 
 
@@ -60,6 +61,7 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     layout_digest: bytes | None = None
     """Given once every worker on the host has staged."""
     report: Report | None = None
+    account: Account | None = None
 
 
 class SlowHost(msgspec.Struct):
@@ -220,6 +222,44 @@ class Find(Message):
 
 class Found(Message):
     checkpoint: Checkpoint
+
+
+class Occasion(msgspec.Struct, frozen=True, array_like=True):
+    """A save or a restore."""
+
+    launch: LaunchId
+    kind: Kind
+    step: int
+    number: int
+    """Of the attempt, or of the restore."""
+
+
+class Recount(Message):
+    """A host's part in a restore or a failed save. Answered by `Done`, and never sent again."""
+
+    occasion: Occasion
+    account: Account
+
+
+class Recall(Message):
+    """The last restore or failed save of a run. Answered by `Recalled`."""
+
+    run: str
+    kind: Kind
+
+
+class Recalled(Message):
+    timeline: bytes
+
+
+class Describe(Message):
+    save: SaveId
+
+
+class Described(Message):
+    codes: dict[str, int]
+    """How many segments there are of each, such as "4+2"."""
+    timeline: bytes
 
 
 class Announce(Message):

@@ -42,6 +42,7 @@ _INT64 = range(-(1 << 63), 1 << 63)
 class _InFlight:
     attempt: Attempt
     save: Save
+    started: float
     deadline: float
     copier: threading.Lock = field(default_factory=threading.Lock)
     """Taken for good by whoever makes the copy, or calls it off."""
@@ -132,7 +133,7 @@ class Checkpointer:
         try:
             with self._lock:
                 attempt, is_late = self._attempts.begin(save.step)
-                flight = _InFlight(attempt, save, started + self._save_deadline)
+                flight = _InFlight(attempt, save, started, started + self._save_deadline)
                 self._in_flight = current = self._in_flight or flight
             if current is not flight:
                 return self._skip(save, attempt, current)
@@ -251,7 +252,8 @@ class Checkpointer:
             if (samples := copy.make(copy_deadline)) is None:
                 raise TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
             flight.is_handed_over = True
-            self._link.stage(msgspec.structs.replace(staged, samples=samples), copy.arena)
+            copied = flight.started, time.monotonic()
+            self._link.stage(msgspec.structs.replace(staged, samples=samples, copied=copied), copy.arena)
         except Exception as error:
             self._give_up(flight, f"On rank {self.rank}, the local copy failed: {error}.")
         finally:

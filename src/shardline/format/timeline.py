@@ -1,0 +1,86 @@
+"""Where the time of one save or restore went. Nothing that is stored or restored depends on any of this."""
+
+import zlib
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+
+Kind = Literal["save", "failed save", "restore"]
+Doing = Literal["gathering", "copying", "waiting", "planning", "uploading", "fetching"]
+"""`gathering` is the wait for a host's last worker, and `waiting` that for the other hosts and the plan."""
+
+NAME_LENGTH_MAX = 255
+NODES_MAX = 1024
+TALLY = np.dtype([(name, "<f8") for name in ("first", "last", "bytes", "requests", "seconds", "failed", "outrun")])
+
+
+class Span(msgspec.Struct, frozen=True, gc=False):
+    doing: Doing
+    start: float
+    end: float
+
+
+class Account(msgspec.Struct):
+    """What a host tells of its part. Times are on its own clock, and mean something only against `sent_at`."""
+
+    host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)]
+    ranks: Annotated[list[int], msgspec.Meta(min_length=1)]
+    sent_at: float
+    spans: Annotated[list[Span], msgspec.Meta(min_length=1, max_length=8)]
+    is_finished: bool
+    size: int
+    nodes: str
+    """Their addresses, a line each."""
+    tallies: Annotated[bytes, msgspec.Meta(max_length=NODES_MAX * TALLY.itemsize)]
+    """A `TALLY` for each of them. The leader would take too long over an object for every pair of host and node."""
+    longest_copy_seconds: float = 0
+
+    def __post_init__(self) -> None:
+        if len(self.tallies) != TALLY.itemsize * (self.nodes.count("\n") + bool(self.nodes)):
+            raise ValueError("there must be one tally for each node")
+
+
+class HostLane(msgspec.Struct, gc=False):
+    name: str
+    ranks: list[int]
+    spans: list[Span]
+    """Empty if nothing was heard of it."""
+    bytes: int
+    is_finished: bool
+
+
+class NodeLane(msgspec.Struct):
+    """As the hosts saw it, so its network counts as part of it."""
+
+    name: str
+    first: float = 0
+    last: float = 0
+    bytes: int = 0
+    requests: int = 0
+    mean_seconds: float = 0
+    failed: int = 0
+    outrun: int = 0
+    """Requests that were given up because other nodes had done the work."""
+
+
+class Timeline(msgspec.Struct):
+    """Times are seconds since the first host began."""
+
+    kind: Kind
+    step: int
+    seconds: float
+    """A save's timeline is part of its manifest, so it ends as the commit begins."""
+    longest_copy_seconds: float
+    hosts: list[HostLane]
+    nodes: list[NodeLane]
+    reason: str = ""
+    """Why a save failed."""
+
+
+def pack_timeline(timeline: Timeline) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(timeline), 1)
+
+
+def unpack_timeline(data: bytes) -> Timeline:
+    return msgspec.msgpack.decode(zlib.decompress(data), type=Timeline)

@@ -1,0 +1,114 @@
+"""Says who held up a save or a restore, if anyone did."""
+
+from collections.abc import Callable, Iterator
+from statistics import median_low
+from typing import Literal
+
+import msgspec
+from rich.filesize import decimal
+
+from shardline.format.timeline import HostLane, NodeLane, Timeline
+from shardline.plan.ranks import name_ranks
+
+_NOTABLE_SECONDS = 0.25
+_NOTABLE_FRACTION = 0.2
+_NODE_TIMES_TYPICAL = 3
+_NAMED_MAX = 3
+
+
+class Straggler(msgspec.Struct):
+    role: Literal["host", "node"]
+    name: str
+    seconds: float
+    """How far it was behind its typical fellow."""
+    sentence: str
+
+
+def find_stragglers(timeline: Timeline) -> list[Straggler]:
+    """The likeliest cause first. A bad node slows the hosts that use it, so a node comes before a host that is slow."""
+    groups = _unfinished_hosts(timeline), _bad_nodes(timeline), _slow_hosts(timeline)
+    return [each for group in groups for each in sorted(group, key=lambda each: -each.seconds)[:_NAMED_MAX]]
+
+
+def headline(timeline: Timeline) -> str:
+    return next((each.sentence for each in find_stragglers(timeline)), "No host or node stands out.")
+
+
+def slowest_hosts(timeline: Timeline, count: int) -> list[HostLane]:
+    """By the time that is their own: until they were ready, and their transfer. Waiting for the others is not."""
+
+    def slowness(host: HostLane) -> tuple[bool, float]:
+        return not host.is_finished, ready_at(host) + transfer_seconds(host) if host.spans else timeline.seconds
+
+    return sorted(timeline.hosts, key=slowness, reverse=True)[:count]
+
+
+def ready_at(host: HostLane) -> float:
+    """When it had its workers together, and for a save their copies."""
+    return next((span.start for span in host.spans if span.doing in ("waiting", "planning")), host.spans[-1].end)
+
+
+def transfer_seconds(host: HostLane) -> float:
+    return sum(span.end - span.start for span in host.spans if span.doing in ("uploading", "fetching"))
+
+
+def name_host(host: HostLane) -> str:
+    return f"{host.name or 'An unknown host'} ({name_ranks(host.ranks)})"
+
+
+def name_seconds(seconds: float) -> str:
+    return f"{seconds * 1000:.0f} ms" if seconds < 1 else f"{seconds:.1f} s"
+
+
+def _unfinished_hosts(timeline: Timeline) -> Iterator[Straggler]:
+    """A host that was only waiting is not to blame, nor is any one of them if none could finish a transfer."""
+    could_finish = any(host.is_finished for host in timeline.hosts)
+    for host in timeline.hosts:
+        if not host.spans:
+            yield Straggler("host", host.name, timeline.seconds, f"{name_host(host)} was not heard from.")
+        elif not host.is_finished and (last := host.spans[-1]) and (could_finish or last.doing == "gathering"):
+            seconds = last.end - last.start
+            what = "lacked a worker" if last.doing == "gathering" else "had not finished"
+            yield Straggler("host", host.name, seconds, f"{name_host(host)} {what} after {name_seconds(seconds)}.")
+
+
+def _slow_hosts(timeline: Timeline) -> Iterator[Straggler]:
+    hosts = [host for host in timeline.hosts if host.is_finished]
+    notable = max(_NOTABLE_SECONDS, _NOTABLE_FRACTION * timeline.seconds)
+
+    def behind(measure: Callable[[HostLane], float]) -> list[tuple[HostLane, float]]:
+        typical = median_low(list(map(measure, hosts)) or [0])
+        return [(host, measure(host) - typical) for host in hosts if measure(host) - typical > notable]
+
+    for host, seconds in behind(ready_at):
+        copy = sum(span.end - span.start for span in host.spans if span.doing == "copying")
+        why = f": its local copy took {name_seconds(copy)}" if copy > seconds / 2 else ": a worker called late"
+        sentence = f"{name_host(host)} was ready {name_seconds(seconds)} after the typical host{why}."
+        yield Straggler("host", host.name, seconds, sentence)
+    typical_size = decimal(median_low([host.bytes for host in hosts] or [0]))
+    for host, seconds in behind(transfer_seconds):
+        verb, took = "fetch" if timeline.kind == "restore" else "upload", transfer_seconds(host)
+        sentence = (
+            f"{name_host(host)} took {name_seconds(took)} to {verb} {decimal(host.bytes)}, "
+            f"against {name_seconds(took - seconds)} for {typical_size} on the typical host."
+        )
+        yield Straggler("host", host.name, seconds, sentence)
+
+
+def _bad_nodes(timeline: Timeline) -> Iterator[Straggler]:
+    typical = median_low([node.mean_seconds for node in timeline.nodes if node.requests > node.failed] or [0])
+    for node in timeline.nodes:
+        behind = max(node.mean_seconds - typical, 0)
+        is_slow = behind > _NOTABLE_SECONDS and node.mean_seconds > _NODE_TIMES_TYPICAL * typical
+        # Among thousands of requests on a busy network, a few are outrun on any node.
+        if is_slow or node.failed + node.outrun > _NOTABLE_FRACTION * node.requests:
+            yield Straggler("node", node.name, behind, _blame(node, typical if is_slow else None))
+
+
+def _blame(node: NodeLane, typical: float | None) -> str:
+    counts = (node.failed, "failed"), (node.outrun, "were given up")
+    lost = [f"{count} of its {node.requests} requests {what}" for count, what in counts if count]
+    if typical is None:
+        return f"Node {node.name}: {' and '.join(lost)}."
+    pace = f"took {name_seconds(node.mean_seconds)} a request, against {name_seconds(typical)} on the typical node"
+    return f"Node {node.name} {', and '.join([pace, *lost])}."
