@@ -104,6 +104,13 @@ def test_a_page_of_many_hosts_names_few_and_trusts_no_name() -> None:
     assert not re.search("<script|http|src=|href=|url\\(", page)
 
 
+def test_the_last_of_many_hosts_that_vary_is_no_straggler() -> None:
+    chronicle = Chronicle("save", 7, 256, 0)
+    for rank, end in enumerate(np.linspace(3, 9, 256).tolist()):
+        chronicle.add(account(f"host-{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
+    assert headline(chronicle.timeline({})) == "No host or node stands out."
+
+
 def test_show_tells_how_each_tensor_is_cut(healthy: Cluster) -> None:
     rows, wide = tensor_of(1, (1001, 6)), tensor_of(2, (3, 40))
 

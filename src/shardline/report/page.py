@@ -27,7 +27,8 @@ rect { fill: var(--colour); shape-rendering: crispEdges } i { background: var(--
 .gathering { --colour: #c9b8e8 } .copying { --colour: #e8a33d } .waiting { --colour: #d5dae1 }
 .planning { --colour: #8fd0c3 } .uploading, .fetching { --colour: #3f7fc4 } .serving { --colour: #9fb6cf }
 .band { --colour: transparent } .blamed .band, g:hover > .band { --colour: #fde4e1 }
-.blamed text { fill: #b3261e; font-weight: 600 } .blamed .serving { --colour: #d9675f }
+.blamed text { fill: #b3261e; font-weight: 600 }
+.blamed :is(.serving, .uploading, .fetching) { --colour: #d9675f }
 """
 
 
@@ -104,7 +105,7 @@ def _chart(lanes: list[_Lane], pitch: int, seconds: float) -> str:
         for doing, start, end in lane.bars:
             box = f'x="{x(start):.1f}" width="{max(x(end) - x(start), 1):.1f}"'
             parts.append(f'<rect class="{doing}" {box} y="{top + margin}" height="{pitch - 2 * margin}"/>')
-        if pitch == _LANE or lane.is_blamed:
+        if pitch == _LANE:
             label = lane.label if len(lane.label) <= _LABEL_LENGTH else lane.label[: _LABEL_LENGTH - 1] + "…"
             line = top + pitch / 2 + 4
             parts.append(f'<text x="{_LEFT - 8}" y="{line}" text-anchor="end">{escape(label)}</text>')

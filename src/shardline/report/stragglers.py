@@ -12,6 +12,7 @@ from shardline.plan.ranks import name_ranks
 
 _NOTABLE_SECONDS = 0.25
 _NOTABLE_FRACTION = 0.2
+_TIMES_SPREAD = 4
 _NODE_TIMES_TYPICAL = 3
 _NAMED_MAX = 3
 
@@ -77,8 +78,11 @@ def _slow_hosts(timeline: Timeline) -> Iterator[Straggler]:
     notable = max(_NOTABLE_SECONDS, _NOTABLE_FRACTION * timeline.seconds)
 
     def behind(measure: Callable[[HostLane], float]) -> list[tuple[HostLane, float]]:
-        typical = median_low(list(map(measure, hosts)) or [0])
-        return [(host, measure(host) - typical) for host in hosts if measure(host) - typical > notable]
+        # Among hundreds that vary, one is always last. It must also stand clear of how much the quick ones vary.
+        values = sorted(map(measure, hosts)) or [0]
+        typical = median_low(values)
+        margin = max(notable, _TIMES_SPREAD * (typical - values[(len(values) + 2) // 4]))
+        return [(host, measure(host) - typical) for host in hosts if measure(host) - typical > margin]
 
     for host, seconds in behind(ready_at):
         copy = sum(span.end - span.start for span in host.spans if span.doing == "copying")
@@ -88,10 +92,8 @@ def _slow_hosts(timeline: Timeline) -> Iterator[Straggler]:
     typical_size = decimal(median_low([host.bytes for host in hosts] or [0]))
     for host, seconds in behind(transfer_seconds):
         verb, took = "fetch" if timeline.kind == "restore" else "upload", transfer_seconds(host)
-        sentence = (
-            f"{name_host(host)} took {name_seconds(took)} to {verb} {decimal(host.bytes)}, "
-            f"against {name_seconds(took - seconds)} for {typical_size} on the typical host."
-        )
+        usual = name_seconds(took - seconds) + (f" for {typical_size}" if decimal(host.bytes) != typical_size else "")
+        sentence = f"{name_host(host)} took {name_seconds(took)} to {verb} {decimal(host.bytes)}; typical is {usual}."
         yield Straggler("host", host.name, seconds, sentence)
 
 
