@@ -12,7 +12,8 @@ demo: .venv/installed
 	$(BIN)/shardline demo
 
 test: .venv/installed-dev
-	.ci/get-etcd $(BIN)
+	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
+	.ci/get-program $(BIN) promtool prometheus
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy

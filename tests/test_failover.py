@@ -16,7 +16,8 @@ from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election import campaign
 from shardline.coordinator.reign import Reign, Settings
 from shardline.wire.client import Client
-from shardline.wire.coordinator_api import GetStatus, LaunchId, Tell
+from shardline.wire.coordinator_api import LaunchId, Tell
+from shardline.wire.operator_api import GetStatus
 
 COMMITTED = Outcome("committed")
 

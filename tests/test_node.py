@@ -18,9 +18,10 @@ from shardline.storage.reader import SegmentReader
 from shardline.wire import handshake, operator
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import GetStatus, Placement, Status
+from shardline.wire.coordinator_api import Placement
 from shardline.wire.messages import Done
 from shardline.wire.node_api import Fragment, GetRecords
+from shardline.wire.operator_api import GetStatus, Status
 from shardline.wire.server import reassuring, serve
 from shardline.wire.tasks import Background
 

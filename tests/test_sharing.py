@@ -18,8 +18,8 @@ from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SEGMENT_BYTES
 from shardline.plan.sharing import NO_LOT, Wants, plan_trips, share_out
 from shardline.wire import operator
-from shardline.wire.coordinator_api import NodeInfo
 from shardline.wire.local import agent_pid, agent_traffic
+from shardline.wire.operator_api import NodeInfo
 
 WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
 HOSTS = 8

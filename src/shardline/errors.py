@@ -21,6 +21,10 @@ class NotSavedError(ShardlineError):
     """A save was skipped or has failed, and its caller has no `Outcome` to learn that from."""
 
 
+class RefusedError(ShardlineError):
+    """Doing what the operator asks would break a promise."""
+
+
 class PinExpiredError(ShardlineError):
     """A restore outlived the pin on its checkpoint."""
 

@@ -5,6 +5,7 @@ import contextlib
 import os
 import socket
 import time
+from collections.abc import Iterator
 
 from shardline.agent import calls
 from shardline.agent.launch import HostLaunch, Worker
@@ -19,6 +20,7 @@ from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import LaunchId, RestoreId
 from shardline.wire.local import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
 from shardline.wire.messages import Done, Failure, Message
+from shardline.wire.metrics import Metric
 from shardline.wire.peer_api import GetBlocks, IsKept, Kept
 from shardline.wire.server import accept_forever, serve
 from shardline.wire.tasks import Background
@@ -58,6 +60,13 @@ class Agent:
             self._services.keeper.forget_spent(idle_seconds)
             self._services.client.close_unused()
         await self._background.close()
+
+    def metrics(self) -> Iterator[Metric]:
+        traffic, workers = self._services.traffic, sum(len(launch.present()) for launch in self._launches.values())
+        yield Metric("agent_workers", "Connected to this agent.", workers)
+        yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
+        yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
+        yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
 
     async def _serve_peer(self, request: GetBlocks | IsKept, connection: Connection) -> Message | None:
         if isinstance(request, IsKept):

@@ -7,13 +7,19 @@ import sys
 
 import typer
 
-from shardline.errors import InvalidInputError, ShardlineError
+from shardline import errors
+from shardline.errors import ShardlineError
 
 _VERBS = (
     "up",
+    "status",
     "ls",
     "show",
     "report",
+    "verify",
+    "rm",
+    "keep",
+    "drain",
     "import",
     "export",
     "recover",
@@ -24,19 +30,33 @@ _VERBS = (
     "bench",
     "demo",
 )
+_EXITS = (
+    (errors.InvalidInputError, 2, "bad input"),
+    (errors.UnavailableError, 3, "no answer"),
+    (errors.AuthenticationError, 4, "wrong token"),
+    (errors.NotFoundError, 5, "not found"),
+    (errors.RefusedError, 6, "refused"),
+    (errors.DataLossError, 7, "damage"),
+    (errors.CatalogLostError, 8, "catalog lost"),
+)
 
 
 def main() -> None:
     # NumPy would start a thread for each core in every server, for linear algebra that none of them does.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    app.callback(help="A checkpoint store for very long training runs.")(lambda: None)
+    exits = f"Exit codes: 0 done, 1 failed, {', '.join(f'{code} {meaning}' for _, code, meaning in _EXITS)}."
+    app.callback(help="A checkpoint store for very long training runs.", epilog=exits)(lambda: None)
     # A host starts its agent while a job waits, so load only the verb that is asked for.
     for verb in [verb for verb in _VERBS if verb in sys.argv[1:2]] or _VERBS:
         name = verb.replace("-", "_") + "_" * keyword.iskeyword(verb)
-        app.command(verb)(getattr(importlib.import_module(f"shardline.cli.{name}"), name))
+        app.command(verb, epilog=exits)(getattr(importlib.import_module(f"shardline.cli.{name}"), name))
     try:
         app(prog_name="shardline")
-    except ShardlineError as error:
+    except (ShardlineError, OSError) as error:
         print(f"shardline: {error}", file=sys.stderr)
-        sys.exit(2 if isinstance(error, InvalidInputError) else 1)
+        sys.exit(next((code for kind, code, _ in _EXITS if isinstance(error, kind)), 1))
+    except ModuleNotFoundError as error:
+        if error.name != "torch":
+            raise
+        sys.exit("shardline: This needs PyTorch. Install it with `pip install 'shardline[torch]'`.")

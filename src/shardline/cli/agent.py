@@ -1,5 +1,6 @@
 """`shardline agent`"""
 
+import logging
 import socket
 from typing import Annotated
 
@@ -7,7 +8,8 @@ import typer
 
 from shardline.agent.server import Agent, claim_host
 from shardline.agent.services import listen_for_peers
-from shardline.cli.options import Store, run_server
+from shardline.cli.options import Store
+from shardline.cli.serving import LogFormat, Logs, Metrics, begin_logging, run_server
 from shardline.errors import UnavailableError
 from shardline.wire.config import token_from_environment
 
@@ -32,13 +34,17 @@ def agent(
         bool,
         typer.Option(envvar="SHARDLINE_WARM", help="Keep the last save in memory, and serve it to the next launch."),
     ] = True,
+    metrics: Metrics = None,
+    log_format: Logs = LogFormat.TEXT,
 ) -> None:
     """Run a host's agent. Workers start one by themselves if there is none."""
+    begin_logging(log_format)
     token = token_from_environment()
     listener, peer_listener = claim_host(store, host, token), None
     if peer_ports != "off":
         try:
             peer_listener = listen_for_peers(store, peer_ports)
         except UnavailableError as error:  # sharing only ever saves time
-            typer.echo(f"This host will read everything from storage. {error}", err=True)
-    run_server(Agent(store, token, peer_listener, warm, host).run(listener, idle_seconds, stay))
+            logging.warning("This host will read everything from storage. %s", error)
+    role = Agent(store, token, peer_listener, warm, host)
+    run_server(lambda: role.run(listener, idle_seconds, stay), metrics, role.metrics)

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
-from shardline.cli.options import Advertise, Listen, advertised, run_server
+from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
 from shardline.coordinator.reign import Settings
 from shardline.coordinator.server import Coordinator
 from shardline.wire import server
@@ -20,10 +20,14 @@ def coordinator(
     nodes: Annotated[int, typer.Option(min=2, help="How many storage nodes a new store waits for.")] = 2,
     etcd: Annotated[str | None, typer.Option(help="etcd's client URLs, with commas. Needed for a standby.")] = None,
     pin_seconds: Annotated[float, typer.Option(min=1, help="How long a silent reader keeps its checkpoint.")] = 600,
+    metrics: Metrics = None,
+    log_format: Logs = LogFormat.TEXT,
 ) -> None:
     """Run a coordinator. Of several on one etcd, one leads and the others stand by."""
+    begin_logging(log_format)
     token, listener = token_from_environment(), server.listen(listen)
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog: Catalog = EtcdCatalog(etcd.split(",")) if etcd else SqliteCatalog(dir / "catalog.sqlite")
     settings = Settings(advertised(listen, advertise), nodes, pin_seconds)
-    run_server(Coordinator(catalog, settings).run(listener, token))
+    role = Coordinator(catalog, settings)
+    run_server(lambda: role.run(listener, token), metrics, role.metrics)

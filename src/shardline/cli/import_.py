@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 from rich.filesize import decimal
 
-from shardline.cli.options import Json, Run, Store, Timeout
+from shardline.cli.options import STEP_BOUNDS, Json, Run, Store, Timeout
 from shardline.cli.output import progress_bar, say
 from shardline.errors import InvalidInputError
 from shardline.transfer import safetensors
@@ -19,7 +19,7 @@ def import_(
     source: Annotated[Path, typer.Argument(exists=True, help="A DCP folder, or safetensors: file, index or folder.")],
     run: Run,
     store: Store,
-    step: Annotated[int, typer.Option(min=-(1 << 63), max=(1 << 63) - 1, help="The step to commit it as.")] = 0,
+    step: Annotated[int, typer.Option(help="The step to commit it as.", **STEP_BOUNDS)] = 0,
     prefix: Annotated[str, typer.Option(help="Goes before every name, such as 'model.'.")] = "",
     trust_pickle: Annotated[bool, typer.Option("--trust-pickle", help="Needed for a DCP folder.")] = False,
     json: Json = False,

@@ -5,10 +5,11 @@ from typing import Annotated
 
 import typer
 
-from shardline.cli.options import Advertise, Listen, Store, advertised, run_server
+from shardline.cli.options import Store
+from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
 from shardline.node.server import Node
 from shardline.wire import server
-from shardline.wire.config import token_from_environment
+from shardline.wire.config import parse_store, token_from_environment
 
 
 def node(
@@ -17,7 +18,12 @@ def node(
     listen: Listen = "127.0.0.1:7100",
     advertise: Advertise = None,
     name: Annotated[str | None, typer.Option(help="Must outlast the disk. By default, the node's address.")] = None,
+    metrics: Metrics = None,
+    log_format: Logs = LogFormat.TEXT,
 ) -> None:
     """Run a storage node. It joins the store by itself."""
+    begin_logging(log_format)
     token, address = token_from_environment(), advertised(listen, advertise)
-    run_server(Node(name or address, dir.absolute(), token).run(server.listen(listen), address, store))
+    parse_store(store)
+    role, listener = Node(name or address, dir.absolute(), token), server.listen(listen)
+    run_server(lambda: role.run(listener, address, store), metrics, role.metrics)

@@ -42,6 +42,7 @@ class NodeState:
     name: str
     address: str
     up: bool = False
+    is_draining: bool = False
     last_seen: float = field(default_factory=time.monotonic)
     inventory: Inventory | None = None
     holdings: dict[SaveId, Holding] = field(default_factory=dict)
@@ -49,6 +50,7 @@ class NodeState:
     takes_notes: bool = True
     surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
+    tasks: list[asyncio.Task[None]] = field(default_factory=list)
 
     @property
     def is_hesitant(self) -> bool:
@@ -66,24 +68,32 @@ class Fleet:
         self.store_id: str | None = None
         self._client = client
         self._background = background
-        self._notes: dict[str, Note] = {}
+        self.notes: dict[str, Note] = {}
+        self._dismissed: set[str] = set()
 
     def add(self, name: str, address: str) -> None:
         if name in self.nodes:
             self.nodes[name].address = address
-        else:
+        elif name not in self._dismissed:
             self.nodes[name] = node = NodeState(name, address)
-            self._background.spawn(self._keep_surveying(node))
-            self._background.spawn(self._keep_informed(node))
+            node.tasks = [self._background.spawn(job(node)) for job in (self._keep_surveying, self._keep_informed)]
+
+    def dismiss(self, name: str) -> None:
+        self._dismissed.add(name)
+        for task in self.nodes.pop(name).tasks if name in self.nodes else ():
+            task.cancel()
 
     def up(self) -> list[NodeState]:
         return [node for _, node in sorted(self.nodes.items()) if node.up]
 
+    def staying(self) -> list[NodeState]:
+        return [node for node in self.up() if not node.is_draining]
+
     def node_set(self, total: int) -> NodeSet:
-        return NodeSet(tuple(node.address for node in self.up()), total)
+        return NodeSet(tuple(node.address for node in self.staying()), total)
 
     def publish(self, note: Note) -> None:
-        self._notes[note.key] = note
+        self.notes[note.key] = note
         for node in self.nodes.values():
             node.has_news.set()
 
@@ -120,7 +130,7 @@ class Fleet:
         pending = set(surveys)
         while pending:
             _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
-            answered = [node for survey, node in surveys.items() if survey.done() and node.up]
+            answered = [node for job, node in surveys.items() if job.done() and node.up and node.name in self.nodes]
             if tolerance(answered, save, segments) >= 1:
                 return True
         return False
@@ -165,7 +175,7 @@ class Fleet:
             await wait_for_event(node.has_news, None)
             node.has_news.clear()
             # The store's note goes last: holding it says that an emptied node has caught up.
-            lacking = sorted((note for note in self._notes.values() if not node.holds(note)), key=_is_store_note)
+            lacking = sorted((note for note in self.notes.values() if not node.holds(note)), key=_is_store_note)
             if not lacking or not node.up:
                 continue
             try:

@@ -7,7 +7,7 @@ holds a newer note than the catalog therefore proves that the catalog was lost o
 import asyncio
 import logging
 import secrets
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable
 from statistics import multimode
 from typing import TypeVar
@@ -20,7 +20,7 @@ from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet, NodeState
 from shardline.errors import UnavailableError, VersionError
 from shardline.format import FORMAT_VERSION
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Store
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Status, Store
 from shardline.format.seals import seal, unseal
 from shardline.limits import CONTROL_SECONDS
 from shardline.wire.tasks import in_thread
@@ -42,10 +42,16 @@ def meets_every_witness(store: Store, heard: Collection[NodeState]) -> bool:
     return len(store.nodes.keys() - vouched) < WITNESSES_MIN or store.nodes.keys() <= {node.name for node in heard}
 
 
+def copy_of(record: T) -> T:
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))
+
+
 class Ledger:
     def __init__(self, mandate: Mandate, fleet: Fleet) -> None:
         self.store = Store()
         self.runs: dict[str, Run] = {}
+        self.outcomes = Counter[tuple[str, Status]]()
+        """Of this leader's saves, by run and status."""
         self._mandate = mandate
         self._fleet = fleet
         self._notes: dict[str, Note] = {}
@@ -88,21 +94,29 @@ class Ledger:
         await self.enrol(node for node in self._fleet.nodes.values() if node.up)
 
     async def enrol(self, nodes: Iterable[NodeState]) -> None:
+        def add(store: Store) -> None:
+            store.nodes |= {node.name: node.address for node in nodes if node.name not in store.drained}
+
+        await self.update_store(add, even_if_unchanged=True)
+
+    async def update_store(self, change: Callable[[Store], None], even_if_unchanged: bool = False) -> None:
         async with self._locks[STORE_KEY]:
-            store = Store(self.store.nodes | {node.name: node.address for node in nodes})
-            note = self._next_note(STORE_KEY, msgspec.msgpack.encode(store))
-            await self._record(note, is_commit=False)
+            change(store := copy_of(self.store))
+            if store != self.store or even_if_unchanged:
+                await self._record(self._next_note(STORE_KEY, msgspec.msgpack.encode(store)), is_commit=False)
 
     async def update(self, name: str, change: Callable[[Run], T]) -> T:
         """Apply one of the `rules` to a run, durably."""
         key = RUN_KEY_PREFIX + name
         async with self._locks[key]:
             before = self.run(name)
-            run = msgspec.msgpack.decode(msgspec.msgpack.encode(before), type=Run)
+            run = copy_of(before)
             result = change(run)
             if run != before:
                 note = self._next_note(key, msgspec.msgpack.encode(run), run.next_serial, rules.live_serials(run))
-                await self._record(note, is_commit=run.checkpoints != before.checkpoints)
+                await self._record(
+                    note, is_commit=(run.checkpoints, run.kept_steps) != (before.checkpoints, before.kept_steps)
+                )
             return result
 
     async def recover(self, notes: Collection[Note], heard: Collection[NodeState], force: bool) -> list[str]:
@@ -121,7 +135,8 @@ class Ledger:
             await self._write(note)
             self._show(note)
         if force:
-            self.store = Store({node.name: node.address for node in heard})
+            drained = self.store.drained
+            self.store = Store({node.name: node.address for node in heard if node.name not in drained}, [], drained)
             await self.begin_term()
         return sorted(note.key.removeprefix(RUN_KEY_PREFIX) for note in newer if note.key != STORE_KEY)
 
@@ -155,6 +170,10 @@ class Ledger:
             for name, address in self.store.nodes.items():
                 if name not in self._fleet.nodes:
                     self._fleet.add(name, address)
+            for name in self.store.drained:
+                self._fleet.dismiss(name)
+            for node in self._fleet.nodes.values():
+                node.is_draining = node.name in self.store.draining
         else:
             run = msgspec.msgpack.decode(note.body, type=Run)
             self.runs[run.name] = run

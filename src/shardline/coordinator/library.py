@@ -34,7 +34,7 @@ class Library:
         self._loading: defaultdict[SaveId, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def nodes(self) -> NodeSet:
-        return self._fleet.node_set(len(self._ledger.store.nodes))
+        return self._fleet.node_set(len(self._ledger.store.nodes) - len(self._ledger.store.draining))
 
     def checkpoints(self) -> Iterator[tuple[SaveId, Checkpoint]]:
         for run in list(self._ledger.runs.values()):
@@ -62,18 +62,20 @@ class Library:
             self._manifests.move_to_end(save)
             return self._manifests[save]
 
-    async def data_segments(self, save: SaveId) -> list[Segment]:
-        self._find(save)
-        return self._segments[save] if save in self._segments else (await self.manifest(save)).segments
+    async def segments(self, save: SaveId) -> list[Segment]:
+        """Those of the manifest, and those of the data."""
+        first = self._find(save).manifest
+        return [*first, *(self._segments[save] if save in self._segments else (await self.manifest(save)).segments)]
 
     async def describe(self, run: str, checkpoint: Checkpoint) -> CheckpointInfo:
         save = SaveId(run, checkpoint.serial)
         try:
-            segments = [*checkpoint.manifest, *await self.data_segments(save)]
+            segments = await self.segments(save)
             tolerates = tolerance(self._fleet.up(), save, segments)
         except ShardlineError:
             tolerates = -1
-        return CheckpointInfo(run, checkpoint.step, checkpoint.size, checkpoint.world_size, tolerates)
+        is_kept = checkpoint.step in self._ledger.run(run).kept_steps
+        return CheckpointInfo(run, checkpoint.step, checkpoint.size, checkpoint.world_size, tolerates, is_kept)
 
     def _find(self, save: SaveId) -> Checkpoint:
         checkpoint = rules.readable(self._ledger.run(save.run)).get(save.serial)

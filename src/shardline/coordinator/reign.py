@@ -5,17 +5,19 @@ import contextlib
 import logging
 import time
 from collections import Counter
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 from shardline.coordinator import rules
 from shardline.coordinator.chronicle import Chronicle
+from shardline.coordinator.drain import set_draining
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.keepers import Keepers
-from shardline.coordinator.ledger import Ledger
+from shardline.coordinator.ledger import Ledger, copy_of
 from shardline.coordinator.library import Library
+from shardline.coordinator.overview import Overview
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.session import Session
 from shardline.errors import CatalogLostError, UnavailableError
@@ -23,9 +25,11 @@ from shardline.format.manifest import Manifest
 from shardline.format.records import Attempt, SaveId, check_run_name
 from shardline.format.timeline import pack_timeline
 from shardline.wire import coordinator_api as api
+from shardline.wire import operator_api
 from shardline.wire.client import Client
 from shardline.wire.messages import Done, Message
-from shardline.wire.node_api import GetNotes, Notes, Traffic
+from shardline.wire.metrics import Metric
+from shardline.wire.node_api import GetNotes, Notes
 from shardline.wire.tasks import Background
 
 log = logging.getLogger(__name__)
@@ -45,8 +49,12 @@ Request = (
     | api.Announce
     | api.IsLeading
     | api.ListCheckpoints
-    | api.GetStatus
-    | api.Recover
+    | operator_api.GetStatus
+    | operator_api.Recover
+    | operator_api.Remove
+    | operator_api.Keep
+    | operator_api.Drain
+    | operator_api.LocateAll
 )
 
 _CUT_OFF_SECONDS = 5.0
@@ -74,6 +82,8 @@ class Reign:
         self._library = Library(client, self._ledger, self._fleet)
         self._keepers = Keepers(client, self._background)
         self._sessions: dict[api.LaunchId, Session] = {}
+        self._repair = Repair(client, self._ledger, self._fleet, self._library)
+        self._overview = Overview(self._ledger, self._fleet, self._repair, self._sessions)
         self._began = time.monotonic()
         self._is_loaded = self._is_serving = self._is_lost = False
         self._starting = asyncio.Lock()
@@ -95,10 +105,10 @@ class Reign:
         match request:
             case api.Announce(name, address):
                 self._fleet.add(name, address)
-                return Done()
+                return api.Announced(name in self._ledger.store.drained if self._is_serving else None)
             case api.IsLeading() if self._is_fit():
                 return Done()
-            case api.Recover(force):
+            case operator_api.Recover(force):
                 return await self._recover(force)
         if self._is_lost:
             await self._mandate.confirm()  # a deposed leader also finds the nodes ahead of it
@@ -109,6 +119,13 @@ class Reign:
         if not self._is_serving or not self._is_fit():
             raise UnavailableError(f"the leader is waiting for storage nodes, of which {len(self._fleet.up())} answer")
         return await self._serve(request)
+
+    def metrics(self) -> Iterator[Metric]:
+        yield Metric("serving", "Whether the leader serves, and does not wait for nodes.", self._is_serving)
+        yield Metric("catalog_lost", "Whether the store waits for `shardline recover`.", self._is_lost)
+        yield Metric("catalog_writes_total", "Transactions of this leader.", self._mandate.writes)
+        if self._is_serving:
+            yield from self._overview.metrics()
 
     async def _serve(self, request: Request) -> Message:
         match request:
@@ -148,7 +165,22 @@ class Reign:
                 await self._fleet.refresh()
                 kept = [(name, each) for name, run in sorted(self._ledger.runs.items()) for each in run.checkpoints]
                 return api.Checkpoints([await self._library.describe(name, each) for name, each in kept])
-        return self._status()
+            case operator_api.LocateAll(save):
+                return api.Placements(
+                    [self._fleet.placement(save, each) for each in await self._library.segments(save)]
+                )
+            case operator_api.Remove(run, serials, is_dry_run=True):
+                rules.remove_checkpoints(copy_of(self._ledger.run(run)), serials)
+            case operator_api.Remove(run, serials):
+                await self._ledger.update(run, lambda record: rules.remove_checkpoints(record, serials))
+                log.warning("An operator removed saves %s of run %r", serials, run)
+            case operator_api.Keep(run, step, is_kept):
+                await self._ledger.update(run, lambda record: rules.set_kept(record, step, is_kept))
+            case operator_api.Drain(node, is_draining):
+                await self._ledger.update_store(lambda store: set_draining(store, node, is_draining))
+            case _:
+                return self._overview.status(self._settings.address, self._mandate.writes)
+        return Done()
 
     def _hear(self, recount: api.Recount) -> None:
         occasion, diary, now = recount.occasion, self._library.diary, time.monotonic()
@@ -192,22 +224,22 @@ class Reign:
             for launch in run.launches:
                 if launch.open or launch.pins:  # these must end in time even if no host ever asks again
                     self._session(api.LaunchId(run.name, launch.token))
-        self._spawn_vital(Repair(self._client, self._ledger, self._fleet, self._library).run())
+        self._spawn_vital(self._repair.run())
         self._is_serving = True
         log.info("Leading, with %d of %d nodes up", len(self._fleet.up()), len(self._fleet.nodes))
 
-    async def _recover(self, force: bool) -> api.Recovered:
+    async def _recover(self, force: bool) -> operator_api.Recovered:
         await asyncio.sleep(self._began + 2 * _FIRST_SURVEYS_SECONDS - time.monotonic())  # for all nodes to announce
         async with self._starting:
             await self._mandate.confirm()
             if self._is_serving:
-                return api.Recovered([])
+                return operator_api.Recovered([])
             heard = self._fleet.up()
             replies = [await self._client.call(node.address, GetNotes(), Notes) for node in heard]
             runs = await self._ledger.recover([note for reply in replies for note in reply.notes], heard, force)
             log.warning("Recovered the catalog, with news of %d runs", len(runs))
             self._ended.set()  # the next reign checks the result against the nodes like any other
-            return api.Recovered(runs)
+            return operator_api.Recovered(runs)
 
     def _spawn_vital(self, job: Coroutine[Any, Any, None]) -> None:
         self._background.spawn(job).add_done_callback(lambda _: self._ended.set())
@@ -237,12 +269,3 @@ class Reign:
                 await session.run()
         finally:
             del self._sessions[launch]
-
-    def _status(self) -> api.Status:
-        nodes = []
-        for name, node in sorted(self._fleet.nodes.items()):
-            traffic, free = (node.inventory.traffic, node.inventory.free_bytes) if node.inventory else (Traffic(), 0)
-            is_up = node.up and name in self._ledger.store.nodes
-            counters = traffic.data_requests, traffic.bytes_in, traffic.bytes_out
-            nodes.append(api.NodeInfo(name, node.address, is_up, free, *counters))
-        return api.Status(self._settings.address, nodes, self._mandate.writes)

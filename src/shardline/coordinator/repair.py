@@ -1,6 +1,7 @@
 """Brings committed checkpoints back to full width. The nodes move the bytes; this decides which, and how fast."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections import defaultdict
@@ -8,7 +9,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from shardline.coordinator import rules
-from shardline.coordinator.fleet import Fleet, NodeState, intact_holders
+from shardline.coordinator.drain import release_drained
+from shardline.coordinator.fleet import Fleet, NodeState, intact_holders, tolerance
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.errors import ShardlineError
@@ -36,6 +38,13 @@ class Job(NamedTuple):
     fragment: Fragment
 
 
+class Health(NamedTuple):
+    tolerates: int
+    lacking: int
+    homeless: int
+    """Of the lacking fragments, those with no node to go to."""
+
+
 def assign(
     segment: Segment, held: Mapping[int, str], damaged: Mapping[int, str], nodes: Sequence[str]
 ) -> dict[int, str]:
@@ -59,6 +68,8 @@ def pause_after(size: int, seconds: float, is_store_busy: bool) -> float:
 
 class Repair:
     def __init__(self, client: Client, ledger: Ledger, fleet: Fleet, library: Library) -> None:
+        self.health: dict[SaveId, Health] = {}
+        self.rebuilt = 0
         self._client = client
         self._ledger = ledger
         self._fleet = fleet
@@ -76,6 +87,9 @@ class Repair:
                 for node, queue in jobs.items():  # a stuck node holds up only its own queue
                     if node not in self._working or self._working[node].done():
                         self._working[node] = group.create_task(self._work(node, queue))
+                if self._ledger.store.draining and not any(each.lacking for each in self.health.values()):
+                    with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
+                        await release_drained(self._ledger, self._fleet, self._library)
 
     async def _find_jobs(self) -> dict[str, list[Job]]:
         now, up = time.monotonic(), self._fleet.up()
@@ -84,23 +98,27 @@ class Repair:
         jobs: dict[str, list[Job]] = defaultdict(list)
         settled = {}
         for save, checkpoint in reversed(list(self._library.checkpoints())):
-            looks = [(each.address, each.up, save in each.holdings and each.holdings[save].stamp) for each in expected]
+            looks = [
+                (each.address, each.up, each.is_draining, save in each.holdings and each.holdings[save].stamp)
+                for each in expected
+            ]
             # A checkpoint is left alone for one round, while the surveys catch up with its commit.
             if save not in self._settled or self._settled[save] == looks:
                 settled[save] = self._settled.get(save)
                 continue
             segments, is_all = await self._segments_of(save, checkpoint)
             needs = list(_needs(save, segments, up, expected))
+            self.health[save] = _health(save, segments, up) if is_all else Health(-1, 1, 1)
             settled[save] = looks if is_all and not needs else None
             for node, job in needs:
                 if (job.fragment.segment.id, node) not in self._retry_at:
                     jobs[node].append(job)
-        self._settled = settled
+        self._settled, self.health = settled, {save: each for save, each in self.health.items() if save in settled}
         return jobs
 
     async def _segments_of(self, save: SaveId, checkpoint: Checkpoint) -> tuple[list[Segment], bool]:
         try:
-            return [*checkpoint.manifest, *await self._library.data_segments(save)], True
+            return await self._library.segments(save), True
         except ShardlineError:
             return list(checkpoint.manifest), False
 
@@ -116,6 +134,7 @@ class Repair:
             request = Rebuild(fragment, self._fleet.placement(fragment.save, fragment.segment).holders)
             try:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
+                self.rebuilt += 1
             except ShardlineError as error:
                 log.warning("%s could not rebuild a fragment of run %r: %s", node, fragment.save.run, error)
                 self._retry_at[fragment.segment.id, node] = time.monotonic() + _RETRY_SECONDS
@@ -132,14 +151,26 @@ def _may_return(node: NodeState, now: float) -> bool:
     return now - node.last_seen < _AWAY_SECONDS
 
 
+def _health(save: SaveId, segments: Sequence[Segment], up: Sequence[NodeState]) -> Health:
+    staying = [node for node in up if not node.is_draining]
+    holders = intact_holders(staying, save, segments)
+    lacking = sum(segment.width - len(holders[segment.id]) for segment in segments)
+    homeless = sum(max(segment.width - len(staying), 0) for segment in segments)
+    tolerates = tolerance(up, save, segments)
+    return Health(tolerates, lacking, homeless if tolerates >= 0 else lacking)
+
+
 def _needs(
     save: SaveId, segments: Sequence[Segment], up: Sequence[NodeState], expected: Sequence[NodeState]
 ) -> Iterator[tuple[str, Job]]:
-    reachable, hoped_for = intact_holders(up, save, segments), intact_holders(expected, save, segments)
-    addresses = [node.address for node in up]
+    """What a draining node holds can be read, but does not count as being in place."""
+    reachable = intact_holders(up, save, segments)
+    staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
+    in_place, hoped_for = intact_holders(staying, save, segments), intact_holders(awaited, save, segments)
+    addresses = [node.address for node in staying]
     for segment in segments:
         margin = len(reachable[segment.id]) - segment.k
-        held = (hoped_for if margin > 0 else reachable)[segment.id]
+        held = (hoped_for if margin > 0 else in_place)[segment.id]
         damaged = {
             index: node.address
             for node in up

@@ -1,5 +1,8 @@
 """Who the workers of a launch are. Pure, and rebuilt from what agents tell after a change of leader."""
 
+import math
+
+from shardline.coordinator.rules import Retention
 from shardline.format.records import Launch
 from shardline.plan.ranks import name_ranks
 from shardline.wire.coordinator_api import Member
@@ -51,9 +54,10 @@ class Roster:
         everyone = self.members.values()
         return len(everyone) == launch.world_size and all(each.left or each.restores_done > number for each in everyone)
 
-    def keep_last(self) -> int:
+    def retention(self) -> Retention:
         """If the ranks disagree, err on the side of keeping."""
-        return max(member.keep_last for member in self.members.values())
+        everyone = self.members.values()
+        return Retention(max(each.keep_last for each in everyone), math.gcd(*(each.keep_every for each in everyone)))
 
 
 def _misfit(member: Member, launch: Launch, is_taken: bool) -> str:

@@ -7,13 +7,22 @@ A save's bytes live exactly as long as its serial is in `live_serials`, and seri
 """
 
 from collections.abc import Collection
+from typing import NamedTuple
 
-from shardline.errors import LaunchError, NotFoundError
+from shardline.errors import LaunchError, NotFoundError, RefusedError
 from shardline.format.records import Attempt, Checkpoint, Launch, OpenSave, Pin, Run, Verdict
 
 _LAUNCHES_KEPT = 64
 _FAILURES_KEPT = 8
 _PINS_MAX = 64
+_KEPT_STEPS_MAX = 1000
+"""Each is part of its run's record, and etcd takes 1.5 MiB at most."""
+
+
+class Retention(NamedTuple):
+    last: int
+    every: int
+    """Steps that are multiples of it are kept, also under later launches that do not ask for that. 0 for none."""
 
 
 def find_launch(run: Run, token: str) -> Launch | None:
@@ -74,14 +83,40 @@ def open_save(run: Run, token: str, attempt: Attempt, deadline_seconds: float) -
     return launch.open.serial
 
 
-def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[str, ...], keep_last: int) -> None:
+def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[str, ...], retention: Retention) -> None:
     launch = _unfenced(run, token)
     if launch.open is None or launch.open.serial != checkpoint.serial:
         raise LaunchError("The save was aborted before it could commit.")
+    if retention.every and checkpoint.step % retention.every == 0:
+        try:
+            _keep(run, checkpoint.step)
+        except RefusedError as error:
+            warnings += (f"`keep_every` was not obeyed. {error}",)
     launch.last_commit = Verdict(launch.open.attempt, "committed", warnings=warnings)
     launch.open = None
-    run.checkpoints = [*(old for old in run.checkpoints if old.step != checkpoint.step), checkpoint]
-    run.checkpoints = run.checkpoints[-keep_last:]
+    ordered, kept = [*(old for old in run.checkpoints if old.step != checkpoint.step), checkpoint], set(run.kept_steps)
+    run.checkpoints = [*(old for old in ordered[: -retention.last] if old.step in kept), *ordered[-retention.last :]]
+
+
+def set_kept(run: Run, step: int, is_kept: bool) -> None:
+    require_step(run, step)
+    if is_kept:
+        _keep(run, step)
+    elif step in run.kept_steps:
+        run.kept_steps.remove(step)
+
+
+def remove_checkpoints(run: Run, serials: Collection[int]) -> None:
+    readers = {pin.checkpoint.serial: launch.token for launch in run.launches for pin in launch.pins if pin.checkpoint}
+    for checkpoint in (each for each in run.checkpoints if each.serial in serials):
+        what = f"Nothing was removed: step {checkpoint.step} of run {run.name!r}"
+        if checkpoint is run.checkpoints[-1]:
+            raise RefusedError(f"{what} is the latest, which a restart would resume from.")
+        if checkpoint.serial in readers:
+            raise RefusedError(f"{what} is being read by launch {readers[checkpoint.serial]!r}.")
+        if checkpoint.step in run.kept_steps:
+            raise RefusedError(f"{what} is kept. Release it with `shardline keep --undo` first.")
+    run.checkpoints = [each for each in run.checkpoints if each.serial not in serials]
 
 
 def abort_save(run: Run, token: str, verdict: Verdict) -> None:
@@ -120,8 +155,19 @@ def readable(run: Run) -> dict[int, Checkpoint]:
     return {checkpoint.serial: checkpoint for checkpoint in (*run.checkpoints, *pinned)}
 
 
+def open_serials(run: Run) -> list[int]:
+    return [launch.open.serial for launch in run.launches if launch.open]
+
+
 def live_serials(run: Run) -> tuple[int, ...]:
-    return (*readable(run), *(launch.open.serial for launch in run.launches if launch.open))
+    return (*readable(run), *open_serials(run))
+
+
+def _keep(run: Run, step: int) -> None:
+    if step not in run.kept_steps:
+        if len(run.kept_steps) >= _KEPT_STEPS_MAX:
+            raise RefusedError(f"A run can keep {_KEPT_STEPS_MAX} steps. Release some with `shardline keep --undo`.")
+        run.kept_steps.append(step)
 
 
 def _unfenced(run: Run, token: str) -> Launch:

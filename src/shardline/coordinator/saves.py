@@ -156,9 +156,12 @@ class Saves:
         packed = pack_timeline(timeline) if timeline.hosts else b""
         manifest = await self._library.store(save, Manifest(segments, prepared.index, keepers, packed))
         await self._confirm(save, [*segments, *manifest])
-        checkpoint = Checkpoint(save.serial, upload.attempt.step, launch.epoch, launch.world_size, sum(sizes), manifest)
-        keep_last = self._roster.keep_last()
-        await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, keep_last))
+        checkpoint = Checkpoint(
+            save.serial, upload.attempt.step, launch.epoch, launch.world_size, sum(sizes), manifest, time.time()
+        )
+        retention = self._roster.retention()
+        await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, retention))
+        self._ledger.outcomes[save.run, "committed"] += 1
         self.gatherings.pop(gathering.attempt, None)
         log.info("Run %r committed step %d", save.run, checkpoint.step)
 
@@ -185,6 +188,7 @@ class Saves:
         return self.gatherings[attempt]
 
     def _remember(self, verdict: Verdict) -> None:
+        self._ledger.outcomes[self._launch.run, verdict.status] += verdict.attempt not in self._aborts
         self._aborts[verdict.attempt] = verdict
         if len(self._aborts) > _ABORTS_REMEMBERED:
             del self._aborts[next(iter(self._aborts))]

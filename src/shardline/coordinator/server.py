@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import socket
+from collections.abc import Iterator
 
 from shardline.catalog import Catalog
 from shardline.coordinator.election import campaign
@@ -12,6 +13,7 @@ from shardline.limits import RETRY_SECONDS
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
 from shardline.wire.messages import Message
+from shardline.wire.metrics import Metric
 from shardline.wire.server import serve
 
 log = logging.getLogger(__name__)
@@ -25,6 +27,12 @@ class Coordinator:
 
     async def run(self, listener: socket.socket, token: str) -> None:
         await asyncio.gather(serve(listener, token, Request, self._handle), self._lead(Client(token)))
+
+    def metrics(self) -> Iterator[Metric]:
+        yield Metric(
+            "leading", "Whether this coordinator leads. Only then does it have the other metrics.", bool(self._reign)
+        )
+        yield from self._reign.metrics() if self._reign else ()
 
     async def _handle(self, request: Request, _: Connection) -> Message:
         if self._reign is None:

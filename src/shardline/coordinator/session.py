@@ -131,6 +131,11 @@ class Session:
                 self._view = msgspec.structs.replace(view, version=view.version + 1)
                 self._changed.fire()
 
+    def count_writers(self) -> int:
+        launch = self._launch
+        may_save = launch is not None and not launch.read_only and not self._why_fenced()
+        return len(self._roster.members) - len(self._roster.departed) if may_save else 0
+
     async def let_last_save_finish(self) -> None:
         gatherings = self.saves.gatherings
         await self._changed.until(lambda: not gatherings or self.saves.upload(), _LAST_RANKS_SECONDS)

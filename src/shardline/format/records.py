@@ -57,6 +57,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     world_size: int
     size: int
     manifest: tuple[Segment, ...]
+    committed_at: float = 0
+    """In seconds since 1970. Only for people: no decision rests on it."""
 
 
 class Pin(msgspec.Struct, frozen=True):
@@ -98,11 +100,17 @@ class Run(msgspec.Struct):
     launches: list[Launch] = []
     checkpoints: list[Checkpoint] = []
     """In order of commit."""
+    kept_steps: list[int] = []
+    """Exempt from retention."""
 
 
 class Store(msgspec.Struct):
     nodes: dict[str, str] = {}
     """Addresses by name."""
+    draining: list[str] = []
+    """Nodes that take no new fragments."""
+    drained: list[str] = []
+    """Names that have left for good."""
 
 
 class Note(msgspec.Struct, frozen=True):

@@ -4,7 +4,7 @@ import sys
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Self
+from typing import Literal, Self
 
 from shardline.local.ports import HOST
 from shardline.local.processes import Process
@@ -23,7 +23,8 @@ class Layout:
     def with_ports(self, choose: Callable[[], int]) -> Self:
         """Give a port to each listener that has none."""
         peers = [f"{name}-peer" for name in self._members]
-        listeners = [*self._coordinators, *self._nodes, *self._members, *peers]
+        metrics = [f"{name}-metrics" for name in (*self._coordinators, *self._nodes)]
+        listeners = [*self._coordinators, *self._nodes, *self._members, *peers, *metrics]
         return replace(self, ports={name: self.ports.get(name) or choose() for name in listeners})
 
     @property
@@ -46,17 +47,10 @@ class Layout:
     def coordinator_processes(self, extra: Sequence[str]) -> list[Process]:
         catalog = ["--etcd", ",".join(self.etcd_endpoints)] if self.etcd else []
         options = ["--nodes", str(self.nodes), *catalog, *extra]
-        return [
-            Process("coordinator", name, self._server_argv("coordinator", name, *options), *self._place(name))
-            for name in self._coordinators
-        ]
+        return [self._server("coordinator", name, *options) for name in self._coordinators]
 
     def node_processes(self, extra: Sequence[str]) -> list[Process]:
-        options = ["--store", self.store, *extra]
-        return [
-            Process("node", name, self._server_argv("node", name, "--name", name, *options), *self._place(name))
-            for name in self._nodes
-        ]
+        return [self._server("node", name, "--name", name, "--store", self.store, *extra) for name in self._nodes]
 
     @property
     def _coordinators(self) -> list[str]:
@@ -73,8 +67,10 @@ class Layout:
     def _argv(self, verb: str, name: str, *options: str) -> list[str]:
         return [*SHARDLINE, verb, "--dir", str(self.dir / name), *options]
 
-    def _server_argv(self, verb: str, name: str, *options: str) -> list[str]:
-        return self._argv(verb, name, "--listen", self._address(name), *options)
+    def _server(self, role: Literal["node", "coordinator"], name: str, *options: str) -> Process:
+        metrics = f"{name}-metrics"
+        argv = self._argv(role, name, "--listen", self._address(name), "--metrics", self._address(metrics), *options)
+        return Process(role, name, argv, *self._place(name), metrics_port=self.ports[metrics])
 
     def _place(self, name: str) -> tuple[int, Path]:
         return self.ports[name], self.dir / name

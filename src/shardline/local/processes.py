@@ -29,6 +29,8 @@ class Process:
     dir: Path
     pid: int = 0
     """Of its latest start."""
+    metrics_port: int | None = None
+    """None for etcd, which serves its own metrics to its clients."""
 
 
 class Children:

@@ -139,7 +139,9 @@ class LocalStore:
         return sum(node.up for node in status.nodes) >= self._nodes
 
     def _describe(self) -> None:
-        processes = [asdict(process) for process in self.processes]
+        processes = [
+            {key: value for key, value in asdict(each).items() if value is not None} for each in self.processes
+        ]
         _write_secret(self.cluster_file, {"store": self.store, "env": self.env, "processes": processes})
 
 

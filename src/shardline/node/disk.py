@@ -59,11 +59,14 @@ class Disk:
     def store_id(self) -> str | None:
         return next((note.store_id for note in list(self.notes.values())), None)
 
-    def free_bytes(self) -> int:
+    def usage(self) -> "shutil._ntuple_diskusage":
         try:
-            return shutil.disk_usage(self._root).free
+            return shutil.disk_usage(self._root)
         except FileNotFoundError:  # removed under us; the next write makes it again
-            return shutil.disk_usage(self._root.parent).free
+            return shutil.disk_usage(self._root.parent)
+
+    def count_damaged(self) -> int:
+        return len(self._damaged)
 
     def note_versions(self) -> dict[str, int]:
         """Notes whose files have gone are forgotten, so that the leader sends them again."""
@@ -83,7 +86,7 @@ class Disk:
         if not self.is_live(fragment.save):
             raise NotFoundError("The save has been aborted or retired.")
         with _disk_errors():
-            if self.free_bytes() < len(data) + _RESERVED_BYTES:
+            if self.usage().free < len(data) + _RESERVED_BYTES:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             self._unsynced.add(fragment)
             try:
@@ -110,13 +113,15 @@ class Disk:
             raise DataLossError("A node's fragment is cut short")
         return parts
 
-    def inspect(self, fragment: Fragment, buffer: memoryview) -> None:
-        """Check a fragment as it is on the disk itself, and list it as damaged if it is."""
+    def inspect(self, fragment: Fragment, buffer: memoryview) -> bool:
+        """Say whether a fragment is intact on the disk itself, and list it as damaged if it is not."""
         segment = fragment.segment
         with contextlib.suppress(ShardlineError):
             (records,) = self.read_records(fragment, segment.blocks, buffer)
-            if not check(segment, fragment.index, segment.blocks, records).all():
-                self._mark_damaged(fragment)
+            if check(segment, fragment.index, segment.blocks, records).all():
+                return True
+            self._mark_damaged(fragment)
+        return False
 
     def all_fragments(self) -> list[Fragment]:
         return [fragment for save in self._saves() for fragment in self._fragments(save)]
@@ -153,6 +158,9 @@ class Disk:
             for note in list(self.notes.values()):
                 self._discard_dead(note)
         self.empty_trash()
+
+    def discard_all(self) -> None:
+        shutil.rmtree(self._root / "saves", ignore_errors=True)
 
     def empty_trash(self) -> None:
         for name in _entries(self._root / "trash"):

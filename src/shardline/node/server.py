@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import logging
 import random
 import socket
+from collections.abc import Iterator
 from pathlib import Path
 
 from shardline.errors import InvalidInputError, ShardlineError
@@ -18,10 +20,13 @@ from shardline.wire import node_api as api
 from shardline.wire.client import Client
 from shardline.wire.config import parse_store
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Announce, Placement
+from shardline.wire.coordinator_api import Announce, Announced, Placement
 from shardline.wire.messages import Done, Message
+from shardline.wire.metrics import Metric
 from shardline.wire.server import reassuring, serve
 from shardline.wire.tasks import in_thread, wait_for_event
+
+log = logging.getLogger(__name__)
 
 Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
 
@@ -46,12 +51,22 @@ class Node:
         self._inbound = Turnstile(self._buffers)
         self._outbound = Turnstile(Buffers(_GETS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX)))
         self._traffic = api.Traffic()
+        self._has_served = False
         self._has_trash = asyncio.Event()
 
     async def run(self, listener: socket.socket, address: str, store: str) -> None:
         announcements = (self._announce(coordinator, address) for coordinator in parse_store(store))
         serving = serve(listener, self._token, Request, self._handle)
         await asyncio.gather(serving, self._sweep(), self._scrub(), *announcements)
+
+    def metrics(self) -> Iterator[Metric]:
+        traffic, usage = self._traffic, self._disk.usage()
+        yield Metric("node_free_bytes", "On the node's file system.", usage.free)
+        yield Metric("node_size_bytes", "Of the node's file system.", usage.total)
+        yield Metric("node_requests_total", "Puts and gets of fragments.", traffic.data_requests)
+        yield Metric("node_received_bytes_total", "Of fragments.", traffic.bytes_in)
+        yield Metric("node_sent_bytes_total", "Of fragments.", traffic.bytes_out)
+        yield Metric("node_damaged_fragments", "Found rotten, and not yet rewritten.", self._disk.count_damaged())
 
     async def _handle(self, request: Request, connection: Connection) -> Message | None:
         match request:
@@ -61,7 +76,7 @@ class Node:
                 await self._get(fragment, blocks, connection)
                 return None
             case api.Inspect(fragment):
-                await self._inspect(fragment)
+                return api.Inspected(await self._inspect(fragment))
             case api.Rebuild(fragment, holders):
                 async with reassuring(connection):
                     await self._rebuild(fragment, Placement(fragment.segment, holders))
@@ -97,9 +112,9 @@ class Node:
             await connection.until_delivered(lambda: self._outbound.has_queue)
             end_turn()
 
-    async def _inspect(self, fragment: api.Fragment) -> None:
+    async def _inspect(self, fragment: api.Fragment) -> bool:
         async with self._buffers.borrow() as buffer:
-            await in_thread(self._disk.inspect, fragment, buffer)
+            return await in_thread(self._disk.inspect, fragment, buffer)
 
     async def _rebuild(self, fragment: api.Fragment, placement: Placement) -> None:
         """Every block is checked against the checksum made where it was staged, so rot is never copied."""
@@ -126,15 +141,23 @@ class Node:
 
     def _inventory(self, known_stamps: set[str]) -> api.Inventory:
         disk = self._disk
-        versions, shelves = disk.note_versions(), disk.shelves(known_stamps)
-        return api.Inventory(self._name, disk.store_id, versions, shelves, self._traffic, disk.free_bytes())
+        versions, shelves, usage = disk.note_versions(), disk.shelves(known_stamps), disk.usage()
+        return api.Inventory(self._name, disk.store_id, versions, shelves, self._traffic, usage.free, usage.total)
 
     async def _announce(self, coordinator: str, address: str) -> None:
         """Over and over, since a coordinator that has lost its catalog knows of no nodes."""
         while True:
             with contextlib.suppress(ShardlineError):
-                await self._client.call(coordinator, Announce(self._name, address), Done)
+                reply = await self._client.call(coordinator, Announce(self._name, address), Announced)
+                self._has_served |= reply.is_drained is False
+                if reply.is_drained:
+                    return await self._retire()
             await asyncio.sleep(_ANNOUNCE_SECONDS)
+
+    async def _retire(self) -> None:
+        if self._has_served:  # otherwise this may be another node's disk, started under a name that was drained
+            await in_thread(self._disk.discard_all)
+        log.warning("%s is drained. Stop it, or start it again with another --name.", self._name)
 
     async def _sweep(self) -> None:
         while True:

@@ -17,7 +17,7 @@ from shardline.storage.tally import Tally
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Placement
 from shardline.wire.messages import Done
-from shardline.wire.node_api import Fragment, GetRecords, Inspect
+from shardline.wire.node_api import Fragment, GetRecords, Inspect, Inspected
 from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
 
 EXTENTS_AT_ONCE = 8
@@ -80,7 +80,7 @@ class SegmentReader:
     def _report_damage(self, fetch: "_Fetch") -> None:
         async def report(node: str, fragment: Fragment) -> None:
             with contextlib.suppress(ShardlineError):
-                await self._client.call(node, Inspect(fragment), Done)
+                await self._client.call(node, Inspect(fragment), Inspected)
 
         for index, records in fetch.records.items():
             if not check(fetch.segment, index, fetch.blocks, records).all():

@@ -29,6 +29,7 @@ class Member(msgspec.Struct, omit_defaults=True):
     """Zero until the worker is admitted."""
     restores_done: int = 0
     left: bool = False
+    keep_every: int = 0
 
 
 class Upload(msgspec.Struct, frozen=True):
@@ -269,6 +270,11 @@ class Announce(Message):
     address: str
 
 
+class Announced(Message):
+    is_drained: bool | None
+    """None while the leader cannot know."""
+
+
 class IsLeading(Message):
     """From a standby. Answered by `Done` if so."""
 
@@ -283,37 +289,8 @@ class CheckpointInfo(msgspec.Struct):
     bytes: int
     world_size: int
     tolerates: int
+    kept: bool
 
 
 class Checkpoints(Message):
     checkpoints: list[CheckpointInfo]
-
-
-class GetStatus(Message):
-    pass
-
-
-class NodeInfo(msgspec.Struct):
-    name: str
-    address: str
-    up: bool
-    free_bytes: int
-    data_requests: int
-    bytes_in: int
-    bytes_out: int
-
-
-class Status(Message):
-    leader: str
-    nodes: list[NodeInfo]
-    catalog_writes: int
-
-
-class Recover(Message):
-    """Rebuild the catalog from the nodes' notes. Answered by `Recovered`."""
-
-    force: bool
-
-
-class Recovered(Message):
-    runs: list[str]

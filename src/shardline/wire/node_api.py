@@ -33,9 +33,13 @@ class GetRecords(Message):
 
 
 class Inspect(Message):
-    """A reader doubts this fragment. The node checks it, and if need be lists it as damaged."""
+    """The node checks this fragment, and if need be lists it as damaged. Answered by `Inspected`."""
 
     fragment: Fragment
+
+
+class Inspected(Message):
+    is_intact: bool
 
 
 class Rebuild(Message):
@@ -88,3 +92,4 @@ class Inventory(Message):
     shelves: list[Shelf]
     traffic: Traffic
     free_bytes: int
+    total_bytes: int

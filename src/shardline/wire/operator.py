@@ -7,8 +7,9 @@ from typing import TypeVar
 
 from shardline.limits import TRANSFER_SECONDS
 from shardline.wire.client import Client, Leader, R
-from shardline.wire.coordinator_api import CheckpointInfo, Checkpoints, GetStatus, ListCheckpoints, Status
+from shardline.wire.coordinator_api import CheckpointInfo, Checkpoints, ListCheckpoints
 from shardline.wire.messages import Message
+from shardline.wire.operator_api import GetStatus, Status
 
 T = TypeVar("T")
 

@@ -68,6 +68,7 @@ class Checkpointer:
     host: which agent to use; by default, the machine's name.
     read_only: restores only, and fences nobody.
     keep_last: how many checkpoints remain after each commit of this launch.
+    keep_every: steps that are multiples of it remain too, until an operator releases them.
     stall_limit: a local copy that takes longer is given up, and the save has failed.
     save_deadline: a save that is not complete by then is aborted.
     timeout: bounds joining, and a restore that makes no progress.
@@ -84,6 +85,7 @@ class Checkpointer:
         host: str | None = None,
         read_only: bool = False,
         keep_last: int = 3,
+        keep_every: int | None = None,
         stall_limit: float = 30,
         save_deadline: float = 600,
         timeout: float = 600,
@@ -100,6 +102,8 @@ class Checkpointer:
         self._timeout = timeout = _seconds("timeout", timeout)
 
         self._member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), keep_last)
+        if keep_every is not None:
+            self._member.keep_every = _integer("keep_every", keep_every, range(1, _INT64.stop))
         token = token_from_environment()
         self._sideline = Sideline()
         self._stager = Stager(self.rank, self.world_size, self._sideline)

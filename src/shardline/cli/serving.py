@@ -1,0 +1,94 @@
+"""What the verbs that run a server share."""
+
+import asyncio
+import faulthandler
+import gc
+import json
+import logging
+import resource
+import socket
+import sys
+import time
+from collections.abc import Callable, Coroutine, Iterable
+from datetime import UTC, datetime
+from enum import StrEnum
+from typing import Annotated, Any
+
+import typer
+
+from shardline.wire.config import parse_address
+from shardline.wire.metrics import Metric, serve_metrics
+from shardline.wire.server import listen
+
+log = logging.getLogger(__name__)
+
+_COLLECTION_SECONDS = 10.0
+
+
+class LogFormat(StrEnum):
+    TEXT = "text"
+    JSON = "json"
+
+
+Listen = Annotated[str, typer.Option(help="The host:port to listen on.")]
+Advertise = Annotated[
+    str | None, typer.Option(help="The host:port at which others reach this server, if not --listen.")
+]
+Metrics = Annotated[str | None, typer.Option(help="The host:port for Prometheus's /metrics, which needs no token.")]
+Logs = Annotated[LogFormat, typer.Option(envvar="SHARDLINE_LOG_FORMAT", help="Logs go to standard error.")]
+
+
+class _JsonLines(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        when = datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds")
+        line = {"time": when, "level": record.levelname, "logger": record.name, "message": record.getMessage()}
+        return json.dumps(line | ({"exception": self.formatException(record.exc_info)} if record.exc_info else {}))
+
+
+def advertised(listen: str, advertise: str | None) -> str:
+    host, port = parse_address(advertise or listen)
+    return f"{socket.gethostname()}:{port}" if host in ("0.0.0.0", "::") else advertise or listen
+
+
+def begin_logging(log_format: LogFormat) -> None:
+    faulthandler.enable()  # a crash in native code would otherwise leave nothing in the log
+    handler = logging.StreamHandler()
+    text = logging.Formatter("%(asctime)s %(levelname)s %(message)s")
+    handler.setFormatter(_JsonLines() if log_format is LogFormat.JSON else text)
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+
+
+def run_server(
+    main: Callable[[], Coroutine[Any, Any, None]], metrics_address: str | None, describe: Callable[[], Iterable[Metric]]
+) -> None:
+    """Servers have no orderly shutdown: being killed is the case that must work, so it is the only one."""
+    metrics_listener = listen(metrics_address) if metrics_address else None
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # Collections that walk every waiting connection make a server's work grow faster than its clients do.
+    gc.freeze()
+    gc.set_threshold(50_000)
+    sys.setswitchinterval(0.001)  # the event loop needs the GIL back after every system call
+
+    async def run() -> None:
+        asyncio.get_running_loop().call_later(_COLLECTION_SECONDS, _collect_garbage)
+        _serving = asyncio.create_task(serve_metrics(metrics_listener, describe)) if metrics_listener else None
+        await main()
+
+    # Left to itself, the command line library would exit on an interrupt or a broken pipe without a word.
+    try:
+        asyncio.run(run())
+    except KeyboardInterrupt:
+        log.info("Interrupted")
+    except Exception:
+        log.exception("The server has failed")
+        raise typer.Exit(1) from None
+
+
+def _collect_garbage() -> None:
+    """By the clock: every failed request leaves a cycle, and a few small objects in one can hold a large buffer."""
+    started = time.monotonic()
+    gc.collect()
+    asyncio.get_running_loop().call_later(
+        max(_COLLECTION_SECONDS, 200 * (time.monotonic() - started)), _collect_garbage
+    )

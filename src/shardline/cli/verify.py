@@ -1,0 +1,102 @@
+"""`shardline verify`"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable
+
+import msgspec
+from rich.filesize import decimal
+
+from shardline.cli.options import Json, Run, Step, Store, Timeout
+from shardline.cli.output import progress_bar, say
+from shardline.errors import DataLossError, NotFoundError, UnavailableError
+from shardline.format.records import SaveId
+from shardline.limits import TRANSFER_SECONDS
+from shardline.storage.placement import distinct_holders
+from shardline.wire.client import Client, Leader
+from shardline.wire.config import token_from_environment
+from shardline.wire.coordinator_api import Find, Found, Placement, Placements
+from shardline.wire.node_api import Fragment, Inspect, Inspected
+from shardline.wire.operator import converse
+from shardline.wire.operator_api import LocateAll
+from shardline.wire.solo import Solo
+from shardline.wire.tasks import run_all
+
+_SEGMENTS_AT_ONCE = 32
+
+
+class Findings(msgspec.Struct):
+    run: str
+    step: int
+    bytes_read: int = 0
+    damaged: Counter[str] = msgspec.field(default_factory=Counter)
+    """Fragments, by their node's address."""
+    silent: set[str] = set()
+    lacking: int = 0
+    """Fragments of which no intact copy was found."""
+    tolerates: int = 1 << 30
+
+
+def verify(run: Run, store: Store, step: Step = None, json: Json = False, timeout: Timeout = 10) -> None:
+    """Have the nodes read every stored byte of a checkpoint from their disks, parity included, and check it.
+
+    What is found damaged is handed to repair.
+    """
+    with progress_bar("Verifying") as bar:
+        found = converse(store, token_from_environment(), lambda leader: _verify(leader, run, step, bar.show), timeout)
+    lines = [f"Read {decimal(found.bytes_read)} of step {found.step} of {run}."]
+    lines += [f"{count} fragments are damaged on {node}." for node, count in sorted(found.damaged.items())]
+    lines += [f"{node} did not answer." for node in sorted(found.silent)]
+    if not found.lacking and not found.damaged:
+        return say(json, found, *lines, f"All is intact. It can lose {found.tolerates} of the nodes.")
+    say(json, found, *lines)
+    if found.tolerates < 0:
+        raise DataLossError("This step may not be restorable. Bring back any node that is down, or use another step.")
+    raise DataLossError(
+        f"It lacks {found.lacking} fragments, but can be restored, and can lose {found.tolerates} more of the nodes. "
+        "Repair is automatic: `shardline status` shows it."
+    )
+
+
+async def _verify(leader: Leader, run: str, step: int | None, progress: Callable[[int, int], None]) -> Findings:
+    await leader.call(Find(run, step), Found)  # for its error, and so that a mistyped name begins no run
+    solo = Solo(leader, run, read_only=True)
+    async with solo.joined():
+        solo.news.restores = {0: step}
+        while not (pins := (await solo.exchange()).pins):
+            pass
+        if (checkpoint := pins[0].checkpoint) is None:
+            raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
+        save, findings = SaveId(run, checkpoint.serial), Findings(run, checkpoint.step)
+        placements = (await leader.call(LocateAll(save), Placements)).placements
+        total = sum(each.segment.fragment_size * len(each.holders) for each in placements)
+
+        async def check(placement: Placement) -> None:
+            await _check_segment(leader.client, save, placement, findings)
+            progress(findings.bytes_read, total)
+
+        await solo.during(run_all(map(check, placements), _SEGMENTS_AT_ONCE))
+    return findings
+
+
+async def _check_segment(client: Client, save: SaveId, placement: Placement, findings: Findings) -> None:
+    segment = placement.segment
+
+    async def is_intact(index: int, node: str) -> bool:
+        if node in findings.silent:
+            return False
+        try:
+            request = Inspect(Fragment(save, segment, index))
+            reply = await client.call(node, request, Inspected, silence_seconds=TRANSFER_SECONDS)
+        except UnavailableError:
+            findings.silent.add(node)
+            return False
+        findings.bytes_read += segment.fragment_size
+        if not reply.is_intact:
+            findings.damaged[node] += 1
+        return reply.is_intact
+
+    verdicts = await asyncio.gather(*(is_intact(*holder) for holder in placement.holders))
+    intact = len(distinct_holders(holder for holder, is_so in zip(placement.holders, verdicts, strict=True) if is_so))
+    findings.lacking += segment.width - intact
+    findings.tolerates = min(findings.tolerates, intact - segment.k)

@@ -1,0 +1,86 @@
+"""What the leader knows, as `shardline status` and as metrics."""
+
+import time
+from collections.abc import Iterator, Mapping
+from typing import get_args
+
+from shardline.coordinator.fleet import Fleet, NodeState
+from shardline.coordinator.ledger import Ledger
+from shardline.coordinator.repair import Repair
+from shardline.coordinator.session import Session
+from shardline.format import records
+from shardline.wire.coordinator_api import LaunchId
+from shardline.wire.metrics import Metric
+from shardline.wire.node_api import Inventory, Traffic
+from shardline.wire.operator_api import NodeInfo, PinInfo, RepairInfo, SaveInfo, Status
+
+_UNHEARD = Inventory("", None, {}, [], Traffic(), 0, 0)
+
+
+class Overview:
+    def __init__(self, ledger: Ledger, fleet: Fleet, repair: Repair, sessions: Mapping[LaunchId, Session]) -> None:
+        self._ledger = ledger
+        self._fleet = fleet
+        self._repair = repair
+        self._sessions = sessions
+
+    def status(self, leader: str, catalog_writes: int) -> Status:
+        now = time.monotonic()
+        nodes = [self._describe(node) for _, node in sorted(self._fleet.nodes.items())]
+        saves = [
+            SaveInfo(launch.run, each.attempt.step, now - each.began, each.slowest_hosts(now))
+            for launch, session in self._sessions.items()
+            for each in session.saves.gatherings.values()
+        ]
+        return Status(leader, nodes, catalog_writes, saves, self._pins(), self._repairs(), self._ledger.store.drained)
+
+    def metrics(self) -> Iterator[Metric]:
+        runs, repairs = self._ledger.runs, self._repairs()
+        latest = {name: run.checkpoints[-1] for name, run in runs.items() if run.checkpoints}
+        saves = {
+            (run, status): self._ledger.outcomes[run, status] for run in runs for status in get_args(records.Status)
+        }
+        writers, tolerates = dict.fromkeys(runs, 0), dict[str, int]()
+        for launch, session in self._sessions.items():
+            writers[launch.run] = writers.get(launch.run, 0) + session.count_writers()
+        for save, health in self._repair.health.items():
+            tolerates[save.run] = min(health.tolerates, tolerates.get(save.run, health.tolerates))
+        up = {name: node.up for name, node in self._fleet.nodes.items()}
+        in_flight = sum(len(session.saves.gatherings) for session in self._sessions.values())
+        committed_at = {run: each.committed_at for run, each in latest.items()}
+
+        yield Metric("node_up", "Whether the node answers the leader.", up, "node")
+        yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
+        yield Metric("saves_in_flight", "Saves that have no outcome yet.", in_flight)
+        yield Metric("writers", "Ranks that may save.", writers, "run")
+        yield Metric("checkpoints", "Kept.", {name: len(run.checkpoints) for name, run in runs.items()}, "run")
+        yield Metric("last_commit_timestamp_seconds", "By the clock of the leader then.", committed_at, "run")
+        yield Metric("last_commit_step", "The latest step.", {run: each.step for run, each in latest.items()}, "run")
+        yield Metric("last_commit_bytes", "Without parity.", {run: each.size for run, each in latest.items()}, "run")
+        yield Metric("tolerated_node_losses", "Of the run's least safe checkpoint.", tolerates, "run")
+        yield Metric("pins", "Restores that hold a checkpoint.", len(self._pins()))
+        yield Metric("fragments_lacking", "Fragments that repair has yet to make.", repairs.lacking)
+        yield Metric("fragments_rebuilt_total", "Fragments that repair has made.", repairs.rebuilt)
+
+    def _describe(self, node: NodeState) -> NodeInfo:
+        inventory = node.inventory or _UNHEARD
+        space, traffic = (inventory.free_bytes, inventory.total_bytes), inventory.traffic
+        state = node.up and node.name in self._ledger.store.nodes, node.is_draining
+        return NodeInfo(
+            node.name, node.address, *state, *space, traffic.data_requests, traffic.bytes_in, traffic.bytes_out
+        )
+
+    def _pins(self) -> list[PinInfo]:
+        return [
+            PinInfo(name, pin.checkpoint.step, launch.token, launch.world_size)
+            for name, run in sorted(self._ledger.runs.items())
+            for launch in run.launches
+            for pin in launch.pins
+            if pin.checkpoint
+        ]
+
+    def _repairs(self) -> RepairInfo:
+        health = self._repair.health.values()
+        tolerates = min((each.tolerates for each in health), default=None)
+        lacking, homeless = sum(each.lacking for each in health), sum(each.homeless for each in health)
+        return RepairInfo(lacking, homeless, self._repair.rebuilt, tolerates)

@@ -1,0 +1,92 @@
+"""What the coordinator can be asked with the operator's token only. Each request is safe to repeat."""
+
+import msgspec
+
+from shardline.format.records import SaveId
+from shardline.wire.coordinator_api import SlowHost
+from shardline.wire.messages import Message
+
+
+class GetStatus(Message):
+    pass
+
+
+class NodeInfo(msgspec.Struct):
+    name: str
+    address: str
+    up: bool
+    draining: bool
+    free_bytes: int
+    total_bytes: int
+    data_requests: int
+    bytes_in: int
+    bytes_out: int
+
+
+class SaveInfo(msgspec.Struct):
+    run: str
+    step: int
+    seconds: float
+    slowest_hosts: list[SlowHost]
+
+
+class PinInfo(msgspec.Struct):
+    run: str
+    step: int
+    launch: str
+    world_size: int
+
+
+class RepairInfo(msgspec.Struct):
+    lacking: int
+    """Fragments that are not intact on a node that is up and not draining."""
+    homeless: int
+    """Those of them that have no node to go to."""
+    rebuilt: int
+    tolerates: int | None
+    """Of the least safe checkpoint."""
+
+
+class Status(Message):
+    leader: str
+    nodes: list[NodeInfo]
+    catalog_writes: int
+    saves: list[SaveInfo]
+    pins: list[PinInfo]
+    repair: RepairInfo
+    drained: list[str]
+
+
+class Recover(Message):
+    """Rebuild the catalog from the nodes' notes. Answered by `Recovered`."""
+
+    force: bool
+
+
+class Recovered(Message):
+    runs: list[str]
+
+
+class Remove(Message):
+    """By serial, so that a repeat cannot hit a step that was committed again."""
+
+    run: str
+    serials: list[int]
+    is_dry_run: bool
+
+
+class Keep(Message):
+    run: str
+    step: int
+    is_kept: bool
+
+
+class Drain(Message):
+    node: str
+    is_draining: bool
+
+
+class LocateAll(Message):
+    """Answered by `Placements`, those of the manifest included."""
+
+    save: SaveId

@@ -1,0 +1,102 @@
+"""Metrics, alert rules and logs."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import urllib.request
+from pathlib import Path
+
+from commands import argv
+from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
+from prometheus_client.parser import text_string_to_metric_families
+from proxy import PUT, before_nodes, holding
+
+from shardline.local.ports import Ports
+
+ROOT = Path(__file__).parents[1]
+
+
+def promtool(*words: object, given: str = "") -> None:
+    program = shutil.which("promtool") or Path(sys.executable).with_name("promtool")
+    done = subprocess.run([program, *map(str, words)], input=given, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def page(port: int | None) -> str:
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=PATIENCE) as reply:
+        return str(reply.read().decode())
+
+
+def scrape(port: int | None) -> dict[str, float]:
+    """By the name and the labels' values, with spaces between."""
+    samples = [sample for family in text_string_to_metric_families(page(port)) for sample in family.samples]
+    assert all(sample.name.startswith("shardline_") for sample in samples)
+    return {" ".join([each.name.removeprefix("shardline_"), *each.labels.values()]): each.value for each in samples}
+
+
+def test_the_alert_rules_are_valid_and_fire_when_they_should() -> None:
+    promtool("check", "rules", ROOT / "deploy" / "alerts.yml")
+    promtool("test", "rules", ROOT / "tests" / "alerts_test.yml")
+
+
+def test_metrics_follow_saves_and_losses_and_include_all_that_the_alerts_use(cluster: Cluster) -> None:
+    nodes, ports = before_nodes(cluster), {each.name: each.metrics_port for each in cluster.local.processes}
+    leader = ports["coordinator-0"]
+    with cluster.launch("run", 2) as job:
+        with holding(nodes, PUT) as puts:
+            first = job.begin(1)
+            puts.wait()
+            assert outcome_of(job.begin(2)).status == "skipped"
+            assert scrape(leader)["saves_in_flight"] == 1
+        assert outcome_of(first).status == "committed"
+        assert job.save(3, lambda rank: {"w": tensor_of(3, (1 + rank,))}).status == "failed"
+        expected = {f"saves_total run {status}": 1 for status in ("committed", "skipped", "failed")}
+        expected |= {
+            "writers run": 2,
+            "last_commit_step run": 1,
+            "tolerated_node_losses run": 2,
+            "fragments_lacking": 0,
+        }
+        eventually(lambda: expected.items() <= scrape(leader).items())
+    assert scrape(ports["node-1"])["node_received_bytes_total"] > 0
+    cluster.local.kill("node-0")
+    expected = {"node_up node-0": 0, "tolerated_node_losses run": 1, "writers run": 0, "fragments_lacking": 3}
+    eventually(lambda: expected.items() <= scrape(leader).items())
+
+    served = page(leader) + page(ports["node-1"])
+    promtool("check", "metrics", given=page(leader))
+    for name in set(re.findall(r"shardline_\w+", (ROOT / "deploy" / "alerts.yml").read_text())):
+        assert re.search(rf"^{name}\b", served, re.MULTILINE), name
+
+
+def test_an_agent_serves_metrics_and_logs_json(cluster: Cluster, tmp_path: Path) -> None:
+    port, log = cluster.closing(Ports()).claim_any(), tmp_path / "agent.log"
+    words = "agent", "--host", cluster.host("host-0"), "--metrics", f"127.0.0.1:{port}", "--log-format", "json"
+    with log.open("w") as file, subprocess.Popen(argv(cluster, *words), stderr=file) as agent:
+        try:
+            eventually(lambda: f":{port:04X} " in Path("/proc/net/tcp").read_text())
+            with cluster.launch("run", 2, hosts=1) as job:
+                job.commit(5)
+                assert scrape(port)["agent_workers"] == 2
+        finally:
+            agent.kill()
+    lines = [json.loads(line) for line in log.read_text().splitlines()]
+    assert any(line["level"] == "INFO" and "Step 5 of 'run': committed" in line["message"] for line in lines)
+
+
+def test_a_failed_or_skipped_save_reaches_standard_error_though_nobody_waits(cluster: Cluster) -> None:
+    program = f"""
+import os, signal, numpy as np, shardline
+with shardline.Checkpointer({cluster.store!r}, "run", rank=0, world_size=1, launch="a", host="host-0") as ckpt:
+    os.kill({(leader := cluster.local.process("coordinator-0").pid)}, signal.SIGSTOP)
+    for step in (1, 2):
+        ckpt.save(step, {{"half": shardline.Shard(np.ones(2), (4,), (0,))}})
+    os.kill({leader}, signal.SIGCONT)
+"""
+    cluster.host("host-0")
+    said = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, env=os.environ).stderr
+    assert "The save of step 1 failed: The boxes of 'half' leave a gap" in said
+    assert "The save of step 2 was skipped" in said
