@@ -22,7 +22,7 @@ from shardline.report.page import draw_page
 from shardline.report.stragglers import Straggler, headline
 from shardline.wire.coordinator_api import HostSave, LaunchId, Occasion, Report, SlowHost, Upload
 
-NOT_FOUND = 1
+NOT_FOUND = 5
 ATTEMPT = Attempt(1, 0)
 UPLOAD = Upload(ATTEMPT, 1, b"plan")
 
