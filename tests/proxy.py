@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 
+import pytest
 from harness import PATIENCE, Cluster, eventually
 
 from shardline.wire import operator
@@ -120,6 +121,19 @@ def holding(proxies: Sequence[Proxy], word: bytes, let_pass: int = 0) -> Iterato
         yield caught
     finally:
         caught.release()
+
+
+def tap(monkeypatch: pytest.MonkeyPatch) -> list[bytes]:
+    """Return a list that gains all that passes through any proxy, either way."""
+    seen, chunks = list[bytes](), Proxy._chunks
+
+    def tapped(proxy: Proxy, source: socket.socket) -> Iterator[bytes]:
+        for chunk in chunks(proxy, source):
+            seen.append(chunk)
+            yield chunk
+
+    monkeypatch.setattr(Proxy, "_chunks", tapped)
+    return seen
 
 
 def before_nodes(cluster: Cluster) -> list[Proxy]:

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from harness import PATIENCE, Cluster
 
-from shardline import AuthenticationError, DataLossError, NotFoundError, VersionError
+from shardline import DataLossError, NotFoundError, VersionError
 from shardline.errors import DiskError
 from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
@@ -21,7 +21,6 @@ from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import Placement
 from shardline.wire.messages import Done
 from shardline.wire.node_api import Fragment, GetRecords
-from shardline.wire.operator_api import GetStatus, Status
 from shardline.wire.server import reassuring, serve
 from shardline.wire.tasks import Background
 
@@ -119,17 +118,6 @@ def test_only_saves_that_a_note_declares_dead_are_deleted(tmp_path: Path) -> Non
     assert held(disk) == {2, 4}
     with pytest.raises(NotFoundError):
         disk.put(*fragment_of(3))
-
-
-@pytest.mark.parametrize("name", ["node-0", "coordinator-0"])
-def test_servers_answer_nobody_without_the_token(healthy: Cluster, name: str) -> None:
-    port = healthy.local.process(name).port
-    with pytest.raises(AuthenticationError):
-        operator.ask(f"shardline://127.0.0.1:{port}", "wrong", GetStatus(), Status, 60)
-    with socket.create_connection(("127.0.0.1", port)) as stranger, stranger.makefile("rb") as heard:
-        greeting = heard.read(27)
-        stranger.sendall(greeting + bytes(32))
-        assert heard.read() == bytes(32)
 
 
 def test_another_protocol_version_is_named(healthy: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -38,7 +38,7 @@ class UnavailableError(ShardlineError, ConnectionError):
 
 
 class AuthenticationError(ShardlineError, PermissionError):
-    """The two ends of a connection do not hold the same token."""
+    """A token or a certificate is missing or wrong, or does not allow what was asked."""
 
 
 class VersionError(ShardlineError):

@@ -19,7 +19,10 @@ BULK_BYTES = 512 * KIB
 
 DIMENSIONS_MAX = 32
 WORLD_SIZE_MAX = 1 << 20
+LAUNCH_CHARACTERS_MAX = 256
 MESSAGE_BYTES_MAX = 256 * MIB
+JOB_REQUEST_BYTES_MAX = 32 * MIB
+"""The largest thing that a job sends is a host's layout, compressed."""
 
 RETRY_SECONDS = 0.1
 CONTROL_SECONDS = 3.0

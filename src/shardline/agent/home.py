@@ -57,6 +57,8 @@ class Home:
         segment, extent = request.placement.segment, request.extent
         if not (segment.has(extent) and segment.has(request.wanted) and set(request.wanted) <= set(extent)):
             raise InvalidInputError("The segment has no such extent.")
+        if not all(0 <= index < segment.width for index, _ in request.placement.holders):
+            raise InvalidInputError("The segment has no such fragment.")
         if self._keeper.has(request.save, segment):
             async with contextlib.AsyncExitStack() as stack:
                 async with reassuring(connection, _LOADING_SECONDS):
@@ -167,7 +169,7 @@ def verify(request: GetBlocks, checksums: bytes, blocks: memoryview) -> None:
 def _cut(request: GetBlocks, strips: bytes, parts: list[memoryview]) -> tuple[memoryview, bytes]:
     segment, blocks = request.placement.segment, request.wanted
     data = parts[0] if len(parts) == 1 else np.concatenate(parts).data
-    cutter = Cutter(segment, blocks, unpack_strips(strips))
+    cutter = Cutter(segment, blocks, unpack_strips(strips, blocks))
     if cutter.size > len(data):
         raise InvalidInputError("The strips are larger than their blocks.")
     packed = cutter.cut(data)

@@ -11,7 +11,7 @@ from shardline.agent.services import Services
 from shardline.agent.upload import PendingSave, Staging, Uploader
 from shardline.errors import ShardlineError
 from shardline.format.records import Attempt, Verdict
-from shardline.format.timeline import Account
+from shardline.format.timeline import NAME_LENGTH_MAX, Account
 from shardline.limits import RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.wire.agent_api import Decided
@@ -166,7 +166,7 @@ class HostLaunch:
             restores=dict(worker.restore for worker in self.workers.values() if worker.restore),
             layouts={each.digest: each.layout for each in packings if each.digest in self._told.unknown_layouts},
             asks_who_is_absent=self._asks_who_is_absent,
-            host=self._services.host,
+            host=self._services.host[:NAME_LENGTH_MAX],
         )
 
     def _account(self, save: PendingSave) -> Account | None:

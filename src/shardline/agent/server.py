@@ -22,8 +22,10 @@ from shardline.wire.local import LISTENER_VARIABLE, Arena, SharedMemory, agent_a
 from shardline.wire.messages import Done, Failure, Message
 from shardline.wire.metrics import Metric
 from shardline.wire.peer_api import GetBlocks, IsKept, Kept
-from shardline.wire.server import accept_forever, serve
+from shardline.wire.server import accept_forever, admit, serve
 from shardline.wire.tasks import Background
+
+Request = GetBlocks | IsKept
 
 
 def claim_host(store: str, host: str, token: str) -> socket.socket:
@@ -53,7 +55,7 @@ class Agent:
     async def run(self, listener: socket.socket, idle_seconds: float, stays: bool) -> None:
         self._background.spawn(accept_forever(listener, self._serve))
         if self._peer_listener:
-            self._background.spawn(serve(self._peer_listener, self._token, GetBlocks | IsKept, self._serve_peer))
+            self._background.spawn(serve(self._peer_listener, self._token, Request, self._serve_peer, for_jobs=Request))
         while stays or self._launches or time.monotonic() - self._last_busy < idle_seconds:
             await asyncio.sleep(1)
             self._services.home.forget_idle()
@@ -68,7 +70,7 @@ class Agent:
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
 
-    async def _serve_peer(self, request: GetBlocks | IsKept, connection: Connection) -> Message | None:
+    async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, IsKept):
             return Kept(self._services.keeper.has(request.save))
         await self._services.home.serve(request, connection)
@@ -76,6 +78,7 @@ class Agent:
 
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(Link(sock)) as link:
+            admit()  # the link has checked that this is our own user
             messages = link.messages()
             hello, _ = await anext(messages, None) or (None, None)
             if isinstance(hello, api.GetTraffic):

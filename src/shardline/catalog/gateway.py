@@ -5,12 +5,14 @@ The gateway sends keys and values as base64 and 64-bit numbers as strings, and o
 
 import json
 import re
+import ssl
 from base64 import b64encode
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import Any, Self
 from urllib.parse import urlsplit
 
 from shardline.errors import InvalidInputError, UnavailableError, VersionError
+from shardline.wire.tls import etcd_context, etcd_tls_folder
 
 ATTEMPT_SECONDS = 1.0
 """A paused member accepts connections and never answers, so every wait needs an end."""
@@ -24,7 +26,11 @@ class Gateway:
     def __init__(self, url: str, timeout: float = ATTEMPT_SECONDS) -> None:
         scheme, address = split_url(url)
         self._url = url
-        self._connection = (HTTPSConnection if scheme == "https" else HTTPConnection)(address, timeout=timeout)
+        if scheme == "https":
+            context = etcd_context(folder, ssl.PROTOCOL_TLS_CLIENT) if (folder := etcd_tls_folder()) else None
+            self._connection: HTTPConnection = HTTPSConnection(address, timeout=timeout, context=context)
+        else:
+            self._connection = HTTPConnection(address, timeout=timeout)
 
     def __enter__(self) -> Self:
         return self

@@ -23,6 +23,7 @@ _VERBS = (
     "import",
     "export",
     "recover",
+    "token",
     "node",
     "coordinator",
     "agent",

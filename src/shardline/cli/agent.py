@@ -12,6 +12,7 @@ from shardline.cli.options import Store
 from shardline.cli.serving import LogFormat, Logs, Metrics, begin_logging, run_server
 from shardline.errors import UnavailableError
 from shardline.wire.config import token_from_environment
+from shardline.wire.tokens import job_token
 
 
 def agent(
@@ -39,7 +40,7 @@ def agent(
 ) -> None:
     """Run a host's agent. Workers start one by themselves if there is none."""
     begin_logging(log_format)
-    token = token_from_environment()
+    token = job_token(token_from_environment())
     listener, peer_listener = claim_host(store, host, token), None
     if peer_ports != "off":
         try:

@@ -10,7 +10,7 @@ from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, a
 from shardline.coordinator.reign import Settings
 from shardline.coordinator.server import Coordinator
 from shardline.wire import server
-from shardline.wire.config import token_from_environment
+from shardline.wire.tokens import server_token_from_environment
 
 
 def coordinator(
@@ -25,7 +25,7 @@ def coordinator(
 ) -> None:
     """Run a coordinator. Of several on one etcd, one leads and the others stand by."""
     begin_logging(log_format)
-    token, listener = token_from_environment(), server.listen(listen)
+    token, listener = server_token_from_environment(), server.listen(listen)
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog: Catalog = EtcdCatalog(etcd.split(",")) if etcd else SqliteCatalog(dir / "catalog.sqlite")
     settings = Settings(advertised(listen, advertise), nodes, pin_seconds)

@@ -14,7 +14,7 @@ def etcd_member(
     name: Annotated[str, typer.Option(help="Which of the members this one is.")],
     member: Annotated[
         list[str],
-        typer.Option(help="NAME,http://IP:CLIENT_PORT,http://IP:PEER_PORT. Repeat for all, this one included."),
+        typer.Option(help="NAME,http://IP:CLIENT_PORT,http://IP:PEER_PORT. For all, this one too. https with TLS."),
     ],
     binary: Annotated[Path | None, typer.Option(help="Default: SHARDLINE_ETCD, or the etcd on PATH.")] = None,
 ) -> None:

@@ -9,7 +9,8 @@ from shardline.cli.options import Store
 from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
 from shardline.node.server import Node
 from shardline.wire import server
-from shardline.wire.config import parse_store, token_from_environment
+from shardline.wire.config import parse_store
+from shardline.wire.tokens import server_token_from_environment
 
 
 def node(
@@ -23,7 +24,7 @@ def node(
 ) -> None:
     """Run a storage node. It joins the store by itself."""
     begin_logging(log_format)
-    token, address = token_from_environment(), advertised(listen, advertise)
+    token, address = server_token_from_environment(), advertised(listen, advertise)
     parse_store(store)
     role, listener = Node(name or address, dir.absolute(), token), server.listen(listen)
     run_server(lambda: role.run(listener, address, store), metrics, role.metrics)

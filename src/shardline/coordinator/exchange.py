@@ -1,12 +1,14 @@
 """The one exchange of a restore: hosts say what they want, and learn the homes of what others want too."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 
+from shardline.errors import InvalidInputError
 from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
 from shardline.plan.sharing import Wants, share_out
@@ -14,6 +16,7 @@ from shardline.wire.coordinator_api import Homes, Want
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
 _HOMES_PER_LOT = 3
+_WANTS_BYTES_MAX = 64 * MIB
 _ANSWERS_SECONDS = 30.0
 
 
@@ -23,12 +26,17 @@ def linger_seconds(world_size: int, checkpoint_size: int) -> float:
 
 
 def answer(wants: Sequence[Want]) -> dict[int, Homes]:
-    """By nonce. Hosts that do not share are left out of it altogether."""
-    sharing = [want for want in wants if want.address]
+    """By nonce. Hosts that do not share, or that talk nonsense, are left out of it altogether."""
+    sharing, tables = [], []
+    for want in wants:
+        with contextlib.suppress(InvalidInputError):
+            if want.address and (table := unpack_table(Wants, want.runs, _WANTS_BYTES_MAX)).are_sound():
+                sharing.append(want)
+                tables.append(table)
     answers = {want.nonce: Homes(is_ready=True) for want in wants}
     if len(sharing) < 2:
         return answers
-    lots, rows_by_host = share_out([unpack_table(Wants, want.runs) for want in sharing])
+    lots, rows_by_host = share_out(tables)
     # Each lot has its own stand-ins, so the lots of a lost home go to different hosts.
     step = 1 + lots.number * 0x9E3779B1 % (len(sharing) - 1)
     others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_LOT, len(sharing)) - 1)) % (len(sharing) - 1) + 1

@@ -113,7 +113,7 @@ class Ledger:
             run = copy_of(before)
             result = change(run)
             if run != before:
-                note = self._next_note(key, msgspec.msgpack.encode(run), run.next_serial, rules.live_serials(run))
+                note = self._next_note(key, msgspec.msgpack.encode(run), run)
                 await self._record(
                     note, is_commit=(run.checkpoints, run.kept_steps) != (before.checkpoints, before.kept_steps)
                 )
@@ -140,10 +140,13 @@ class Ledger:
             await self.begin_term()
         return sorted(note.key.removeprefix(RUN_KEY_PREFIX) for note in newer if note.key != STORE_KEY)
 
-    def _next_note(self, key: str, body: bytes, next_serial: int = 0, live: tuple[int, ...] = ()) -> Note:
+    def _next_note(self, key: str, body: bytes, run: Run | None = None) -> Note:
         assert self._fleet.store_id
         version = max(self._notes[key].version + 1 if key in self._notes else 0, self._term << _TERM_SHIFT)
-        return Note(self._fleet.store_id, key, version, body, next_serial, live)
+        if run is None:
+            return Note(self._fleet.store_id, key, version, body)
+        live, committed = rules.live_serials(run), tuple(rules.readable(run))
+        return Note(self._fleet.store_id, key, version, body, run.next_serial, live, committed)
 
     async def _record(self, note: Note, is_commit: bool) -> None:
         await self._write(note)

@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Coroutine, Iterator
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 from shardline.coordinator import rules
 from shardline.coordinator.chronicle import Chronicle
@@ -20,7 +20,7 @@ from shardline.coordinator.library import Library
 from shardline.coordinator.overview import Overview
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.session import Session
-from shardline.errors import CatalogLostError, UnavailableError
+from shardline.errors import CatalogLostError, NotFoundError, UnavailableError
 from shardline.format.manifest import Manifest
 from shardline.format.records import Attempt, SaveId, check_run_name
 from shardline.format.timeline import pack_timeline
@@ -32,9 +32,11 @@ from shardline.wire.metrics import Metric
 from shardline.wire.node_api import GetNotes, Notes
 from shardline.wire.tasks import Background
 
+T = TypeVar("T")
+
 log = logging.getLogger(__name__)
 
-Request = (
+JobRequest = (
     api.Tell
     | api.Watch
     | api.GetShare
@@ -46,9 +48,12 @@ Request = (
     | api.Recount
     | api.Recall
     | api.Describe
+    | api.ListCheckpoints
+)
+Request = (
+    JobRequest
     | api.Announce
     | api.IsLeading
-    | api.ListCheckpoints
     | operator_api.GetStatus
     | operator_api.Recover
     | operator_api.Remove
@@ -80,7 +85,7 @@ class Reign:
         self._fleet = Fleet(client, self._background)
         self._ledger = Ledger(mandate, self._fleet)
         self._library = Library(client, self._ledger, self._fleet)
-        self._keepers = Keepers(client, self._background)
+        self._keepers = Keepers(client.as_job(), self._background)
         self._sessions: dict[api.LaunchId, Session] = {}
         self._repair = Repair(client, self._ledger, self._fleet, self._library)
         self._overview = Overview(self._ledger, self._fleet, self._repair, self._sessions)
@@ -141,7 +146,7 @@ class Reign:
                 return await self._session(restore.launch).want(request)
             case api.GetPages(save, numbers):
                 index = (await self._manifest(save)).index
-                return api.Pages([index.pages[number] for number in numbers], None if numbers else index.root)
+                return api.Pages(_pick(index.pages, numbers), None if numbers else index.root)
             case api.Recount():
                 self._hear(request)
                 return Done()
@@ -149,9 +154,9 @@ class Reign:
                 manifest = await self._library.manifest(save)
                 return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
             case api.Locate(save, numbers):
-                segments = (await self._manifest(save)).segments
-                pairs = zip(numbers, await self._keepers.of(save, numbers), strict=True)
-                return api.Placements([self._fleet.placement(save, segments[each], keeper) for each, keeper in pairs])
+                segments = _pick((await self._manifest(save)).segments, numbers)
+                pairs = zip(segments, await self._keepers.of(save, numbers), strict=True)
+                return api.Placements([self._fleet.placement(save, each, keeper) for each, keeper in pairs])
         await self._mandate.confirm()
         match request:
             case api.ListSteps(run):
@@ -269,3 +274,10 @@ class Reign:
                 await session.run()
         finally:
             del self._sessions[launch]
+
+
+def _pick(parts: list[T], numbers: list[int]) -> list[T]:
+    """Each at most once, or a small request could ask for a reply of any size."""
+    if len(set(numbers)) < len(numbers) or max(numbers, default=-1) >= len(parts):
+        raise NotFoundError("The manifest has no such part, or one was asked for twice.")
+    return [parts[number] for number in numbers]

@@ -1,6 +1,7 @@
 """Who the workers of a launch are. Pure, and rebuilt from what agents tell after a change of leader."""
 
 import math
+import sys
 
 from shardline.coordinator.rules import Retention
 from shardline.format.records import Launch
@@ -57,7 +58,8 @@ class Roster:
     def retention(self) -> Retention:
         """If the ranks disagree, err on the side of keeping."""
         everyone = self.members.values()
-        return Retention(max(each.keep_last for each in everyone), math.gcd(*(each.keep_every for each in everyone)))
+        last = max((each.keep_last for each in everyone), default=sys.maxsize)
+        return Retention(last, math.gcd(*(each.keep_every for each in everyone)))
 
 
 def _misfit(member: Member, launch: Launch, is_taken: bool) -> str:

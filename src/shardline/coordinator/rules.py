@@ -92,7 +92,7 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
             _keep(run, checkpoint.step)
         except RefusedError as error:
             warnings += (f"`keep_every` was not obeyed. {error}",)
-    launch.last_commit = Verdict(launch.open.attempt, "committed", warnings=warnings)
+    launch.last_commit = Verdict(launch.open.attempt, "committed", warnings=warnings).abridged()
     launch.open = None
     ordered, kept = [*(old for old in run.checkpoints if old.step != checkpoint.step), checkpoint], set(run.kept_steps)
     run.checkpoints = [*(old for old in ordered[: -retention.last] if old.step in kept), *ordered[-retention.last :]]

@@ -73,7 +73,7 @@ class Saves:
         now = time.monotonic()
         decided = {verdict.attempt for verdict in rules.verdicts(launch)}
         self._layouts.update(tell.layouts)
-        for refusal in tell.refusals:
+        for refusal in map(Verdict.abridged, tell.refusals):
             if refusal.attempt in decided or refusal.attempt in self._aborts:
                 continue
             if refusal.status == "skipped":
@@ -112,7 +112,7 @@ class Saves:
                 except ShardlineError as error:
                     verdict = Verdict(gathering.attempt, "failed", str(error))
                 if verdict:
-                    await self._abort(verdict)
+                    await self._abort(verdict.abridged())
 
     async def _advance(self, gathering: Gathering) -> Verdict | None:
         if gathering.upload is None and gathering.is_staged:
@@ -143,6 +143,8 @@ class Saves:
         sizes = [share.size for share in prepared.shares.values()]
         if sizes != [sum(segment.size for segment in report.segments) for report in reports]:
             raise DataLossError("A host uploaded something other than its share.")
+        if [8 * len(share.uploads) for share in prepared.shares.values()] != [len(each.samples) for each in reports]:
+            raise DataLossError("A host did not sample every box of its layout.")
         samples = np.frombuffer(b"".join(report.samples for report in reports), np.uint64)
         warnings = tuple(compare_copies(prepared.tensors, prepared.twins, samples))
         if warnings and gathering.has_latecomers:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from shardline.catalog import Catalog
 from shardline.coordinator.election import campaign
-from shardline.coordinator.reign import Reign, Request, Settings
+from shardline.coordinator.reign import JobRequest, Reign, Request, Settings
 from shardline.errors import UnavailableError
 from shardline.limits import RETRY_SECONDS
 from shardline.wire.client import Client
@@ -26,7 +26,7 @@ class Coordinator:
         self._reign: Reign | None = None
 
     async def run(self, listener: socket.socket, token: str) -> None:
-        await asyncio.gather(serve(listener, token, Request, self._handle), self._lead(Client(token)))
+        await asyncio.gather(serve(listener, token, Request, self._handle, JobRequest), self._lead(Client(token)))
 
     def metrics(self) -> Iterator[Metric]:
         yield Metric(

@@ -3,18 +3,19 @@
 Tensor pages come first and are in order of name. Chunk pages follow, in the order of `plan.index`.
 """
 
-import zlib
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
 
 from shardline.errors import VersionError
 from shardline.format import FORMAT_VERSION
+from shardline.format.parsing import parse, require
 from shardline.format.segments import Segment
-from shardline.format.tables import pack_table, unpack_table
+from shardline.format.tables import pack_table, pack_with_tensors, unpack_table, unpack_with_tensors
+from shardline.limits import DIMENSIONS_MAX
 from shardline.plan.boxes import Ints, Tensor, expand, shapes_of
 from shardline.plan.index import Bucketing, Listings, choose_bucketing, list_chunks
 from shardline.plan.save import Chunks
@@ -32,7 +33,7 @@ class SavedTensors(NamedTuple):
 
 
 class Root(msgspec.Struct, array_like=True):
-    dimensions: int
+    dimensions: Annotated[int, msgspec.Meta(ge=1, le=DIMENSIONS_MAX)]
     first_names: list[str]
     first_keys: list[int]
     last_keys: list[int]
@@ -52,7 +53,9 @@ class Root(msgspec.Struct, array_like=True):
     def read_chunk_pages(self, pages: Sequence[bytes]) -> Listings:
         none, corners = np.zeros(0, np.int64), np.zeros((0, self.dimensions), np.int64)
         empty = Listings(none, corners, corners, none, none, none)
-        return Listings.concatenate([empty, *(unpack_table(Listings, page) for page in pages)])
+        tables = [unpack_table(Listings, page) for page in pages]
+        require(all(table.dimensions == self.dimensions for table in tables), "a page does not fit its manifest")
+        return Listings.concatenate([empty, *tables])
 
 
 class Index(msgspec.Struct, array_like=True):
@@ -72,14 +75,17 @@ class Manifest(msgspec.Struct, array_like=True):
     """Packed, so that readers pay nothing for it. Empty if no agent timed the save."""
 
 
-def build_index(tensors: Sequence[Tensor], chunks: Chunks) -> Index:
+_MANIFEST = msgspec.msgpack.Decoder(Manifest)
+
+
+def build_index(tensors: list[Tensor], chunks: Chunks) -> Index:
     bucketing = choose_bucketing(chunks, shapes_of(tensors, chunks.dimensions))
     listings = list_chunks(chunks, bucketing)
     index = Index(Root(chunks.dimensions, [], [], []), [])
     for start in range(0, len(tensors), _TENSORS_PER_PAGE):
         rows = slice(start, start + _TENSORS_PER_PAGE)
         index.root.first_names.append(tensors[start].name)
-        index.pages.append(zlib.compress(msgspec.msgpack.encode((tensors[rows], pack_table(bucketing[rows]))), 1))
+        index.pages.append(pack_with_tensors(tensors[rows], bucketing[rows]))
     for start in range(0, len(listings), _CHUNKS_PER_PAGE):
         page = listings[start : start + _CHUNKS_PER_PAGE]
         index.root.first_keys.append(int(page.key[0]))
@@ -92,10 +98,11 @@ def read_tensor_pages(pages: Mapping[int, bytes]) -> SavedTensors:
     none = np.zeros(0, np.int64)
     tensors, numbers, bucketings = [], [none], [Bucketing(none, none, none)]
     for number, page in pages.items():
-        listed, packed = msgspec.msgpack.decode(zlib.decompress(page), type=tuple[list[Tensor], bytes])
+        listed, bucketing = unpack_with_tensors(Bucketing, page)
+        require(len(listed) == len(bucketing), "a page does not describe all of its tensors")
         tensors += listed
         numbers.append(number * _TENSORS_PER_PAGE + np.arange(len(listed)))
-        bucketings.append(unpack_table(Bucketing, packed))
+        bucketings.append(bucketing)
     return SavedTensors(tensors, np.concatenate(numbers), Bucketing.concatenate(bucketings))
 
 
@@ -104,6 +111,6 @@ def pack_manifest(manifest: Manifest) -> bytes:
 
 
 def unpack_manifest(data: bytes | bytearray) -> Manifest:
-    if data[0] != FORMAT_VERSION:
+    if data and data[0] != FORMAT_VERSION:
         raise VersionError(f"This checkpoint has format {data[0]}, and this release reads {FORMAT_VERSION}.")
-    return msgspec.msgpack.decode(memoryview(data)[1:], type=Manifest)
+    return parse(_MANIFEST, memoryview(data)[1:])

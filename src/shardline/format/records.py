@@ -1,6 +1,6 @@
 """What the catalog holds: one record for the store, and one for each run. Nodes keep copies, as notes."""
 
-from typing import Literal
+from typing import Annotated, Literal, Self
 
 import msgspec
 
@@ -9,9 +9,13 @@ from shardline.format import FORMAT_VERSION
 from shardline.format.segments import Segment
 
 Status = Literal["committed", "skipped", "failed"]
+Natural = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+Step = Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
 
 STORE_KEY = "store"
 RUN_KEY_PREFIX = "run."
+_REASON_BYTES_MAX = 1000
+"""A run's record may hold hundreds, and etcd takes 1.5 MiB."""
 
 
 def check_run_name(name: str) -> str:
@@ -32,13 +36,15 @@ class SaveId(msgspec.Struct, frozen=True, array_like=True):
 
     def __post_init__(self) -> None:
         check_run_name(self.run)
+        if self.serial < 0:
+            raise InvalidInputError("A save's serial cannot be negative.")
 
 
 class Attempt(msgspec.Struct, frozen=True, array_like=True):
     """What the ranks of a launch know a save by, without asking anyone: the n-th try at a step."""
 
-    step: int
-    number: int
+    step: Step
+    number: Natural
 
 
 class Verdict(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -48,6 +54,14 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True):
     warnings: tuple[str, ...] = ()
     overdue: bool = False
     """Some ranks never came, and must learn that this attempt's number is used up."""
+
+    def abridged(self) -> Self:
+        return msgspec.structs.replace(self, reason=_cut(self.reason), warnings=tuple(map(_cut, self.warnings)))
+
+
+def _cut(text: str) -> str:
+    data = text.encode()
+    return text if len(data) <= _REASON_BYTES_MAX else data[: _REASON_BYTES_MAX - 3].decode(errors="ignore") + "..."
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -123,6 +137,8 @@ class Note(msgspec.Struct, frozen=True):
     next_serial: int = 0
     live_serials: tuple[int, ...] = ()
     """A run's saves below `next_serial` that are not listed here are dead for good."""
+    committed_serials: tuple[int, ...] = ()
+    """Those of the live ones that no job may write to any more."""
     format: int = FORMAT_VERSION
 
     def __post_init__(self) -> None:

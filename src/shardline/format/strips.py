@@ -7,13 +7,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from shardline.errors import InvalidInputError
+from shardline.format.parsing import require
 from shardline.format.segments import Blocks, Segment, runs_of
 from shardline.format.tables import unpack_table
-from shardline.limits import BLOCK_BYTES, DIMENSIONS_MAX
+from shardline.limits import BLOCK_BYTES, SEGMENT_BYTES
 from shardline.native.copy import Copies
 from shardline.native.library import isal, pointer_to
-from shardline.plan.boxes import Ints, Table
+from shardline.plan.boxes import Ints, Table, product
+
+_TABLE_BYTES_MAX = 2 * SEGMENT_BYTES
+_SPAN_MAX = 1 << 56
+_VISITED_BYTES_MAX = 4 * SEGMENT_BYTES
+"""Strips may overlap each other, and each is walked through even to measure it."""
 
 
 @dataclass(frozen=True)
@@ -49,12 +54,27 @@ class Cutter:
             move(start, stop, blocks + in_blocks, packed + in_packed)
 
 
-def unpack_strips(data: bytes) -> Strips:
-    strips = unpack_table(Strips, data)
-    is_sound = strips.counts.shape == strips.strides.shape and strips.counts.shape[1] <= DIMENSIONS_MAX
-    if not is_sound or any((column < 1).any() for column in (strips.itemsize, strips.counts, strips.strides)):
-        raise InvalidInputError("These strips are not boxes.")
+def unpack_strips(data: bytes, blocks: Blocks) -> Strips:
+    """These go to C, which counts on boxes in C order whose addresses do not overflow."""
+    strips = unpack_table(Strips, data, _TABLE_BYTES_MAX)
+    require(min(each.min(initial=1) for each in (strips.itemsize, strips.counts, strips.strides)) > 0, "an empty strip")
+    # Column i is the span of the innermost i axes.
+    spans = np.column_stack([strips.itemsize, ((strips.counts - 1.0) * strips.strides)[:, ::-1]]).cumsum(axis=1)
+    require((spans[:, -1] + abs(strips.offset * 1.0)).max(initial=0) < _SPAN_MAX, "a strip is out of range")
+    require((spans[:, :-1] <= strips.strides[:, ::-1]).all(), "a strip overlaps itself")
+    sizes = product(strips.counts) * strips.itemsize
+    if sizes.sum(dtype=np.float64) > _VISITED_BYTES_MAX:
+        start, stop = (_bytes_before(strips, sizes, block * BLOCK_BYTES) for block in (blocks[0], blocks[-1] + 1))
+        require((stop - start).sum() <= _VISITED_BYTES_MAX, "the strips are larger than their blocks")
     return strips
+
+
+def _bytes_before(strips: Strips, sizes: Ints, address: int) -> Ints:
+    before, left = np.zeros_like(sizes), address - strips.offset
+    for count, stride in zip(strips.counts.T, strips.strides.T, strict=True):
+        sizes, steps = sizes // count, np.clip(left // stride, 0, count - 1)
+        before, left = before + steps * sizes, left - steps * stride
+    return before + np.clip(left, 0, sizes)
 
 
 def checksum_strips(segment: Segment, blocks: Blocks, description: bytes, packed: memoryview) -> bytes:

@@ -1,22 +1,34 @@
 """Tables and layouts as bytes."""
 
 import zlib
-from typing import TypeVar
+from dataclasses import fields
+from typing import Annotated, TypeVar
 
 import msgspec
 import numpy as np
 
-from shardline.plan.boxes import Table, Tensor
+from shardline.format.parsing import inflate, parse, require
+from shardline.limits import DIMENSIONS_MAX, MIB, WORLD_SIZE_MAX
+from shardline.plan.boxes import Table, Tensor, product
 from shardline.plan.layout import Holdings, Layout
 
 T = TypeVar("T", bound=Table)
 
+TABLE_BYTES_MAX = 256 * MIB
+"""Unpacked. That is a host with three million boxes."""
+_BOX_BYTES_MAX, _LAYOUT_BYTES_MAX = 1 << 41, 1 << 56
+"""Small enough that cutting boxes up and laying them end to end cannot overflow."""
+
 
 class _Packed(msgspec.Struct, array_like=True):
-    rows: int
-    widths: list[int]
+    rows: Annotated[int, msgspec.Meta(ge=0)]
+    widths: list[Annotated[int, msgspec.Meta(ge=0, le=DIMENSIONS_MAX)]]
     """For each column; 0 if it is one-dimensional."""
     deltas: bytes
+
+
+_PACKED = msgspec.msgpack.Decoder(_Packed)
+_TENSORS_AND_TABLE = msgspec.msgpack.Decoder(tuple[Annotated[list[Tensor], msgspec.Meta(max_length=1 << 21)], bytes])
 
 
 def pack_table(table: Table) -> bytes:
@@ -27,18 +39,43 @@ def pack_table(table: Table) -> bytes:
     return msgspec.msgpack.encode(_Packed(len(table), widths, zlib.compress(deltas.astype("<i8").tobytes(), 1)))
 
 
-def unpack_table(kind: type[T], data: bytes) -> T:
-    packed = msgspec.msgpack.decode(data, type=_Packed)
+def unpack_table(kind: type[T], data: bytes, most_bytes: int = TABLE_BYTES_MAX) -> T:
+    """The columns are sure to have the right shapes, but may hold any numbers."""
+    packed = parse(_PACKED, data)
+    dimensions = max([1, *packed.widths])
+    require(packed.widths == [dimensions * (each.name in kind.BY_AXIS) for each in fields(kind)], "wrong columns")
     lines = [max(width, 1) for width in packed.widths]
-    deltas = np.frombuffer(zlib.decompress(packed.deltas), "<i8").reshape(sum(lines), packed.rows)
+    size = 8 * sum(lines) * packed.rows
+    require(size <= most_bytes, f"a table of {packed.rows} rows is too large")
+    require(len(plain := inflate(packed.deltas, size)) == size, "a table is cut short")
+    deltas = np.frombuffer(plain, "<i8").reshape(sum(lines), packed.rows)
     columns = np.split(np.cumsum(deltas, axis=1), np.cumsum(lines)[:-1])
     return kind(*(part.T.copy() if width else part[0] for part, width in zip(columns, packed.widths, strict=True)))
 
 
+def pack_with_tensors(tensors: list[Tensor], table: Table) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode((tensors, pack_table(table))), 1)
+
+
+def unpack_with_tensors(kind: type[T], data: bytes) -> tuple[list[Tensor], T]:
+    tensors, table = parse(_TENSORS_AND_TABLE, inflate(data, TABLE_BYTES_MAX))
+    return tensors, unpack_table(kind, table)
+
+
 def pack_layout(layout: Layout) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode((layout.tensors, pack_table(layout.boxes))), 1)
+    return pack_with_tensors(layout.tensors, layout.boxes)
 
 
 def unpack_layout(data: bytes) -> Layout:
-    tensors, boxes = msgspec.msgpack.decode(zlib.decompress(data), type=tuple[list[Tensor], bytes])
-    return Layout(tensors, unpack_table(Holdings, boxes))
+    """Whether boxes fit their tensors is left to the planner, which can check all hosts' at once."""
+    tensors, boxes = unpack_with_tensors(Holdings, data)
+    if len(boxes):
+        lowest = min(column.min() for column in boxes.columns())
+        require(lowest >= 0 and boxes.tensor.max() < len(tensors), "a box has a number out of range")
+        require(boxes.rank.max() < WORLD_SIZE_MAX and boxes.replicas.max() < 1 << 31, "a box has too many holders")
+        extents = boxes.hi - boxes.lo
+        require(extents.min() > 0 and (boxes.replica < boxes.replicas).all(), "a box is empty, or is no replica")
+        with np.errstate(over="ignore"):
+            sizes = product(extents.astype(np.float64)) * np.maximum(boxes.itemsize, 1)
+        require(sizes.max() <= _BOX_BYTES_MAX and sizes.sum() <= _LAYOUT_BYTES_MAX, "a box is larger than 2 TiB")
+    return Layout(tensors, boxes)

@@ -6,6 +6,9 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
+from shardline.format.parsing import inflate, parse
+from shardline.limits import MESSAGE_BYTES_MAX
+
 Kind = Literal["save", "failed save", "restore"]
 Doing = Literal["gathering", "copying", "waiting", "planning", "uploading", "fetching"]
 """`gathering` is the wait for a host's last worker, and `waiting` that for the other hosts and the plan."""
@@ -83,4 +86,4 @@ def pack_timeline(timeline: Timeline) -> bytes:
 
 
 def unpack_timeline(data: bytes) -> Timeline:
-    return msgspec.msgpack.decode(zlib.decompress(data), type=Timeline)
+    return parse(msgspec.msgpack.Decoder(Timeline), inflate(data, MESSAGE_BYTES_MAX))

@@ -7,6 +7,9 @@ import msgspec
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 
+from shardline.errors import InvalidInputError
+from shardline.format.parsing import require
+
 _LENGTH = struct.Struct("<Q")
 _COLLECTIONS = {kind.__name__: kind for kind in (list, tuple, set, frozenset)}
 
@@ -23,8 +26,11 @@ def pack_value(value: object) -> bytes:
 
 
 def unpack_value(data: bytes) -> Any:
-    (length,) = _LENGTH.unpack_from(data)
-    return _from_tree(msgspec.msgpack.decode(data[_LENGTH.size : _LENGTH.size + length]))
+    try:
+        (length,) = _LENGTH.unpack_from(data)
+        return _from_tree(msgspec.msgpack.decode(data[_LENGTH.size : _LENGTH.size + length]))
+    except Exception as error:  # NumPy has many ways to dislike a dtype
+        raise InvalidInputError(f"A saved value cannot be read: {error}") from error
 
 
 def _to_tree(value: object) -> object:
@@ -57,14 +63,18 @@ def _to_tree(value: object) -> object:
 
 def _from_tree(tree: Any) -> Any:
     match tree:
-        case ["array" | "scalar" as kind, description, shape, data]:
-            array = np.ndarray(shape, descr_to_dtype(_from_tree(description)), bytearray(data))
+        case ["array" | "scalar" as kind, description, shape, bytes(data)]:
+            dtype = descr_to_dtype(_from_tree(description))
+            require(not dtype.hasobject, "an array of objects")  # NumPy would take the bytes for pointers
+            require(min(shape, default=0) >= 0, "a negative length")
+            array = np.ndarray(shape, dtype, bytearray(data))
+            require(array.nbytes == len(data), "an array does not fill its bytes")
             return array if kind == "array" else array[()]
         case ["int", digits]:
             return int(digits, 16)
         case ["complex", real, imaginary]:
             return complex(real, imaginary)
-        case ["bytearray", data]:
+        case ["bytearray", bytes(data)]:
             return bytearray(data)
         case ["dict", *pairs]:
             return {_from_tree(key): _from_tree(item) for key, item in pairs}

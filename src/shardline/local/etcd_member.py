@@ -6,6 +6,8 @@ import logging
 import os
 import shutil
 import signal
+import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -17,11 +19,12 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
-from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
+from shardline.catalog.gateway import ATTEMPT_SECONDS, Gateway, encode, require_safe_version, split_url
 from shardline.catalog.sqlite import sync_directory
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
 from shardline.local.etcd_wal import Position, read_position
+from shardline.wire.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_context, etcd_tls_folder
 
 POLL_SECONDS = 0.05
 CATCH_UP_SECONDS = 300.0
@@ -53,9 +56,17 @@ class Member:
     @classmethod
     def parse(cls, text: str) -> Self:
         name, *urls = text.split(",")
-        if len(urls) != 2 or any(split_url(url)[0] != "http" for url in urls):
-            raise InvalidInputError(f"{text!r} is not of the form NAME,http://IP:CLIENT_PORT,http://IP:PEER_PORT.")
+        scheme = member_scheme()
+        if len(urls) != 2 or any(split_url(url)[0] != scheme for url in urls):
+            raise InvalidInputError(
+                f"{text!r} is not of the form NAME,{scheme}://IP:CLIENT_PORT,{scheme}://IP:PEER_PORT. "
+                f"Members use https just when {TLS_VARIABLE} or {ETCD_TLS_VARIABLE} is set."
+            )
         return cls(name, *urls)
+
+
+def member_scheme() -> str:
+    return "https" if etcd_tls_folder() else "http"
 
 
 def find_etcd(configured: Path | None = None) -> Path:
@@ -106,7 +117,16 @@ def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding:
         f"--initial-cluster={','.join(f'{member.name}={member.peer_url}' for member in cluster)}",
         f"--initial-cluster-state={'new' if founding else 'existing'}",
         *ETCD_OPTIONS,
+        *_tls_options(),
     ]
+
+
+def _tls_options() -> list[str]:
+    """On both ports, nobody is heard without a certificate."""
+    if (folder := etcd_tls_folder()) is None:
+        return []
+    files = f"trusted-ca-file={folder}/ca.pem", f"cert-file={folder}/cert.pem", f"key-file={folder}/key.pem"
+    return [f"--{port}{option}" for port in ("", "peer-") for option in (*files, "client-cert-auth")]
 
 
 def _await_turn(data_dir: Path, me: Member, others: Sequence[Member]) -> tuple[Verdict, list[Member]]:
@@ -224,6 +244,14 @@ class _Beacon(ThreadingHTTPServer):
     """Stands in for etcd on its peer port, and tells the other members how far our log goes."""
 
     position: Position
+    tls: ssl.SSLContext | None
+
+    def get_request(self) -> tuple[socket.socket, Any]:
+        sock, address = super().get_request()
+        sock.settimeout(ATTEMPT_SECONDS)
+        if self.tls:  # the handshake is left to the connection's own thread
+            sock = self.tls.wrap_socket(sock, server_side=True, do_handshake_on_connect=False)
+        return sock, address
 
     def handle_error(self, *_: Any) -> None:
         """Say nothing of a peer that hung up."""
@@ -252,6 +280,7 @@ def _beacon(me: Member, position: Position) -> Iterator[_Beacon]:
     except OSError as error:
         raise UnavailableError(f"Cannot listen on {me.peer_url}: {error}. Is {me.name} still running?") from error
     beacon.position = position
+    beacon.tls = etcd_context(folder, ssl.PROTOCOL_TLS_SERVER) if (folder := etcd_tls_folder()) else None
     threading.Thread(target=beacon.serve_forever, args=(POLL_SECONDS,), daemon=True).start()
     with beacon:
         try:

@@ -19,6 +19,7 @@ class Layout:
     etcd: int
     ports: Mapping[str, int] = field(default_factory=dict)
     """By the name of what listens there."""
+    etcd_scheme: str = "http"
 
     def with_ports(self, choose: Callable[[], int]) -> Self:
         """Give a port to each listener that has none."""
@@ -79,4 +80,4 @@ class Layout:
         return f"{HOST}:{self.ports[listener]}"
 
     def _url(self, listener: str) -> str:
-        return f"http://{self._address(listener)}"
+        return f"{self.etcd_scheme}://{self._address(listener)}"

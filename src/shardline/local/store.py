@@ -12,11 +12,13 @@ from typing import Any, Self
 
 from shardline.catalog.sqlite import sync_directory
 from shardline.errors import CatalogLostError, InvalidInputError, UnavailableError
-from shardline.local.etcd_member import find_etcd, is_serving
+from shardline.local.etcd_member import find_etcd, is_serving, member_scheme
 from shardline.local.layout import Layout
 from shardline.local.ports import Ports
 from shardline.local.processes import Children, Process
 from shardline.wire import operator
+from shardline.wire.tls import tls_environment
+from shardline.wire.tokens import job_token
 
 STATUS_SECONDS = 1.0
 
@@ -64,7 +66,7 @@ class LocalStore:
             self.cluster_file.unlink(missing_ok=True)
             layout, self._token = self._settle_identity(undo)
             self.store = layout.store
-            self.env = {"SHARDLINE_TOKEN": self._token}
+            self.env = {"SHARDLINE_TOKEN": self._token} | tls_environment()
             self.processes = [
                 *layout.node_processes(self._node_args),
                 *layout.coordinator_processes(self._coordinator_args),
@@ -119,13 +121,16 @@ class LocalStore:
             known = json.loads(path.read_text())
         if self._etcd != known["etcd"] or self._nodes < known["nodes"]:
             raise InvalidInputError(f"{self.dir} needs --nodes {known['nodes']} (or more) and --etcd {known['etcd']}.")
+        scheme = member_scheme()
+        if self._etcd and known["ports"] and scheme != (before := known.get("etcd_scheme", "http")):
+            raise InvalidInputError(f"The etcd in {self.dir} has {before} addresses. TLS must stay on or off for it.")
         ports = Ports()
         undo.callback(ports.close)
         for name, port in known["ports"].items():
             if not ports.claim(port):
                 raise UnavailableError(f"Port {port} is in use. Is {name} of {self.dir} still running?")
-        layout = Layout(self.dir, self._nodes, self._etcd, known["ports"]).with_ports(ports.claim_any)
-        _write_secret(path, known | {"nodes": self._nodes, "ports": layout.ports})
+        layout = Layout(self.dir, self._nodes, self._etcd, known["ports"], scheme).with_ports(ports.claim_any)
+        _write_secret(path, known | {"nodes": self._nodes, "ports": layout.ports, "etcd_scheme": scheme})
         return layout, known["token"]
 
     def _is_ready(self) -> bool:
@@ -142,7 +147,8 @@ class LocalStore:
         processes = [
             {key: value for key, value in asdict(each).items() if value is not None} for each in self.processes
         ]
-        _write_secret(self.cluster_file, {"store": self.store, "env": self.env, "processes": processes})
+        secret = {"env": self.env, "job_token": job_token(self._token)}
+        _write_secret(self.cluster_file, {"store": self.store, **secret, "processes": processes})
 
 
 def _write_secret(path: Path, content: dict[str, Any]) -> None:

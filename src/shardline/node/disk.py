@@ -19,7 +19,14 @@ from pathlib import Path
 
 import msgspec
 
-from shardline.errors import DataLossError, DiskError, InvalidInputError, NotFoundError, ShardlineError
+from shardline.errors import (
+    AuthenticationError,
+    DataLossError,
+    DiskError,
+    InvalidInputError,
+    NotFoundError,
+    ShardlineError,
+)
 from shardline.format.records import RUN_KEY_PREFIX, Note, SaveId
 from shardline.format.seals import seal, unseal
 from shardline.format.segments import Blocks, Segment, check
@@ -79,6 +86,13 @@ class Disk:
     def is_live(self, save: SaveId) -> bool:
         note = self.notes.get(RUN_KEY_PREFIX + save.run)
         return note is None or not note.declares_dead(save.serial)
+
+    def add(self, fragment: Fragment, data: memoryview) -> None:
+        """A job's `put`. It replaces nothing, which holds even on a node that has yet to hear of the commit."""
+        note = self.notes.get(RUN_KEY_PREFIX + fragment.save.run)
+        if (note and fragment.save.serial in note.committed_serials) or os.path.exists(self._path(fragment)):
+            raise AuthenticationError("A job cannot replace a fragment, or add one to a committed save.")
+        self.put(fragment, data)
 
     def put(self, fragment: Fragment, data: memoryview) -> None:
         if not check(fragment.segment, fragment.index, fragment.segment.blocks, data).all():

@@ -28,7 +28,8 @@ from shardline.wire.tasks import in_thread, wait_for_event
 
 log = logging.getLogger(__name__)
 
-Request = api.PutFragment | api.GetRecords | api.Inspect | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
+JobRequest = api.PutFragment | api.GetRecords | api.Inspect
+Request = JobRequest | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _REBUILD_IDLE_SECONDS = 1.0
@@ -56,7 +57,7 @@ class Node:
 
     async def run(self, listener: socket.socket, address: str, store: str) -> None:
         announcements = (self._announce(coordinator, address) for coordinator in parse_store(store))
-        serving = serve(listener, self._token, Request, self._handle)
+        serving = serve(listener, self._token, Request, self._handle, JobRequest)
         await asyncio.gather(serving, self._sweep(), self._scrub(), *announcements)
 
     def metrics(self) -> Iterator[Metric]:
@@ -99,7 +100,7 @@ class Node:
             await connection.fetch_payload(buffer[:size])
             end_turn()
             self._traffic.bytes_in += size
-            await in_thread(self._disk.put, fragment, buffer[:size])
+            await in_thread(self._disk.put if connection.is_operator else self._disk.add, fragment, buffer[:size])
 
     async def _get(self, fragment: api.Fragment, blocks: Blocks, connection: Connection) -> None:
         if not fragment.segment.has(blocks):

@@ -2,11 +2,15 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, fields, replace
-from typing import Self
+from typing import Annotated, ClassVar, Self, TypeVar
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+
+from shardline.limits import DIMENSIONS_MAX
+
+N = TypeVar("N", np.int64, np.float64)
 
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
@@ -21,7 +25,9 @@ EMPTY_LIST = "an empty list"
 class Tensor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     name: str
     dtype: str
-    shape: tuple[int, ...]
+    shape: Annotated[
+        tuple[Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)], ...], msgspec.Meta(max_length=DIMENSIONS_MAX)
+    ]
 
     @property
     def is_array(self) -> bool:
@@ -34,6 +40,9 @@ class Tensor(msgspec.Struct, frozen=True, array_like=True, gc=False):
 @dataclass(frozen=True)
 class Table:
     """Columns of equal length. Subclasses name them."""
+
+    BY_AXIS: ClassVar[tuple[str, ...]] = ("lo", "hi", "counts", "strides")
+    """The columns with a number for each axis."""
 
     def columns(self) -> list[Ints]:
         return [getattr(self, field.name) for field in fields(self)]
@@ -89,8 +98,8 @@ def shapes_of(tensors: Sequence[Tensor], dimensions: int) -> Ints:
     return padded([tensor.shape for tensor in tensors], dimensions, 1)
 
 
-def product(rows: Ints) -> Ints:
-    result: Ints = rows[:, 0].copy()
+def product(rows: NDArray[N]) -> NDArray[N]:
+    result: NDArray[N] = rows[:, 0].copy()
     for axis in range(1, rows.shape[1]):  # NumPy is slow to reduce a short last axis
         result *= rows[:, axis]
     return result

@@ -17,6 +17,8 @@ from shardline.plan.layout import Layout
 class Pieces(Table):
     """Overlaps of one chunk with one wanted box, in order of address."""
 
+    BY_AXIS = ("offset", "counts", "strides")
+
     box: Ints
     """The wanted box's row."""
     offset: Ints

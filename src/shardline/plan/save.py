@@ -71,7 +71,7 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
             yield host
 
     layout, counted = _agree_on_tensors(combine(one_by_one()))
-    shapes = shapes_of(layout.tensors, layout.boxes.dimensions)
+    shapes = _shapes_that_hold(layout, counted)
     rows, new_box = _group_identical(layout.boxes, shapes, np.flatnonzero(counted))
     chosen = _choose_uploaders(layout, rows, new_box)
     _check_tiling(layout, shapes, rows[new_box])
@@ -118,6 +118,16 @@ def _agree_on_tensors(layout: Layout) -> tuple[Layout, Mask]:
     counted = np.array([agreed[tensor.name] is tensor for tensor in layout.tensors], np.bool_)
     boxes = replace(layout.boxes, tensor=renumbered[layout.boxes.tensor])
     return Layout([agreed[name] for name in numbers], boxes), counted[layout.boxes.tensor]
+
+
+def _shapes_that_hold(layout: Layout, counted: Mask) -> Ints:
+    """Workers check this too, but a layout is only a job's word."""
+    boxes = layout.boxes
+    if all(len(tensor.shape) <= boxes.dimensions for tensor in layout.tensors):
+        shapes = shapes_of(layout.tensors, boxes.dimensions)
+        if not ((boxes.hi > shapes.take(boxes.tensor, axis=0)) & counted[:, None]).any():
+            return shapes
+    raise InvalidInputError("A box does not fit in its tensor.")
 
 
 def _holders(layout: Layout, tensor: Tensor) -> str:

@@ -21,6 +21,7 @@ STRIPS_FRACTION_MAX = 1 / 3
 """A host that wants more than this of some blocks is sent them whole."""
 
 _SEGMENT_BLOCKS = SEGMENT_BYTES // BLOCK_BYTES
+_ADDRESS_MAX = 1 << 50
 _SMALL_EXTENT_BYTES = 4 * MIB
 _TRIPS_MIN = 100
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
@@ -42,6 +43,12 @@ class Runs(Table):
 class Wants(Runs):
     size: Ints
     """The bytes that are really wanted of the run: few, if the host wants only strips."""
+
+    def are_sound(self) -> bool:
+        edges = np.column_stack([self.start, self.stop]).ravel()
+        is_in_range = all(((column >= 0) & (column <= _ADDRESS_MAX)).all() for column in self.columns())
+        is_rising = (self.start < self.stop).all() and (np.diff(edges) >= 0).all()
+        return bool(is_in_range and is_rising and not (edges % BLOCK_BYTES).any())
 
 
 @dataclass(frozen=True)

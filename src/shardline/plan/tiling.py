@@ -4,7 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Boxes, Ints, c_strides, dot, product, starts_of
+
+_CORNERS_PER_BOX_MAX, _SPARE_CORNERS = 32, 1 << 22
+"""Each axis that is cut doubles the corners, and a single box could otherwise have four billion."""
 
 
 class Flaw(NamedTuple):
@@ -41,6 +45,8 @@ def find_flaw(boxes: Boxes, shapes: Ints) -> Flaw | None:
         ends_inside = boxes.hi[:, axis] < shapes[:, axis][boxes.tensor]
         across = (boxes.hi[:, axis] - boxes.lo[:, axis]) * items.strides[:, axis][boxes.tensor]
         mirrored = np.flatnonzero(ends_inside[row])
+        if len(row) + len(mirrored) > _CORNERS_PER_BOX_MAX * len(boxes) + _SPARE_CORNERS:
+            raise InvalidInputError("A tensor is cut along too many axes.")
         corner = np.concatenate([corner, corner[mirrored] + across[row[mirrored]]])
         positive = np.concatenate([positive, ~positive[mirrored]])
         row = np.concatenate([row, row[mirrored]])

@@ -17,6 +17,8 @@ from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_server
 from shardline.wire.messages import Failure, Message, Payload, Proceed, Queued
 from shardline.wire.server import IDLE_SECONDS
+from shardline.wire.tls import tls_from_environment
+from shardline.wire.tokens import job_token
 
 R = TypeVar("R", bound=Message)
 
@@ -27,6 +29,7 @@ _NOTHING = memoryview(b"")
 class Client:
     def __init__(self, token: str) -> None:
         self._token = token
+        self._tls = tls_from_environment()
         self._idle: dict[str, list[tuple[Connection, float]]] = {}
 
     async def call(
@@ -79,6 +82,10 @@ class Client:
         else:
             idle.append((connection, time.monotonic()))
 
+    def as_job(self) -> "Client":
+        """For agents. They hold only the job token, and their addresses are a job's word."""
+        return Client(job_token(self._token))
+
     def close(self) -> None:
         for address in list(self._idle):
             self.hang_up(address)
@@ -112,7 +119,7 @@ class Client:
             async with asyncio.timeout(silence_seconds):
                 await asyncio.get_running_loop().sock_connect(sock, (host, port))
             connection = on_failure.enter_context(contextlib.closing(Connection(sock, silence_seconds)))
-            await greet_server(connection, self._token, address)
+            await greet_server(connection, self._token, self._tls, address)
             on_failure.pop_all()
         return connection
 

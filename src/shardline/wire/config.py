@@ -1,17 +1,19 @@
 """The two things that every client needs: the store's address and its token."""
 
 import os
+import re
 
 from shardline.errors import AuthenticationError, InvalidInputError
 
 _SCHEME = "shardline://"
+_ADDRESS = re.compile(r"\[?((?:[\w:%-]{1,63}\.){0,16}[\w:%-]{1,63}\.?)\]?:(\d{1,5})", re.ASCII)
 
 
 def parse_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
+    match = _ADDRESS.fullmatch(address)
+    if not match or int(match[2]) > 65535:
         raise InvalidInputError(f"{address!r} is not an address. Write it as host:port.")
-    return host.strip("[]"), int(port)
+    return match[1], int(match[2])
 
 
 def parse_store(store: str) -> list[str]:

@@ -8,6 +8,7 @@ import asyncio
 import fcntl
 import select
 import socket
+import ssl
 import struct
 import termios
 import time
@@ -17,16 +18,17 @@ from typing import TypeVar
 
 import msgspec
 
+from shardline.errors import InvalidInputError
+from shardline.format.parsing import parse
 from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
 from shardline.wire.messages import Message, Payload, Proceed
+from shardline.wire.streams import PlainStream, TlsStream
 from shardline.wire.tasks import in_thread
 
 M = TypeVar("M")
 
 _HEADER = struct.Struct("<IIQ")  # the message's size and CRC-32, the payload's size
-_THREAD_PATIENCE = struct.pack("ll", 0, 20_000)  # seconds and microseconds
 _READ_AHEAD_BYTES = 16 * KIB
-_DONT_WAIT, _WAIT_ALL = int(socket.MSG_DONTWAIT), int(socket.MSG_WAITALL)
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(Payload)
 
@@ -35,12 +37,8 @@ class Connection:
     """Any failure is an OSError, after which the connection must be closed."""
 
     def __init__(self, sock: socket.socket, silence_seconds: float) -> None:
-        # One system call can then move a whole payload, and its thread needs the GIL only once.
-        sock.setblocking(True)
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, _THREAD_PATIENCE)
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, _THREAD_PATIENCE)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self._socket = sock
+        self._stream: PlainStream | TlsStream = PlainStream(sock)
+        self._fd = sock.fileno()
         self._loop = asyncio.get_running_loop()
         self._ahead = bytearray()
         self._reading: asyncio.Future[None] | None = None
@@ -48,22 +46,40 @@ class Connection:
         self.silence_seconds = silence_seconds
         self.unread = 0
         """What is left of the last frame's payload."""
+        self.is_operator = False
+        """On a server: whether the client has proved the operator's token."""
+
+    async def start_tls(self, context: ssl.SSLContext) -> bytes:
+        """Return the peer's certificate."""
+        if self._ahead:  # it would pass for having come through TLS
+            raise ConnectionError("the peer spoke out of turn")
+        self._stop_listening()
+        self._stream = stream = TlsStream(self._stream.socket, context)
+        while True:
+            try:
+                stream.socket.do_handshake()
+            except ssl.SSLWantReadError:
+                await self._until_ready(select.POLLIN)
+            except ssl.SSLWantWriteError:
+                await self._until_ready(select.POLLOUT)
+            else:
+                return stream.socket.getpeercert(binary_form=True) or b""
 
     async def send(self, message: Message, *payload: memoryview) -> None:
         body = msgspec.msgpack.encode(message)
         await self.write(memoryview(_HEADER.pack(len(body), zlib.crc32(body), sum(map(len, payload))) + body), *payload)
 
-    async def receive(self, decoder: msgspec.msgpack.Decoder[M]) -> M:
+    async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:
         size, checksum, self.unread = _HEADER.unpack(await self.read(_HEADER.size))
-        if size > MESSAGE_BYTES_MAX:
+        if size > most_bytes:
             raise ConnectionError(f"a message of {size} bytes is too large")
         body = await self.read(size)
         if zlib.crc32(body) != checksum:
             raise ConnectionError("a message was damaged on its way")
         try:
-            return decoder.decode(body)
-        except msgspec.DecodeError as error:
-            raise ConnectionError(f"a message is malformed: {error}") from error
+            return parse(decoder, body)
+        except InvalidInputError as error:
+            raise ConnectionError(str(error)) from error
 
     async def receive_payload(self, into: memoryview) -> None:
         if len(into) > self.unread:
@@ -74,14 +90,14 @@ class Connection:
     async def fetch_payload(self, into: memoryview) -> None:
         """Ask the client for its request's payload."""
         await self.send(Proceed())
-        await self.receive(_PAYLOAD_DECODER)
+        await self.receive(_PAYLOAD_DECODER, KIB)
         await self.receive_payload(into)
 
     async def until_delivered(self, while_needed: Callable[[], bool]) -> None:
         """The kernel takes megabytes from `send` at once. Wait until nearly all of that has really arrived."""
         pause, give_up = 0.001, time.monotonic() + self.silence_seconds
         while while_needed() and time.monotonic() < give_up and not self.is_stale():
-            (undelivered,) = struct.unpack("i", fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)))
+            (undelivered,) = struct.unpack("i", fcntl.ioctl(self._fd, termios.TIOCOUTQ, bytes(4)))
             if undelivered <= _UNACKNOWLEDGED_BYTES:
                 return
             await asyncio.sleep(pause := min(2 * pause, 0.05))
@@ -91,18 +107,22 @@ class Connection:
             await self.receive_payload(memoryview(bytearray(min(self.unread, BULK_BYTES))))
 
     async def write(self, *parts: memoryview) -> None:
-        def move(done: int, flags: int) -> int:
+        def move(done: int, patient: bool) -> int:
             for number, part in enumerate(parts):
                 if done < len(part):
-                    return self._socket.sendmsg([part[done:], *parts[number + 1 :]], (), flags)
+                    return self._stream.send([part[done:], *parts[number + 1 :]], patient)
                 done -= len(part)
             return 0
 
-        await self._pump(move, sum(map(len, parts)), self._until_writable)
+        await self._pump(move, sum(map(len, parts)), lambda: self._until_ready(select.POLLOUT), in_bulk=True)
 
     async def read(self, size: int) -> bytearray:
         if size > _READ_AHEAD_BYTES:
-            await self._read_into(memoryview(data := bytearray(size)))
+            data = bytearray()
+            while len(data) < size:  # the size is only a claim, so memory follows the bytes that really come
+                part = bytearray(min(size - len(data), max(len(data), 4 * _READ_AHEAD_BYTES)))
+                await self._read_into(memoryview(part))
+                data += part
             return data
         while len(self._ahead) < size:
             await self._until_read_ahead()
@@ -112,42 +132,49 @@ class Connection:
 
     def is_stale(self) -> bool:
         """An idle connection has something to read only if the peer has hung up."""
-        return bool(self._ahead) or self._is_ready(select.POLLIN)
+        return bool(self._ahead or self._stream.pending) or self._is_ready(select.POLLIN)
 
     def close(self) -> None:
         self._stop_listening()
-        self._socket.close()
+        self._stream.socket.close()
 
     async def _read_into(self, into: memoryview) -> None:
-        def move(done: int, flags: int) -> int:
+        def move(done: int, patient: bool) -> int:
             if not self._ahead:
-                return self._socket.recv_into(into[done:], 0, flags)
+                return self._stream.receive_into(into[done:], patient)
             count = min(len(self._ahead), len(into) - done)
             into[done : done + count] = self._ahead[:count]
             del self._ahead[:count]
             return count
 
-        await self._pump(move, len(into), self._until_read_ahead)
+        await self._pump(move, len(into), self._until_read_ahead, self._stream.receives_in_bulk)
 
-    async def _pump(self, move: Callable[[int, int], int], size: int, wait: Callable[[], Awaitable[None]]) -> None:
+    async def _pump(
+        self, move: Callable[[int, bool], int], size: int, wait: Callable[[], Awaitable[None]], in_bulk: bool
+    ) -> None:
         done = 0
         while done < size:
             try:
-                if size - done >= BULK_BYTES and not self._ahead:
+                if in_bulk and size - done >= BULK_BYTES and not self._ahead:
                     self._stop_listening()
-                    moved = await in_thread(move, done, _WAIT_ALL)
+                    moved = await in_thread(move, done, True)
                 else:
-                    moved = move(done, _DONT_WAIT)
+                    moved = move(done, False)
             except BlockingIOError:
                 await wait()
                 continue
             if not moved:
                 raise ConnectionResetError("the connection was closed")
             done += moved
+            if not in_bulk and done % BULK_BYTES < moved:
+                await asyncio.sleep(0)  # a fast sender must not keep the loop to itself
 
     async def _until_read_ahead(self) -> None:
+        if self._stream.pending:
+            self._ahead += self._stream.receive(_READ_AHEAD_BYTES)
+            return
         if not self._is_listening:
-            self._loop.add_reader(self._socket.fileno(), self._on_readable)
+            self._loop.add_reader(self._fd, self._on_readable)
             self._is_listening = True
         self._reading = self._loop.create_future()
         await self._wait(self._reading, select.POLLIN)
@@ -158,7 +185,7 @@ class Connection:
             self._stop_listening()
             return
         try:
-            if not (data := self._socket.recv(_READ_AHEAD_BYTES, _DONT_WAIT)):
+            if not (data := self._stream.receive(_READ_AHEAD_BYTES)):
                 raise ConnectionResetError("the connection was closed")
             self._ahead += data
             self._reading.set_result(None)
@@ -169,16 +196,17 @@ class Connection:
 
     def _stop_listening(self) -> None:
         if self._is_listening:
-            self._loop.remove_reader(self._socket.fileno())
+            self._loop.remove_reader(self._fd)
             self._is_listening = False
 
-    async def _until_writable(self) -> None:
-        writing = self._loop.create_future()
-        self._loop.add_writer(self._socket.fileno(), lambda: None if writing.done() else writing.set_result(None))
+    async def _until_ready(self, event: int) -> None:
+        loop, ready, is_writing = self._loop, self._loop.create_future(), event == select.POLLOUT
+        watch, unwatch = (loop.add_writer, loop.remove_writer) if is_writing else (loop.add_reader, loop.remove_reader)
+        watch(self._fd, lambda: None if ready.done() else ready.set_result(None))
         try:
-            await self._wait(writing, select.POLLOUT)
+            await self._wait(ready, event)
         finally:
-            self._loop.remove_writer(self._socket.fileno())
+            unwatch(self._fd)
 
     async def _wait(self, waiting: asyncio.Future[None], event: int) -> None:
         def give_up() -> None:
@@ -196,5 +224,5 @@ class Connection:
 
     def _is_ready(self, event: int) -> bool:
         poller = select.poll()
-        poller.register(self._socket, event)
+        poller.register(self._fd, event)
         return bool(poller.poll(0))

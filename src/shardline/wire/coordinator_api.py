@@ -4,32 +4,41 @@ For each launch, an agent `Tell`s all that is true on its host, and `Watch`es al
 Neither is a stream of events, so a lost message or a new leader needs no care: the agent tells it again.
 """
 
+from typing import Annotated
+
 import msgspec
 
 from shardline.format.manifest import Root
-from shardline.format.records import Attempt, Checkpoint, Pin, SaveId, Verdict
+from shardline.format.records import Attempt, Checkpoint, Natural, Pin, SaveId, Step, Verdict
 from shardline.format.segments import Segment
-from shardline.format.timeline import Account, Kind
+from shardline.format.timeline import NAME_LENGTH_MAX, Account, Kind
+from shardline.limits import LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.wire.messages import Failure, Message
+
+Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
+WorldSize = Annotated[int, msgspec.Meta(ge=1, le=WORLD_SIZE_MAX)]
+Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
+"""Which also keeps out NaN, on which no timer would ever fire."""
+PeerAddress = Annotated[str, msgspec.Meta(max_length=300)]
 
 
 class LaunchId(msgspec.Struct, frozen=True, array_like=True):
     run: str
-    token: str
+    token: Annotated[str, msgspec.Meta(min_length=1, max_length=LAUNCH_CHARACTERS_MAX)]
 
 
 class Member(msgspec.Struct, omit_defaults=True):
     nonce: int
     """Tells this worker from another that claims its rank."""
-    rank: int
-    world_size: int
+    rank: Rank
+    world_size: WorldSize
     read_only: bool
-    keep_last: int
+    keep_last: Annotated[int, msgspec.Meta(ge=1)]
     epoch: int = 0
     """Zero until the worker is admitted."""
     restores_done: int = 0
     left: bool = False
-    keep_every: int = 0
+    keep_every: Natural = 0
 
 
 class Upload(msgspec.Struct, frozen=True):
@@ -46,15 +55,15 @@ class Report(msgspec.Struct):
     upload: Upload
     segments: list[Segment]
     samples: bytes
-    keeper: str
+    keeper: PeerAddress
     """Where the host will serve them from memory, if it will."""
 
 
 class HostSave(msgspec.Struct, omit_defaults=True):
     attempt: Attempt
-    ranks: list[int]
+    ranks: Annotated[list[Rank], msgspec.Meta(min_length=1)]
     """Those that have staged it."""
-    seconds_left: float
+    seconds_left: Seconds
     latecomers: int
     """How many of them missed the attempt before. They may be alone in this one."""
     restores_done: set[int]
@@ -80,11 +89,16 @@ class Tell(Message):
     members: list[Member]
     saves: list[HostSave] = []
     refusals: list[Verdict] = []
-    restores: dict[int, int | None] = {}
+    restores: dict[Natural, Step | None] = {}
     """The step asked for, by the restore's number."""
     layouts: dict[bytes, bytes] = {}
     asks_who_is_absent: bool = False
-    host: str = ""
+
+    def __post_init__(self) -> None:
+        if any(refusal.status == "committed" or refusal.warnings for refusal in self.refusals):
+            raise ValueError("Only the coordinator speaks of a commit")
+
+    host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)] = ""
     """The agent's name, for people to read."""
 
 
@@ -105,7 +119,7 @@ class Watch(Message):
     launch: LaunchId
     session: int
     version: int
-    hold_seconds: float
+    hold_seconds: Seconds
     workers_are_alive: bool
 
 
@@ -150,7 +164,7 @@ class GetPages(Message):
     """Of a manifest. Asking for none gives its root."""
 
     save: SaveId
-    numbers: list[int]
+    numbers: list[Natural]
 
 
 class Pages(Message):
@@ -160,7 +174,7 @@ class Pages(Message):
 
 class Locate(Message):
     save: SaveId
-    segment_numbers: list[int]
+    segment_numbers: list[Natural]
 
 
 class Placement(msgspec.Struct, array_like=True):
@@ -179,20 +193,20 @@ class Placements(Message):
 
 class RestoreId(msgspec.Struct, frozen=True, array_like=True):
     launch: LaunchId
-    number: int
-    world_size: int
+    number: Natural
+    world_size: WorldSize
 
 
 class Want(Message):
     """What a host is about to read. Answered by `Homes`, and sent again until that is ready."""
 
     restore: RestoreId
-    ranks: list[int]
+    ranks: list[Rank]
     nonce: int
-    address: str
+    address: PeerAddress
     """Where the host serves its peers. Empty if it takes no part."""
     runs: bytes
-    hold_seconds: float
+    hold_seconds: Seconds
 
 
 class Homes(Message):

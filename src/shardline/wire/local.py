@@ -22,6 +22,8 @@ from shardline.wire import PROTOCOL_VERSION
 from shardline.wire.agent_api import AgentTraffic, GetTraffic
 from shardline.wire.config import token_from_environment
 from shardline.wire.messages import Message
+from shardline.wire.tls import TLS_VARIABLE, tls_environment
+from shardline.wire.tokens import job_token
 
 M = TypeVar("M")
 
@@ -130,7 +132,8 @@ class Channel(Generic[M]):
 
 def agent_address(store: str, host: str, token: str) -> str:
     """An abstract name leaves no file behind, and binding it decides who starts the agent."""
-    identity = repr((PROTOCOL_VERSION, os.geteuid(), store, host, token)).encode()
+    certificates = tls_environment().get(TLS_VARIABLE)
+    identity = repr((PROTOCOL_VERSION, os.geteuid(), store, host, job_token(token), certificates)).encode()
     return f"\0shardline-{hashlib.sha256(identity).hexdigest()[:32]}"
 
 

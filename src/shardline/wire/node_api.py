@@ -4,12 +4,11 @@ from typing import Annotated
 
 import msgspec
 
-from shardline.format.records import Note, SaveId
+from shardline.format.records import Natural, Note, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import EXTENT_BLOCKS
 from shardline.wire.messages import Message
 
-Natural = Annotated[int, msgspec.Meta(ge=0)]
 Extent = Annotated[tuple[int, ...], msgspec.Meta(min_length=1, max_length=EXTENT_BLOCKS)]
 
 

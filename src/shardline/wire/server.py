@@ -3,19 +3,22 @@
 import asyncio
 import contextlib
 import logging
+import resource
 import socket
+from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any, NoReturn
 
 import msgspec
 
-from shardline.errors import ShardlineError, UnavailableError
-from shardline.limits import QUEUED_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
+from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
+from shardline.limits import JOB_REQUEST_BYTES_MAX, MESSAGE_BYTES_MAX, QUEUED_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.wire.config import parse_address
 from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_client
 from shardline.wire.messages import Failure, Message, Queued
 from shardline.wire.tasks import Background, cancel_all
+from shardline.wire.tls import tls_from_environment
 
 log = logging.getLogger(__name__)
 
@@ -24,6 +27,12 @@ Handler = Callable[[Any, Connection], Awaitable[Message | None]]
 
 IDLE_SECONDS = 120.0
 _ACCEPTS_PER_TURN = 64
+_STRANGER_SECONDS = TRANSFER_SECONDS
+_STRANGERS_MAX = 8192
+"""Well above the 3,072 honest hosts that may connect at once."""
+
+_strangers: OrderedDict[asyncio.Task[Any] | None, asyncio.Timeout] = OrderedDict()
+"""The connections that have proved nothing yet. All listeners count together, as they share the descriptors."""
 
 
 def listen(address: str) -> socket.socket:
@@ -36,9 +45,18 @@ def listen(address: str) -> socket.socket:
 
 
 async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.socket], Awaitable[None]]) -> NoReturn:
+    """Until `serve_one` calls `admit`, its client is a stranger: it has little time, and newer ones push it out."""
+    strangers_max = min(_STRANGERS_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+
     async def serve_and_close(sock: socket.socket) -> None:
-        with sock:
-            await serve_one(sock)
+        if len(_strangers) >= strangers_max and not (oldest := _strangers.popitem(last=False)[1]).expired():
+            oldest.reschedule(0)
+        with sock, contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_STRANGER_SECONDS) as _strangers[asyncio.current_task()]:
+                try:
+                    await serve_one(sock)
+                finally:
+                    _strangers.pop(asyncio.current_task(), None)
 
     listener.setblocking(False)
     connections, accepted = Background(), 0
@@ -57,18 +75,28 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
         await connections.close()
 
 
-async def serve(listener: socket.socket, token: str, requests: Any, handle: Handler) -> NoReturn:
-    """`requests` is the union of the messages that `handle` takes."""
-    decoder = msgspec.msgpack.Decoder(requests)
+def admit() -> None:
+    """The client that this task serves has shown who it is, and may stay."""
+    if (deadline := _strangers.pop(asyncio.current_task(), None)) and not deadline.expired():
+        deadline.reschedule(None)
+
+
+async def serve(listener: socket.socket, token: str, requests: Any, handle: Handler, for_jobs: Any = ()) -> NoReturn:
+    """`requests` is the union of the messages that `handle` takes. The job token allows only those in `for_jobs`."""
+    decoder, tls = msgspec.msgpack.Decoder(requests), tls_from_environment()
 
     async def serve_one(sock: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
-            await greet_client(connection, token)
+            await greet_client(connection, token, tls)
+            admit()
+            most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else JOB_REQUEST_BYTES_MAX
             while True:
                 connection.silence_seconds = IDLE_SECONDS
-                request = await connection.receive(decoder)
+                request = await connection.receive(decoder, most_bytes)
                 connection.silence_seconds = TRANSFER_SECONDS
                 try:
+                    if not connection.is_operator and not isinstance(request, for_jobs):
+                        raise AuthenticationError("This takes the operator's token, and SHARDLINE_TOKEN holds a job's.")
                     reply = await handle(request, connection)
                 except ShardlineError as error:
                     reply = Failure.of(error)

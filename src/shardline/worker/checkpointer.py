@@ -16,11 +16,13 @@ import msgspec
 
 from shardline.errors import InvalidInputError, NotFoundError, StagingError, UnavailableError
 from shardline.format.records import Attempt, Verdict, check_run_name
-from shardline.limits import CONTROL_SECONDS, WORLD_SIZE_MAX
+from shardline.limits import CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.wire import agent_api as api
 from shardline.wire.config import parse_store, token_from_environment
 from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.wire.messages import Done
+from shardline.wire.tls import tls_from_environment
+from shardline.wire.tokens import job_token
 from shardline.worker.attempts import Attempts
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
@@ -95,8 +97,8 @@ class Checkpointer:
         self.world_size = _integer("world_size", world_size, range(1, WORLD_SIZE_MAX + 1))
         self.rank = _integer("rank", rank, range(self.world_size))
         keep_last = _integer("keep_last", keep_last, range(1, _INT64.stop))
-        if not isinstance(launch, str) or not 0 < len(launch) <= 256:
-            raise InvalidInputError(f"`launch` must be a string of 1 to 256 characters, and is {launch!r}.")
+        if not isinstance(launch, str) or not 0 < len(launch) <= LAUNCH_CHARACTERS_MAX:
+            raise InvalidInputError(f"`launch` must be 1 to {LAUNCH_CHARACTERS_MAX} characters, and is {launch!r}.")
         self._stall_limit = _seconds("stall_limit", stall_limit)
         self._save_deadline = _seconds("save_deadline", save_deadline)
         self._timeout = timeout = _seconds("timeout", timeout)
@@ -104,7 +106,8 @@ class Checkpointer:
         self._member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), keep_last)
         if keep_every is not None:
             self._member.keep_every = _integer("keep_every", keep_every, range(1, _INT64.stop))
-        token = token_from_environment()
+        token = job_token(token_from_environment())
+        tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._sideline = Sideline()
         self._stager = Stager(self.rank, self.world_size, self._sideline)
         self._attempts = Attempts()

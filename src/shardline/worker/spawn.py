@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from shardline.wire.local import LISTENER_VARIABLE, agent_address, unix_socket
+from shardline.wire.tls import tls_environment
 
 
 def connect_to_agent(store: str, host: str, token: str) -> socket.socket:
@@ -41,7 +42,7 @@ def agent_log(host: str) -> Path:
 
 def _start_agent(listener: socket.socket, store: str, host: str, token: str) -> None:
     command = [sys.executable, "-m", "shardline", "agent", "--store", store, "--host", host]
-    environment = os.environ | {LISTENER_VARIABLE: str(listener.fileno()), "SHARDLINE_TOKEN": token}
+    environment = os.environ | tls_environment() | {LISTENER_VARIABLE: str(listener.fileno()), "SHARDLINE_TOKEN": token}
     if search_path := os.environ.get("PYTHONPATH"):
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, search_path.split(os.pathsep)))
     with open(_open_log(agent_log(host)), "wb") as log:
