@@ -1,0 +1,394 @@
+"""Hostile input: first each parser alone, and then live servers, which must go on committing."""
+
+import asyncio
+import contextlib
+import itertools
+import resource
+import socket
+import threading
+import tracemalloc
+import zlib
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import pytest
+from harness import PATIENCE, Cluster, eventually, in_background
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+from intruder import GREETING_BYTES, REQUESTS, authenticated, call, everything_from, example_of, frame, server_of
+from msgspec.msgpack import encode
+from mutants import PATH_TRICKS, bytes_like, table_like
+
+from shardline import InvalidInputError, ShardlineError
+from shardline.bench.meters import peak_memory_bytes
+from shardline.coordinator import exchange
+from shardline.coordinator.gathering import Gathering
+from shardline.coordinator.saves import prepare
+from shardline.format.manifest import Manifest, pack_manifest, read_tensor_pages, unpack_manifest
+from shardline.format.records import Attempt, SaveId, Verdict
+from shardline.format.segments import Segment
+from shardline.format.strips import Cutter, Strips, unpack_strips
+from shardline.format.tables import pack_layout, pack_table, unpack_layout, unpack_table
+from shardline.format.timeline import Account, Span
+from shardline.format.values import pack_value, unpack_value
+from shardline.limits import BLOCK_BYTES, JOB_REQUEST_BYTES_MAX, MIB
+from shardline.plan.layout import sizes_of
+from shardline.plan.sharing import Wants
+from shardline.wire import coordinator_api as api
+from shardline.wire import server
+from shardline.wire.connection import Connection
+from shardline.wire.messages import Done, Message, Payload
+from shardline.wire.node_api import Fragment, GetRecords, Inspect, PutFragment
+from shardline.wire.peer_api import GetBlocks, IsKept
+from shardline.wire.tasks import Background
+from shardline.wire.tokens import job_token
+from shardline.worker.state import Box, layout_of
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")  # that is how NumPy tells of an overflow
+
+BOXES = [Box("w", "int32", (4, 6), (row, 0), (2, 6), 4) for row in (0, 2)] + [Box("b", "int8", (5,), (0,), (5,), 1)]
+LAYOUT, _ = layout_of(BOXES, rank=0)
+SEGMENT = Segment(1, 4 * BLOCK_BYTES, 4, 2)
+STRIPS = Strips(np.array([-100, 64]), np.array([4, 2]), np.array([[90, 3], [5, 7]]), np.array([[4000, 4], [100, 2]]))
+WANTS = Wants(*np.array([[0, 64], [32, 96], [32, 8]]) * BLOCK_BYTES)
+PACKED_VALUE = pack_value(
+    {"a": [1 << 70, 2j, bytearray(b"x")], (1,): {np.float32(1)}, "rng": np.arange(2), "s": np.zeros(1, "i4,f4")}
+)
+
+layouts = bytes_like(pack_layout(LAYOUT)) | table_like(LAYOUT.boxes).map(
+    lambda b: pack_layout(replace(LAYOUT, boxes=b))
+)
+strips = bytes_like(pack_table(STRIPS)) | table_like(STRIPS).map(pack_table)
+wants = bytes_like(pack_table(WANTS)) | table_like(WANTS).map(pack_table)
+thoroughly = settings(max_examples=500)
+
+
+@contextlib.contextmanager
+def frugally(most_bytes: int = 16 * MIB) -> Iterator[None]:
+    """It may refuse, but only with one of our errors."""
+    tracemalloc.start()
+    try:
+        with contextlib.suppress(ShardlineError):
+            yield
+        assert tracemalloc.get_traced_memory()[1] < most_bytes
+    finally:
+        tracemalloc.stop()
+
+
+@thoroughly
+@given(layouts)
+def test_layouts_are_planned_or_refused(data: bytes) -> None:
+    with frugally():
+        (share,) = prepare(b"", {b"host": data}).shares.values()
+        assert 0 <= share.size <= sum(sizes_of(unpack_layout(data).boxes).tolist())
+
+
+def test_a_box_with_four_billion_corners_is_refused() -> None:
+    layout, _ = layout_of([Box("w", "int8", (2,) * 32, (0,) * 32, (1,) * 32, 1)], rank=0)
+    with frugally(512 * MIB), pytest.raises(InvalidInputError, match="too many axes"):
+        prepare(b"", {b"host": pack_layout(layout)})
+
+
+@thoroughly
+@given(bytes_like(pack_manifest(Manifest([SEGMENT], prepare(b"", {b"": pack_layout(LAYOUT)}).index))[1:]))
+def test_manifests(data: bytes) -> None:
+    with frugally():
+        index = unpack_manifest(b"\x01" + data).index
+        read_tensor_pages(dict(enumerate(index.pages[:1])))
+        index.root.read_chunk_pages(index.pages[1:])
+
+
+@thoroughly
+@given(bytes_like(PACKED_VALUE[8 : 8 + int.from_bytes(PACKED_VALUE[:8], "little")]))
+@example(encode(["bytearray", 1 << 30]))
+@example(b"\x91" * 100_000)
+@example(b"\xdd\xff\xff\xff\xff")
+def test_values(body: bytes) -> None:
+    with frugally():
+        unpack_value(len(body).to_bytes(8, "little") + body)
+
+
+@pytest.mark.parametrize("dtype", ["O", ["list", ["tuple", "field", "O"]]])
+def test_saved_bytes_are_never_taken_for_pointers(dtype: object) -> None:
+    body = encode(["array", dtype, [1], bytes(8)])
+    with pytest.raises(InvalidInputError, match="objects"):
+        unpack_value(len(body).to_bytes(8, "little") + body)
+
+
+@thoroughly
+@given(strips)
+def test_strips_that_are_accepted_take_from_the_blocks_what_python_would(data: bytes) -> None:
+    blocks = np.random.default_rng(0).integers(0, 256, 2 * BLOCK_BYTES, np.uint8)
+
+    def addresses(start: int, size: int, axes: list[tuple[int, int]]) -> Iterator[range]:
+        if not axes:
+            yield range(max(start, 0), min(start + size, len(blocks)))
+            return
+        (count, stride), *inner = axes
+        for step in range(max(-start // stride, 0), min(count, (len(blocks) - start) // stride + 1)):
+            yield from addresses(start + step * stride, size, inner)
+
+    with contextlib.suppress(ShardlineError):
+        accepted = unpack_strips(data, [0, 1])
+        rows = zip(*(column.tolist() for column in accepted.columns()), strict=True)
+        runs = [run for start, size, *axes in rows for run in addresses(start, size, list(zip(*axes, strict=True)))]
+        cut = Cutter(SEGMENT, [0, 1], accepted).cut(blocks.data)
+        assert cut.tobytes() == b"".join(blocks[run.start : run.stop].tobytes() for run in runs if run)
+
+
+def test_strips_that_would_take_hours_to_measure_are_refused() -> None:
+    def every_other_byte(rows: int) -> bytes:
+        return pack_table(
+            Strips(*np.full((2, rows), [[-(1 << 30)], [1]]), *np.full((2, rows, 1), [[[1 << 40]], [[2]]]))
+        )
+
+    unpack_strips(every_other_byte(8), range(512))
+    with pytest.raises(InvalidInputError, match="larger than their blocks"):
+        unpack_strips(every_other_byte(9), range(512))
+
+
+@thoroughly
+@given(wants)
+def test_one_host_that_wants_nonsense_does_not_spoil_the_sharing_of_others(data: bytes) -> None:
+    restore, tables = example_of(api.RestoreId), [pack_table(WANTS), pack_table(WANTS), data]
+    answers = exchange.answer([api.Want(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)])
+    assert all(answer.is_ready for answer in answers.values())
+
+
+def test_compression_bombs() -> None:
+    squeezer = zlib.compressobj(1)
+    bomb = b"".join([*(squeezer.compress(bytes(MIB)) for _ in range(1024)), squeezer.flush()])
+    for rows in (1, 1 << 25):
+        with frugally(), pytest.raises(InvalidInputError):
+            unpack_table(Wants, encode([rows, [0, 0, 0], bomb]))
+    with frugally(640 * MIB), pytest.raises(InvalidInputError, match="expands"):
+        unpack_layout(bomb)
+
+
+def with_server(talk: Callable[[int], Any]) -> None:
+    async def done(*_: object) -> Done:
+        return Done()
+
+    async def run() -> None:
+        with server.listen("127.0.0.1:0") as listener:
+            background = Background()
+            background.spawn(server.serve(listener, "token", Done, done))
+            try:
+                await asyncio.to_thread(talk, listener.getsockname()[1])
+            finally:
+                await background.close()
+
+    asyncio.run(run())
+
+
+@thoroughly
+@given(st.sampled_from([kind for kinds in REQUESTS.values() for kind in kinds]), st.data())
+def test_frames_and_messages(kind: Any, choice: st.DataObject) -> None:
+    body = encode(example_of(kind))
+    claims = st.sampled_from([len(body) + 1, JOB_REQUEST_BYTES_MAX, 256 * MIB, (1 << 32) - 1])
+    data = choice.draw(bytes_like(frame(body)) | bytes_like(body).map(frame) | claims.map(lambda n: frame(body, n)))
+
+    def send(far: socket.socket) -> None:
+        far.sendall(data)
+        far.shutdown(socket.SHUT_WR)
+
+    async def receive() -> None:
+        with (
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            socket.create_connection(listener.getsockname()) as far,
+        ):
+            sending = asyncio.create_task(asyncio.to_thread(send, far))
+            with contextlib.suppress(OSError), contextlib.closing(Connection(listener.accept()[0], PATIENCE)) as near:
+                await near.receive(msgspec.msgpack.Decoder(kind))
+            await asyncio.gather(sending, return_exceptions=True)
+
+    with frugally():
+        asyncio.run(receive())
+
+
+def test_a_crawling_stranger_runs_out_of_time_but_a_client_may_stay(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(server, "_STRANGER_SECONDS", 3)
+
+    def talk(port: int) -> None:
+        with authenticated(port, "token") as client, socket.create_connection(("127.0.0.1", port), PATIENCE) as crawler:
+            crawler.recv(GREETING_BYTES, socket.MSG_WAITALL)
+            with pytest.raises(ConnectionError):
+                for _ in range(50):  # too few for a whole answer, and never silent for long
+                    crawler.sendall(b"x")
+                    threading.Event().wait(0.5)
+            client.sendall(frame(encode(Done())))
+            assert b"Done" in client.recv(100)
+
+    with_server(talk)
+
+
+def test_the_oldest_strangers_make_room(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(server, "_STRANGERS_MAX", 4)
+    monkeypatch.setattr(server, "_STRANGER_SECONDS", 2 * PATIENCE)
+
+    def talk(port: int) -> None:
+        with contextlib.ExitStack() as stack:
+            client, strangers = stack.enter_context(authenticated(port, "token")), []
+            for _ in range(10):
+                strangers.append(stack.enter_context(socket.create_connection(("127.0.0.1", port), PATIENCE)))
+                strangers[-1].recv(GREETING_BYTES)
+            assert [stranger.recv(1) for stranger in strangers[:6]] == [b""] * 6
+            strangers[6].setblocking(False)
+            with pytest.raises(BlockingIOError):
+                strangers[6].recv(1)
+            call(port, "token", Done(), Done)
+            client.sendall(frame(encode(Done())))
+            assert b"Done" in client.recv(100)
+
+    with_server(talk)
+
+
+@contextlib.contextmanager
+def under_attack(cluster: Cluster) -> Iterator[dict[str, int]]:
+    """Yield a port for each role, while a job saves and restores. Afterwards, all must be well."""
+    is_over = threading.Event()
+
+    def train() -> None:
+        for step in itertools.count(2):
+            is_last = is_over.is_set()
+            job.commit(step)
+            cluster.assert_restores("honest", step)
+            if is_last:
+                return
+
+    with cluster.launch("honest", 2) as job:
+        job.commit(1)
+        servers = {role: server_of(cluster, role) for role in REQUESTS}
+        before = {pid: peak_memory_bytes(pid) for pid, _ in servers.values()}
+        training = in_background(train)
+        try:
+            yield {role: port for role, (_, port) in servers.items()}
+        finally:
+            is_over.set()
+            training.result()
+        assert not cluster.local.reap()
+        assert cluster.agent("host-0") == servers["agent"][0]
+        assert all(peak_memory_bytes(pid) - peak < 128 * MIB for pid, peak in before.items())
+    for log in (cluster.local.dir / "logs").iterdir():
+        _, sign, rest = log.read_text().partition("Traceback")
+        assert not sign, f"{log.name}: {rest[:3000]}"
+
+
+def test_junk_huge_lengths_and_idle_connections(cluster: Cluster) -> None:
+    files, token = 256, job_token(cluster.token)
+    with under_attack(cluster) as ports, contextlib.ExitStack() as held:
+        for port in ports.values():
+            for _ in range(10):
+                held.enter_context(authenticated(port, token)).sendall(frame(b"", 32 * MIB))
+
+        @settings(max_examples=150)
+        @given(st.sampled_from(list(ports.values())), st.booleans(), st.binary(max_size=200))
+        def send_junk(port: int, has_token: bool, junk: bytes) -> None:
+            address = "127.0.0.1", port
+            with authenticated(port, token) if has_token else socket.create_connection(address) as sock:
+                sock.sendall(junk)
+                everything_from(sock)
+
+        send_junk()
+
+    for name in ("node-0", "coordinator-0"):
+        cluster.local.process(name).argv[:0] = ["sh", "-c", f'ulimit -n {files} && exec "$@"', "sh"]
+        cluster.restart(name)
+    cluster.until_nodes_are_up()
+    with under_attack(cluster) as ports, contextlib.ExitStack() as held:
+        assert resource.prlimit(cluster.local.process("node-0").pid, resource.RLIMIT_NOFILE)[1] == files
+        for _, port in itertools.product(range(files + 20), ports.values()):
+            held.enter_context(socket.create_connection(("127.0.0.1", port), PATIENCE)).recv(1)
+        with cluster.launch("newcomer", 2, site="new") as job:
+            job.commit(1)
+        assert [each.tolerates for each in cluster.listing("newcomer")] == [2]
+    assert not any("Cannot accept" in log.read_text() for log in (cluster.local.dir / "logs").iterdir())
+
+
+def hostile_tell(run: str, layout: bytes) -> api.Tell:
+    """Takes a save of one rank in a new run all the way to the brink of its commit."""
+    attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
+    account = Account("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
+    save = api.HostSave(attempt, [0], 5.0, 0, {0}, b"digest", account=account)
+    (gathering := Gathering(attempt, 1, {}, 0, 0)).add(save, 0)
+    upload = api.Upload(attempt, 1, gathering.plan_digest())
+    save.report = api.Report(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")
+    refusal, member = Verdict(Attempt(2, 0), "failed", "why"), api.Member(1, 0, 1, False, 1)
+    return api.Tell(api.LaunchId(run, "launch"), 0, [member], [save], [refusal], {0: None}, {b"digest": layout})
+
+
+def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
+    with Cluster(tmp_path, warm=True) as cluster, under_attack(cluster) as ports:
+        token, runs = job_token(cluster.token), (f"run-{number}" for number in itertools.count())
+        with cluster.launch("victim", 1) as job:
+            job.commit(1)
+        save, reader = SaveId("victim", 1), api.LaunchId("victim", "reader")
+        (placement,) = call(ports["coordinator"], token, api.Locate(save, [0]), api.Placements).placements
+        (index,) = (index for index, node in placement.holders if node.endswith(f":{ports['node']}"))
+        fragment, restore = Fragment(save, placement.segment, index), api.RestoreId(reader, 0, 1)
+        joining = api.Tell(reader, 0, [api.Member(1, 0, 1, True, 1)], restores={0: None})
+        account = Account("host", [0], 1.0, [Span("fetching", 0.0, 1.0)], True, 1, "node", bytes(56))
+        blocks = GetBlocks(save, placement, (0, 1), 2, MIB, (1,), pack_table(STRIPS))
+        sound: dict[str, list[Message]] = {
+            "node": [PutFragment(fragment), GetRecords(fragment, (0, 2)), Inspect(fragment)],
+            "agent": [blocks, msgspec.structs.replace(blocks, save=SaveId("victim", 2)), IsKept(save)],
+            "coordinator": [
+                joining,
+                api.Watch(reader, 0, 0, 0.0, True),
+                api.Want(restore, [0], 1, "127.0.0.1:1", pack_table(WANTS), 0.0),
+                api.GetPages(save, [0, 1]),
+                api.Locate(save, [0]),
+                api.Recount(api.Occasion(reader, "restore", 1, 0), account),
+                api.Recall("victim", "restore"),
+                *map(example_of, (api.GetShare, api.Find, api.ListSteps, api.Describe)),
+            ],
+        }
+
+        def send(role: str, body: bytes) -> None:
+            with authenticated(ports[role], token) as sock:
+                sock.sendall(frame(body) + frame(encode(Payload()), payload_size=1 << 63))
+                everything_from(sock)
+
+        @settings(max_examples=600)
+        @given(st.sampled_from([(role, each) for role in sound for each in sound[role]]), st.data())
+        def ask(target: tuple[str, Message], choice: st.DataObject) -> None:
+            send(target[0], choice.draw(bytes_like(encode(target[1]))))
+
+        @settings(max_examples=200)
+        @given(bytes_like(encode(hostile_tell("RUN-NAME", pack_layout(LAYOUT)))) | layouts.map(_telling))
+        def save_badly(body: bytes) -> None:
+            send("coordinator", body.replace(encode("RUN-NAME"), encode(next(runs))))
+
+        send("coordinator", encode(joining))
+        ask()
+        save_badly()
+        send("coordinator", encode(hostile_tell("sound", pack_layout(LAYOUT))))
+        eventually(lambda: "'sound' aborted step 1: Storage" in (tmp_path / "logs/coordinator-0.log").read_text())
+        cluster.assert_restores("victim", 1)
+
+
+def _telling(layout: bytes) -> bytes:
+    return encode(hostile_tell("RUN-NAME", layout))
+
+
+def test_a_long_reason_is_cut_before_it_reaches_the_catalog(healthy: Cluster) -> None:
+    tell = hostile_tell("wordy", b"")
+    tell.saves, tell.refusals = [], [Verdict(Attempt(1, 0), "failed", "é" * MIB)]
+    call(server_of(healthy, "coordinator")[1], job_token(healthy.token), tell, api.Told)
+    note = healthy.folder("node-0") / "notes/run.wordy"
+    eventually(lambda: note.exists() and "éé".encode() in note.read_bytes())
+    assert note.stat().st_size < 2000
+
+
+@pytest.mark.parametrize("name", PATH_TRICKS)
+def test_path_tricks(healthy: Cluster, name: str) -> None:
+    for_nodes = [("node", example_of(kind)) for kind in (PutFragment, GetRecords, Inspect)]
+    for role, request in [*for_nodes, ("coordinator", hostile_tell("example", b""))]:
+        with authenticated(server_of(healthy, role)[1], healthy.token) as sock:
+            sock.sendall(frame(encode(request).replace(encode("example"), encode(name))))
+            reply = everything_from(sock)
+        assert not reply or b"cannot name a run" in reply
