@@ -1,6 +1,6 @@
 """Stall, commit and serving rates, each beside what the machine can do in the same run. Needs 32 cores and 60 GB.
 
-    python benchmarks/hardware.py [stall real-size overlap busy commit agent node four-runs]
+    python benchmarks/hardware.py [stall real-size overlap busy commit back-to-back agent node four-runs]
 
 Prints a line of JSON for each measurement. Lists are one figure for each save or restore, in order.
 """
@@ -38,18 +38,19 @@ GIB = 1 << 30
 USUAL = Settings(Workload(Model.DENSE, 4 * GIB, writers=16), readers=(), saves=4, keep_last=1)
 IN_MEMORY = Path("/dev/shm")
 
+Listener = Callable[[str], None]
 Results = dict[str, Sequence[float]]
 
 
 @contextmanager
-def job_of(settings: Settings, parent: Path | None = None) -> Iterator[Job]:
-    with own_store(parent) as store, Job(settings, store, Machines(), lambda _: None, count_traffic=False) as job:
+def job_of(settings: Settings, parent: Path | None = None, hear: Listener = lambda _: None) -> Iterator[Job]:
+    with own_store(parent) as store, Job(settings, store, Machines(), hear, count_traffic=False) as job:
         yield job
     os.sync()
 
 
-def saves_of(settings: Settings) -> list[Figures]:
-    with job_of(settings) as job:
+def saves_of(settings: Settings, hear: Listener = lambda _: None) -> list[Figures]:
+    with job_of(settings, hear=hear) as job:
         saves = job.save()
         job.restore(Layout(settings.workload.writers))  # checks every byte
     return saves
@@ -83,17 +84,39 @@ def busy() -> Results:
 
 
 def commit() -> Results:
-    """Saves come one after another, and each commit retires the one before."""
-    before = floors.durable_writes(6 * GIB)
-    saves = saves_of(USUAL)
-    plain = [before, floors.durable_writes(6 * GIB)]
+    """Each save has its own floor, taken just before it. Neither runs while the disk still frees what came before."""
+    plain: list[float] = []
+
+    def take_floor(progress: str) -> None:
+        if progress.startswith("Saving"):
+            _let_disk_settle()
+            plain.append(floors.durable_writes(6 * GIB))
+            _let_disk_settle()
+
+    saves = saves_of(USUAL, take_floor)
     rates = [save["stored_bytes"] / save["commit_seconds"] for save in saves]
     return {
         "plain_gb_per_second": [rate / 1e9 for rate in plain],
         "commit_seconds": [save["commit_seconds"] for save in saves],
-        "of_plain": [2 * rate / sum(plain) for rate in rates],
+        "of_plain": [rate / floor for rate, floor in zip(rates, plain, strict=True)],
         "agent_cpu_seconds_per_gb": [save["agents_cpu_seconds"] / save["unique_bytes"] * 1e9 for save in saves],
         "node_cpu_seconds_per_gb": [save["nodes_cpu_seconds"] / save["stored_bytes"] * 1e9 for save in saves],
+    }
+
+
+def _let_disk_settle() -> None:
+    time.sleep(2)
+    os.sync()
+
+
+def back_to_back() -> Results:
+    """Saves come one after another, and each commit retires the one before."""
+    before = floors.durable_writes(6 * GIB)
+    saves = saves_of(USUAL)
+    plain = (before + floors.durable_writes(6 * GIB)) / 2
+    return {
+        "commit_seconds": [save["commit_seconds"] for save in saves],
+        "of_plain": [save["stored_bytes"] / save["commit_seconds"] / plain for save in saves],
     }
 
 
@@ -183,7 +206,8 @@ def four_runs() -> Results:
 
 
 MEASUREMENTS: dict[str, Callable[[], Results]] = {
-    each.__name__.replace("_", "-"): each for each in (stall, real_size, overlap, busy, commit, agent, node, four_runs)
+    each.__name__.replace("_", "-"): each
+    for each in (stall, real_size, overlap, busy, commit, back_to_back, agent, node, four_runs)
 }
 
 
