@@ -1,7 +1,7 @@
 """Frames over TCP: a header, a msgpack message, and an optional payload of raw bytes.
 
 The event loop does all the waiting. Threads move large payloads, straight between socket and buffer, but
-only while the socket keeps up: a stalled peer never holds one.
+only while the socket keeps up: a stalled peer never holds one. With TLS, the loop moves them too.
 """
 
 import asyncio
@@ -114,7 +114,7 @@ class Connection:
                 done -= len(part)
             return 0
 
-        await self._pump(move, sum(map(len, parts)), lambda: self._until_ready(select.POLLOUT), in_bulk=True)
+        await self._pump(move, sum(map(len, parts)), lambda: self._until_ready(select.POLLOUT))
 
     async def read(self, size: int) -> bytearray:
         if size > _READ_AHEAD_BYTES:
@@ -147,15 +147,13 @@ class Connection:
             del self._ahead[:count]
             return count
 
-        await self._pump(move, len(into), self._until_read_ahead, self._stream.receives_in_bulk)
+        await self._pump(move, len(into), self._until_read_ahead)
 
-    async def _pump(
-        self, move: Callable[[int, bool], int], size: int, wait: Callable[[], Awaitable[None]], in_bulk: bool
-    ) -> None:
+    async def _pump(self, move: Callable[[int, bool], int], size: int, wait: Callable[[], Awaitable[None]]) -> None:
         done = 0
         while done < size:
             try:
-                if in_bulk and size - done >= BULK_BYTES and not self._ahead:
+                if self._stream.is_worth_threads and size - done >= BULK_BYTES and not self._ahead:
                     self._stop_listening()
                     moved = await in_thread(move, done, True)
                 else:
@@ -166,8 +164,8 @@ class Connection:
             if not moved:
                 raise ConnectionResetError("the connection was closed")
             done += moved
-            if not in_bulk and done % BULK_BYTES < moved:
-                await asyncio.sleep(0)  # a fast sender must not keep the loop to itself
+            if not self._stream.is_worth_threads and done % BULK_BYTES < moved:
+                await asyncio.sleep(0)  # a fast peer must not keep the loop to itself
 
     async def _until_read_ahead(self) -> None:
         if self._stream.pending:

@@ -13,7 +13,7 @@ _DONT_WAIT, _WAIT_ALL = int(socket.MSG_DONTWAIT), int(socket.MSG_WAITALL)
 
 
 class PlainStream:
-    receives_in_bulk = True
+    is_worth_threads = True
     pending = 0
 
     def __init__(self, sock: socket.socket) -> None:
@@ -35,8 +35,8 @@ class PlainStream:
 
 
 class TlsStream:
-    receives_in_bulk = False
-    """A call brings one record of 16 KiB at most, and a thread would queue for the GIL after each."""
+    is_worth_threads = False
+    """A call may move as little as one record of 16 KiB, and a thread would queue for the GIL after each."""
 
     def __init__(self, sock: socket.socket, context: ssl.SSLContext) -> None:
         sock.setblocking(False)
