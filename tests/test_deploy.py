@@ -1,8 +1,10 @@
 """What docs/deployment.md relies on."""
 
+import contextlib
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 from commands import argv
@@ -26,3 +28,21 @@ def test_an_agent_that_stays_serves_one_job_after_another(healthy: Cluster) -> N
                 assert healthy.agent(host) == service.pid
         finally:
             service.kill()
+
+
+@contextlib.contextmanager
+def stray_node(cluster: Cluster, log: Path, *options: str, **env: str) -> Iterator[None]:
+    command = argv(cluster, "node", "--dir", log.with_suffix(""), "--listen", "127.0.0.1:0", *options)
+    with log.open("w") as file, subprocess.Popen(command, stderr=file, env=os.environ | env) as node:
+        try:
+            yield
+        finally:
+            node.kill()
+
+
+def test_the_logs_say_why_a_new_node_does_not_join(cluster: Cluster, tmp_path: Path) -> None:
+    log, leaders_log = tmp_path / "stray.log", cluster.local.dir / "logs" / "coordinator-0.log"
+    with stray_node(cluster, log, SHARDLINE_TOKEN="mistyped"):
+        eventually(lambda: "has another token" in log.read_text())
+    with stray_node(cluster, log, "--name", "walled-in", "--advertise", "127.0.0.1:1"):
+        eventually(lambda: "walled-in is down: 127.0.0.1:1" in leaders_log.read_text())

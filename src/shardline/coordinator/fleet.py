@@ -42,6 +42,7 @@ class NodeState:
     name: str
     address: str
     up: bool = False
+    why_down: str = ""
     is_draining: bool = False
     last_seen: float = field(default_factory=time.monotonic)
     inventory: Inventory | None = None
@@ -145,9 +146,9 @@ class Fleet:
                 if None not in (self.store_id, inventory.store_id) and inventory.store_id != self.store_id:
                     raise UnavailableError("it belongs to another store")
             except ShardlineError as error:
-                if node.up:
+                if node.up or node.why_down != str(error):
                     log.warning("%s is down: %s", node.name, error)
-                node.up = False
+                node.up, node.why_down = False, str(error)
             else:
                 self._take_in(node, inventory)
         self.changed.fire()

@@ -1,14 +1,13 @@
 """The storage node's process."""
 
 import asyncio
-import contextlib
 import logging
 import random
 import socket
 from collections.abc import Iterator
 from pathlib import Path
 
-from shardline.errors import InvalidInputError, ShardlineError
+from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode, spans_of
 from shardline.limits import MIB, SEGMENT_BYTES
 from shardline.node.direct import round_up
@@ -147,12 +146,19 @@ class Node:
 
     async def _announce(self, coordinator: str, address: str) -> None:
         """Over and over, since a coordinator that has lost its catalog knows of no nodes."""
+        said = ""
         while True:
-            with contextlib.suppress(ShardlineError):
+            try:
                 reply = await self._client.call(coordinator, Announce(self._name, address), Announced)
+            except ShardlineError as error:  # a standby is unavailable too, and that is no trouble
+                level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)
+            else:
+                level, news = logging.INFO, f"{coordinator} leads, and has heard of {self._name} at {address}"
                 self._has_served |= reply.is_drained is False
                 if reply.is_drained:
                     return await self._retire()
+            if news != said:
+                log.log(level, "%s", said := news)
             await asyncio.sleep(_ANNOUNCE_SECONDS)
 
     async def _retire(self) -> None:
