@@ -124,3 +124,9 @@ def test_another_protocol_version_is_named(healthy: Cluster, monkeypatch: pytest
     monkeypatch.setattr(handshake, "PROTOCOL_VERSION", 99)
     with pytest.raises(VersionError, match="speaks 99"):
         operator.status(healthy.store, healthy.token, 60)
+
+
+def test_reserved_blocks_do_not_make_a_disk_look_full(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    blocks, unused, available = 100, 90, 30
+    monkeypatch.setattr(os, "statvfs", lambda _: os.statvfs_result((1, 1, blocks, unused, available, 0, 0, 0, 0, 0)))
+    assert Disk(tmp_path).usage() == (40, 10, 30)

@@ -41,6 +41,7 @@ class Coordinator:
 
     async def _lead(self, client: Client) -> None:
         while True:
+            log.info("Standing by at %s", self._settings.address)
             mandate = await campaign(self._catalog, client, self._settings.address)
             self._reign = Reign(mandate, client, self._settings)
             await self._reign.run()

@@ -67,10 +67,12 @@ class Disk:
         return next((note.store_id for note in list(self.notes.values())), None)
 
     def usage(self) -> "shutil._ntuple_diskusage":
+        """As with `df`, blocks that are reserved for root count as neither used nor there."""
         try:
-            return shutil.disk_usage(self._root)
+            usage = shutil.disk_usage(self._root)
         except FileNotFoundError:  # removed under us; the next write makes it again
-            return shutil.disk_usage(self._root.parent)
+            usage = shutil.disk_usage(self._root.parent)
+        return usage._replace(total=usage.used + usage.free)
 
     def count_damaged(self) -> int:
         return len(self._damaged)
