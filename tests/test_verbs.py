@@ -113,7 +113,7 @@ def test_verify_reads_every_byte_and_finds_rot_even_in_parity(cluster: Cluster) 
 
     def rot(path: Path) -> None:
         data = bytearray(path.read_bytes())
-        data[-1] ^= 1
+        data[-17] ^= 1  # the last byte before the checksums
         with path.open("r+b") as file:
             file.write(data)
 

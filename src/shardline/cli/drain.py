@@ -44,7 +44,7 @@ def drain(
 async def _until_drained(leader: Leader, name: str) -> None:
     said, last_hope = "", time.monotonic()
     while name not in (status := await leader.call(GetStatus(), Status)).drained:
-        if not any(node.draining for node in status.nodes if node.name == name):
+        if any(node.name == name and not node.draining for node in status.nodes):
             raise RefusedError(f"Somebody has put {name} back in service.")
         lacking, homeless = status.repair.lacking, status.repair.homeless
         if not homeless or lacking > homeless:

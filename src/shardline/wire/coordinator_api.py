@@ -297,13 +297,13 @@ class ListCheckpoints(Message):
     pass
 
 
-class CheckpointInfo(msgspec.Struct):
+class CheckpointInfo(msgspec.Struct, omit_defaults=True):
     run: str
     step: int
     bytes: int
     world_size: int
     tolerates: int
-    kept: bool
+    kept: bool = False
 
 
 class Checkpoints(Message):
