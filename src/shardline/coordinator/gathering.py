@@ -37,7 +37,7 @@ class Gathering:
         self._reports: dict[bytes, Report] = {}
 
     def add(self, save: HostSave, now: float) -> None:
-        self.deadline = min(self.deadline, now + save.seconds_left)
+        self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
         if save.account:
             self.chronicle.add(save.account, now)
         self._staged.update(save.ranks)

@@ -24,7 +24,8 @@ from shardline.worker.state import Box, layout_of
 
 READ_BYTES = 4 * MIB
 _SEGMENTS_AT_ONCE = 3
-_DEADLINE_SECONDS = 7 * 24 * 3600.0
+_SILENCE_SECONDS = 600.0
+"""An import may take days. But if it is killed, its open save holds up drains until the store gives it up."""
 
 
 class Incoming(NamedTuple):
@@ -49,13 +50,17 @@ class Importer:
         """Return once the step is committed. Like any launch this fences the run's older ones. It retires nothing."""
         solo, attempt = Solo(leader, run, read_only=False), Attempt(step, 0)
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
-        save = HostSave(attempt, [0], _DEADLINE_SECONDS, latecomers=0, restores_done={0}, layout_digest=digest)
+        save = HostSave(
+            attempt, [0], _SILENCE_SECONDS, latecomers=0, restores_done={0}, layout_digest=digest, renews=True
+        )
 
         async def until(condition: Callable[[View], object]) -> View:
             while True:
                 solo.news.layouts = dict.fromkeys(solo.unknown_layouts, self._layout)
                 view = await solo.exchange()
-                for reason in [view.fenced, *(each.reason for each in view.verdicts if each.status != "committed")]:
+                if any(each.status == "committed" for each in view.verdicts):
+                    return view  # even if it has been fenced since
+                for reason in [view.fenced, *(each.reason for each in view.verdicts)]:
                     if reason:
                         raise NotSavedError(reason)
                 if condition(view):

@@ -72,6 +72,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """Given once every worker on the host has staged."""
     report: Report | None = None
     account: Account | None = None
+    renews: bool = False
+    """Whether `seconds_left` may also put the deadline off."""
 
 
 class SlowHost(msgspec.Struct):
