@@ -148,8 +148,8 @@ class Clients:
 
 def inflict(cluster: Cluster, fault: str, node: str, is_over: threading.Event) -> None:
     name = cluster.leader_and_standby()[0] if "leader" in fault else node
-    if "empty" in fault:  # the only fault that destroys anything, so it waits for the repair of the others
-        eventually(lambda: is_over.is_set() or all(each.tolerates == 2 for each in cluster.listing("run")))
+    if "empty" in fault:  # the only fault that destroys anything, so there must be a margin for it
+        eventually(lambda: is_over.is_set() or all(each.tolerates >= 1 for each in cluster.listing("run")))
     if is_over.is_set():
         return
     print(f"{time.monotonic():.1f} {fault}: {name}")

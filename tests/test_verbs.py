@@ -201,6 +201,18 @@ def test_a_draining_node_stays_while_a_save_in_flight_has_fragments_on_it(tmp_pa
         until_full_width(cluster)
 
 
+def test_a_drain_that_waits_for_a_node_does_not_keep_repair_from_restoring_the_margin(cluster: Cluster) -> None:
+    with cluster.launch("run", 2, keep_last=4) as job:
+        for step in range(1, 5):
+            job.commit(step)
+    until_full_width(cluster)
+    shardline(cluster, "drain", "node-2", exits=6)
+    lost = len(cluster.fragments("run", "node-4"))
+    cluster.restart("node-4", emptied=True)
+    eventually(lambda: len(cluster.fragments("run", "node-4")) == lost)
+    until_full_width(cluster)
+
+
 def test_a_dead_node_is_drained_and_its_disk_is_left_alone_if_it_returns(cluster: Cluster, tmp_path: Path) -> None:
     with cluster.launch("run", 2) as job:
         job.commit(1)

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from shardline.coordinator import rules
@@ -46,13 +46,21 @@ class Health(NamedTuple):
 
 
 def assign(
-    segment: Segment, held: Mapping[int, str], damaged: Mapping[int, str], nodes: Sequence[str]
+    segment: Segment,
+    held: Mapping[int, str],
+    damaged: Mapping[int, str],
+    nodes: Sequence[str],
+    readable: Container[int] = (),
 ) -> dict[int, str]:
-    """Find a node for each fragment that is not `held`: where a damaged copy is, else any that has none."""
+    """Find a node for each fragment that is not `held`: where a damaged copy is, else any that has none.
+
+    If nodes are short, those that are still `readable` on a draining node wait: a second copy adds no margin.
+    """
     first = segment.id % max(len(nodes), 1)
     free = [node for node in (*nodes[first:], *nodes[:first]) if node not in held.values()]
     assigned = {}
-    for index in sorted(set(range(segment.width)) - held.keys(), key=lambda index: (index not in damaged, index)):
+    lacking = set(range(segment.width)) - held.keys()
+    for index in sorted(lacking, key=lambda index: (index in readable, index not in damaged, index)):
         if free:
             assigned[index] = damaged[index] if damaged.get(index) in free else free[0]
             free.remove(assigned[index])
@@ -179,6 +187,7 @@ def _needs(
         }
         if len(reachable[segment.id].keys() | damaged.keys()) >= segment.k:
             # At full width, what is damaged is a spare. Readers would still be sent to it.
-            targets = assign(segment, held, damaged, addresses) if len(held) < segment.width else damaged
+            is_full = len(held) >= segment.width
+            targets = damaged if is_full else assign(segment, held, damaged, addresses, reachable[segment.id])
             for index, node in targets.items():
                 yield node, Job(margin, Fragment(save, segment, index))
