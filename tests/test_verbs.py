@@ -213,6 +213,11 @@ def test_a_drain_that_waits_for_a_node_does_not_keep_repair_from_restoring_the_m
     until_full_width(cluster)
 
 
+def test_drain_bears_with_the_moment_in_which_its_node_is_leaving(cluster: Cluster) -> None:
+    with holding(before_nodes(cluster), b"drained\x91"):  # the note that has one name in that list
+        assert "is drained" in shardline(cluster, "drain", "node-0")
+
+
 def test_a_dead_node_is_drained_and_its_disk_is_left_alone_if_it_returns(cluster: Cluster, tmp_path: Path) -> None:
     with cluster.launch("run", 2) as job:
         job.commit(1)

@@ -44,7 +44,9 @@ def drain(
 async def _until_drained(leader: Leader, name: str) -> None:
     said, last_hope = "", time.monotonic()
     while name not in (status := await leader.call(GetStatus(), Status)).drained:
-        if any(node.name == name and not node.draining for node in status.nodes):
+        if (node := next((each for each in status.nodes if each.name == name), None)) is None:
+            await leader.call(Drain(name, True), Done)  # it is leaving just now, or else this raises
+        elif not node.draining:
             raise RefusedError(f"Somebody has put {name} back in service.")
         lacking, homeless = status.repair.lacking, status.repair.homeless
         if not homeless or lacking > homeless:
