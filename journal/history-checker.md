@@ -245,3 +245,29 @@ The long runs had `SHARDLINE_PEER_PORTS=7200-7299`. On ten machines, cold commit
 
 **On bebfca8**, the long run on one 32-core machine: 1,026 faults and no violation with seed 1 (3,976 cold commits) and with seed 3 (4,869). The ten machines and the
 soaks were not repeated.
+
+## The operator's verbs under faults
+
+By somebody who wrote none of them. `test_operating_under_faults.py` replaces two nodes while a job saves, readers hold pins, and an operator keeps, releases, removes, verifies,
+exports and imports. Leaders and nodes are killed, paused and emptied. Its record must show that no kept, recent or pinned step vanished, that no removed or failed one appeared, that
+*latest* was the latest and no byte was wrong, and that all restores with two more nodes dead once `drain` returns.
+
+Seeds 1 to 11 broke no promise, in 45 to 100 s each; 1 to 5 were repeated after the fixes below. On two cores it took 77 s, and once over 150 s on a machine with a load of 170, where it was cut off.
+Three planted bugs were caught: `rm` ignoring kept steps (*lost a step that was kept*), pins ignored (`PinExpiredError`), and a drain that does not wait (a step with 3 of 4 fragments).
+
+Four real faults, each now with a test:
+
+| Found by | Fault |
+|---|---|
+| a run that never regained its margin | With a drain waiting for a node, repair spent the only free node on a fragment that the draining node still had, and not on the lost one. |
+| a failure under load | For a moment a leaving node is neither listed nor drained, and `drain` said that somebody had put it back. |
+| reading | An import that was fenced just after its commit said that it had failed. |
+| reading | A killed import left its save open for a week, which holds up drains and slows repair. Now it renews a deadline of ten minutes. |
+
+At first the test emptied a disk only at full margin. A draining node is given nothing that it missed, so that could wait for ever. It now asks for a margin of one, which is harsher.
+
+Read, and left as they are: an import replaces even a kept step of its number, which is 0 by default. The latest step of a finished run cannot be removed, so it can hold up a drain until a node is added.
+`recover --force` calls drains off. A drain does not wait for a save whose first fragment on that node has not been surveyed yet, which may then commit with a margin of one.
+
+**The conductor's change in b739984 is as strict.** It ends launches that a restarted host missed and no rank has joined. Only the lanes' lingering and the wait for the last launch read that mark; the judge does
+not, and no limit or floor changed. Ranks that do join are still awaited and judged. The floors of *works* are easier to meet, but only by time that the test itself had idled.
