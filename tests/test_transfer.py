@@ -126,6 +126,7 @@ def test_safetensors_are_imported_and_retire_nothing(healthy: Cluster, tmp_path:
         shardline(healthy, "import", tmp_path, run, "--step", step, "--prefix", "app.")
     assert_has(restored(healthy, run, {"app": blank()}, 4)["app"])
 
+    assert "would replace" in shardline(healthy, "import", tmp_path, run, "--step", 2, exits=6)
     (file := tmp_path / "0.safetensors").write_bytes(file.read_bytes()[:-1])
     assert "cut short" in shardline(healthy, "import", file, run, exits=2)
     file.write_bytes(b"junk" * 9)

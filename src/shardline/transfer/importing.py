@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.errors import InvalidInputError, NotSavedError
+from shardline.errors import InvalidInputError, NotSavedError, RefusedError
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.segments import Segment, spans_of
 from shardline.format.tables import pack_layout
@@ -16,7 +16,7 @@ from shardline.plan.boxes import VALUE
 from shardline.plan.layout import sizes_of
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.client import Leader
-from shardline.wire.coordinator_api import HostSave, Report, View
+from shardline.wire.coordinator_api import HostSave, ListSteps, Report, Steps, View
 from shardline.wire.solo import Solo
 from shardline.wire.tasks import in_thread, run_all
 from shardline.worker.staging import pack_plain
@@ -48,6 +48,8 @@ class Importer:
 
     async def run(self, leader: Leader, run: str, step: int, advance: Callable[[int], object]) -> None:
         """Return once the step is committed. Like any launch this fences the run's older ones. It retires nothing."""
+        if step in (await leader.call(ListSteps(run), Steps)).steps:
+            raise RefusedError(f"Run {run!r} has a step {step}, which this would replace. Choose another --step.")
         solo, attempt = Solo(leader, run, read_only=False), Attempt(step, 0)
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
         save = HostSave(
