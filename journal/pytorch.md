@@ -1,0 +1,38 @@
+# The PyTorch layer
+
+**Problem.** Trainers hold DTensors and optimizers, not Shards. Taking those must add little to the stall (10% is the target), and must not
+bring in DCP's silent failures. The figures are in [the performance page](../docs/performance.md#the-pytorch-layer), with their caveats.
+
+## Whose copy
+
+Torch's own copy works on any device, so the plan was to use it for everything. Forced onto plain CPU tensors, as one `_foreach_copy_` for
+each 64 MiB, it stalled about 1.5 times as long as Shards do at 4 GiB, and 3 times at 0.24 GiB. So the difference is about 20 to 30 ms at either size: it
+comes with the 300 tensors and not with the bytes, probably from the views and the samples that each needs.
+
+**Choice: both.** A plain CPU tensor goes to our own loop as a NumPy view, and all else to torch. What remains is about 3 ms for 300 DTensors, which
+is within the target at 4 GiB and not at 0.24. The benchmark still measures the other way.
+
+## Restoring by broadcast
+
+Each replica reads a part, and the process group completes the copies. With gloo on one machine that lost every time: 3.2 s against 2.1 s for
+sharing between agents, which also reads each byte from storage once. So it is an option, for fabrics that we could not try, and not the default.
+
+## Design
+
+- **A fresh optimizer's state is built from the checkpoint's table of contents.** DCP makes it by a step at a learning rate of zero. When there
+  turns out to be no checkpoint, that leaves `step` at 1, and the run differs from one that never asked.
+- **`StorageWriter` keeps one launch for a process.** With one for each save, arenas would be touched anew each time, and a zombie job would fence its
+  successor instead of being fenced. The first version kept it for good. Review showed that a job would then fence itself by following `async_save` in a process
+  with a last `dcp.save`, that ranks as threads would deadlock, and that a replaced rank would be refused. Now the ranks report their seats with their plans,
+  and the launch goes on only if all are still in it.
+- **`StorageReader`'s metadata serves only for planning.** Each rank asks for it alone, so they could see different steps. The step is resolved once, in `read_data`.
+- **`import` speaks to the leader itself.** A worker stages all it saves, which would take the whole checkpoint in memory.
+
+## What went wrong
+
+- **The elastic test hung after its restart.** A script with no Shardline in it failed there too, in `init_process_group`: gloo was refused at an address that it had read from the store that
+  torchrun keeps across restarts. With `TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1` both got through, so the test sets it and the documents say so.
+- **Importing a DCP folder hung**, for two reasons. DCP's view of a part of a file seeks the wrong way from the end, so `zipfile` could not read a chunk. And after that error
+  the next job took `StopIteration` from the dead generator, which an asyncio future cannot carry, and never ended.
+- **A wrong guess about strided shards.** DCP takes such a shard for one box, and we expected to have to refuse the save. In our case its own check of overlaps does
+  that. A load has no such check, so the refusal is there.
