@@ -9,8 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from shardline.errors import NotFoundError
+from shardline.format.records import Launch
 from shardline.format.timeline import TALLY, Account, HostLane, Kind, NodeLane, Span, Timeline
-from shardline.wire.coordinator_api import Occasion
+from shardline.wire.coordinator_api import Occasion, Recount
 
 _ACCOUNTS_MAX = 16384
 _RUNS_MAX = 32
@@ -88,6 +89,16 @@ class Diary:
             del self._runs[run][old]
         if len(self._runs) > _RUNS_MAX:
             del self._runs[next(iter(self._runs))]
+
+    def hear(self, recount: Recount, launch: Launch | None, in_flight: Chronicle | None, now: float) -> None:
+        """A host may have failed a save that is still `in_flight` here."""
+        occasion = recount.occasion
+        if launch and occasion.kind == "restore":
+            chronicle = self.find(occasion) or Chronicle("restore", occasion.step, launch.world_size, now)
+            chronicle.add(recount.account, now)
+            self.keep(occasion, chronicle)
+        elif failure := self.find(occasion) or in_flight:
+            failure.add(recount.account, now)
 
     def last(self, run: str, kind: Kind) -> Chronicle:
         if kept := self._in_order(run, kind):

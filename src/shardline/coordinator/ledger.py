@@ -7,7 +7,7 @@ holds a newer note than the catalog therefore proves that the catalog was lost o
 import asyncio
 import logging
 import secrets
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from statistics import multimode
 from typing import TypeVar
@@ -20,7 +20,7 @@ from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet, NodeState
 from shardline.errors import UnavailableError, VersionError
 from shardline.format import FORMAT_VERSION
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Status, Store
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Store
 from shardline.format.seals import seal, unseal
 from shardline.limits import CONTROL_SECONDS
 from shardline.wire.tasks import in_thread
@@ -50,8 +50,6 @@ class Ledger:
     def __init__(self, mandate: Mandate, fleet: Fleet) -> None:
         self.store = Store()
         self.runs: dict[str, Run] = {}
-        self.outcomes = Counter[tuple[str, Status]]()
-        """Of this leader's saves, by run and status."""
         self._mandate = mandate
         self._fleet = fleet
         self._notes: dict[str, Note] = {}

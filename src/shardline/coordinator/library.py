@@ -5,7 +5,6 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
 
 from shardline.coordinator import rules
-from shardline.coordinator.chronicle import Diary
 from shardline.coordinator.fleet import Fleet, tolerance
 from shardline.coordinator.ledger import Ledger
 from shardline.errors import PinExpiredError, ShardlineError
@@ -23,7 +22,6 @@ _MANIFESTS_CACHED = 16
 
 class Library:
     def __init__(self, client: Client, ledger: Ledger, fleet: Fleet) -> None:
-        self.diary = Diary()
         self._reader = SegmentReader(client)
         self._client = client
         self._ledger = ledger

@@ -4,9 +4,9 @@ import time
 from collections.abc import Iterator, Mapping
 from typing import get_args
 
-from shardline.coordinator.fleet import Fleet, NodeState
-from shardline.coordinator.ledger import Ledger
+from shardline.coordinator.fleet import NodeState
 from shardline.coordinator.repair import Repair
+from shardline.coordinator.services import Services
 from shardline.coordinator.session import Session
 from shardline.format import records
 from shardline.wire.coordinator_api import LaunchId
@@ -18,13 +18,14 @@ _UNHEARD = Inventory("", None, {}, [], Traffic(), 0, 0)
 
 
 class Overview:
-    def __init__(self, ledger: Ledger, fleet: Fleet, repair: Repair, sessions: Mapping[LaunchId, Session]) -> None:
-        self._ledger = ledger
-        self._fleet = fleet
+    def __init__(self, services: Services, repair: Repair, sessions: Mapping[LaunchId, Session], address: str) -> None:
+        self._services = services
+        self._ledger, self._fleet = services.ledger, services.fleet
         self._repair = repair
         self._sessions = sessions
+        self._address = address
 
-    def status(self, leader: str, catalog_writes: int) -> Status:
+    def status(self) -> Status:
         now = time.monotonic()
         nodes = [self._describe(node) for _, node in sorted(self._fleet.nodes.items())]
         saves = [
@@ -32,14 +33,13 @@ class Overview:
             for launch, session in self._sessions.items()
             for each in session.saves.gatherings.values()
         ]
-        return Status(leader, nodes, catalog_writes, saves, self._pins(), self._repairs(), self._ledger.store.drained)
+        writes, drained = self._services.mandate.writes, self._ledger.store.drained
+        return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained)
 
     def metrics(self) -> Iterator[Metric]:
-        runs, repairs = self._ledger.runs, self._repairs()
+        runs, outcomes, repairs = self._ledger.runs, self._services.outcomes, self._repairs()
         latest = {name: run.checkpoints[-1] for name, run in runs.items() if run.checkpoints}
-        saves = {
-            (run, status): self._ledger.outcomes[run, status] for run in runs for status in get_args(records.Status)
-        }
+        saves = {(run, status): outcomes[run, status] for run in runs for status in get_args(records.Status)}
         writers, tolerates = dict.fromkeys(runs, 0), dict[str, int]()
         for launch, session in self._sessions.items():
             writers[launch.run] = writers.get(launch.run, 0) + session.count_writers()

@@ -9,11 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from shardline.coordinator import rules
-from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.gathering import Gathering
-from shardline.coordinator.ledger import Ledger
-from shardline.coordinator.library import Library
 from shardline.coordinator.roster import Roster
+from shardline.coordinator.services import Services
 from shardline.errors import DataLossError, InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.manifest import Index, Manifest, build_index
 from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdict
@@ -50,13 +48,12 @@ def prepare(digest: bytes, layouts: dict[bytes, bytes]) -> Prepared:
 
 
 class Saves:
-    def __init__(self, launch: LaunchId, roster: Roster, ledger: Ledger, fleet: Fleet, library: Library) -> None:
+    def __init__(self, launch: LaunchId, roster: Roster, services: Services) -> None:
         self.gatherings: dict[Attempt, Gathering] = {}
         self._launch = launch
         self._roster = roster
-        self._ledger = ledger
-        self._fleet = fleet
-        self._library = library
+        self._services = services
+        self._ledger = services.ledger
         self._layouts: dict[bytes, bytes] = {}
         self._prepared: Prepared | None = None
         self._aborts: dict[Attempt, Verdict] = {}
@@ -156,20 +153,20 @@ class Saves:
         keepers = [(report.keeper, len(report.segments)) for report in reports]
         timeline = gathering.chronicle.timeline(self._ledger.store.nodes)
         packed = pack_timeline(timeline) if timeline.hosts else b""
-        manifest = await self._library.store(save, Manifest(segments, prepared.index, keepers, packed))
+        manifest = await self._services.library.store(save, Manifest(segments, prepared.index, keepers, packed))
         await self._confirm(save, [*segments, *manifest])
         checkpoint = Checkpoint(
             save.serial, upload.attempt.step, launch.epoch, launch.world_size, sum(sizes), manifest, time.time()
         )
         retention = self._roster.retention()
         await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, retention))
-        self._ledger.outcomes[save.run, "committed"] += 1
+        self._services.outcomes[save.run, "committed"] += 1
         self.gatherings.pop(gathering.attempt, None)
         log.info("Run %r committed step %d", save.run, checkpoint.step)
 
     async def _confirm(self, save: SaveId, segments: list[Segment]) -> None:
         for _ in range(_CONFIRM_TRIES):  # long enough for a node to restart
-            if await self._fleet.confirm(save, segments):
+            if await self._services.fleet.confirm(save, segments):
                 return
             await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
         raise DataLossError("Storage nodes were lost during the save, and it could not survive the loss of another.")
@@ -181,7 +178,7 @@ class Saves:
         if gathering := self.gatherings.pop(verdict.attempt, None):
             occasion = Occasion(self._launch, "failed save", verdict.attempt.step, verdict.attempt.number)
             gathering.chronicle.fail(verdict.reason, self._roster.hosts, time.monotonic())
-            self._library.diary.keep(occasion, gathering.chronicle)
+            self._services.diary.keep(occasion, gathering.chronicle)
         self._remember(verdict)
 
     def _gathering(self, attempt: Attempt, launch: Launch, now: float, seconds_left: float) -> Gathering:
@@ -190,7 +187,7 @@ class Saves:
         return self.gatherings[attempt]
 
     def _remember(self, verdict: Verdict) -> None:
-        self._ledger.outcomes[self._launch.run, verdict.status] += verdict.attempt not in self._aborts
+        self._services.outcomes[self._launch.run, verdict.status] += verdict.attempt not in self._aborts
         self._aborts[verdict.attempt] = verdict
         if len(self._aborts) > _ABORTS_REMEMBERED:
             del self._aborts[next(iter(self._aborts))]

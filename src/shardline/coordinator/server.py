@@ -6,8 +6,9 @@ import socket
 from collections.abc import Iterator
 
 from shardline.catalog import Catalog
+from shardline.coordinator.desk import JobRequest
 from shardline.coordinator.election import campaign
-from shardline.coordinator.reign import JobRequest, Reign, Request, Settings
+from shardline.coordinator.reign import Reign, Request, Settings
 from shardline.errors import UnavailableError
 from shardline.limits import RETRY_SECONDS
 from shardline.wire.client import Client

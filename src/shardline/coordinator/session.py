@@ -11,11 +11,9 @@ import msgspec
 
 from shardline.coordinator import rules
 from shardline.coordinator.exchange import Exchange, linger_seconds
-from shardline.coordinator.fleet import Fleet
-from shardline.coordinator.ledger import Ledger
-from shardline.coordinator.library import Library
 from shardline.coordinator.roster import Roster
 from shardline.coordinator.saves import Saves
+from shardline.coordinator.services import Services
 from shardline.errors import LaunchError
 from shardline.format.records import Launch
 from shardline.wire.coordinator_api import Homes, LaunchId, Tell, Told, View, Want, Watch, Watched
@@ -33,21 +31,15 @@ _LAST_SAVE_SECONDS = 10.0
 
 class Session:
     def __init__(
-        self,
-        launch: LaunchId,
-        sessions: Mapping[LaunchId, "Session"],
-        ledger: Ledger,
-        fleet: Fleet,
-        library: Library,
-        pin_seconds: float,
+        self, launch: LaunchId, sessions: Mapping[LaunchId, "Session"], services: Services, pin_seconds: float
     ) -> None:
         self._id = launch
         self._sessions = sessions
-        self._ledger = ledger
-        self._library = library
+        self._ledger = services.ledger
+        self._library = services.library
         self._pin_seconds = pin_seconds
         self._roster = Roster()
-        self.saves = Saves(launch, self._roster, ledger, fleet, library)
+        self.saves = Saves(launch, self._roster, services)
         self._exchanges: dict[int, Exchange] = {}
         self._background = Background()
         self._asked_steps: dict[int, int | None] = {}

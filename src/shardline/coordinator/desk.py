@@ -1,0 +1,148 @@
+"""Answers the requests that need a leader which is serving."""
+
+import contextlib
+import logging
+import time
+from collections import Counter
+from typing import TypeVar
+
+from shardline.coordinator import rules
+from shardline.coordinator.chronicle import Chronicle
+from shardline.coordinator.drain import set_draining
+from shardline.coordinator.ledger import copy_of
+from shardline.coordinator.overview import Overview
+from shardline.coordinator.repair import Repair
+from shardline.coordinator.services import Services
+from shardline.coordinator.session import Session
+from shardline.errors import NotFoundError, UnavailableError
+from shardline.format.records import Attempt, check_run_name
+from shardline.format.timeline import pack_timeline
+from shardline.wire import coordinator_api as api
+from shardline.wire import operator_api
+from shardline.wire.messages import Done, Message
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+_OfLaunch = api.Tell | api.Watch | api.GetShare | api.Want | api.Recount
+_OfManifest = api.GetPages | api.Locate | api.Describe
+_Listing = api.ListSteps | api.Find | api.Recall | api.ListCheckpoints
+_OfOperator = (
+    operator_api.GetStatus | operator_api.LocateAll | operator_api.Remove | operator_api.Keep | operator_api.Drain
+)
+
+JobRequest = _OfLaunch | _OfManifest | _Listing
+Request = JobRequest | _OfOperator
+
+
+class Desk:
+    def __init__(self, services: Services, repair: Repair, address: str, pin_seconds: float) -> None:
+        self._services = services
+        self._ledger, self._fleet, self._library = services.ledger, services.fleet, services.library
+        self._pin_seconds = pin_seconds
+        self._sessions: dict[api.LaunchId, Session] = {}
+        self.overview = Overview(services, repair, self._sessions, address)
+
+    def resume_launches(self) -> None:
+        for run in self._ledger.runs.values():
+            for launch in run.launches:
+                if launch.open or launch.pins:  # these must end in time even if no host ever asks again
+                    self._session(api.LaunchId(run.name, launch.token))
+
+    async def serve(self, request: Request) -> Message:
+        if isinstance(request, _OfLaunch):
+            return await self._serve_launch(request)
+        if isinstance(request, _OfManifest):
+            return await self._read_manifest(request)
+        await self._services.mandate.confirm()  # or a deposed leader would tell of a past that it takes for the present
+        return await (self._list(request) if isinstance(request, _Listing) else self._obey(request))
+
+    async def _serve_launch(self, request: _OfLaunch) -> Message:
+        match request:
+            case api.Tell(launch, epoch):
+                if epoch and not rules.find_launch(self._ledger.run(launch.run), launch.token):
+                    await self._services.mandate.confirm()  # fenced as forgotten, unless it began under a successor
+                return await self._session(launch).tell(request)
+            case api.Watch():
+                return await self._session(request.launch).watch(request)
+            case api.GetShare():
+                return self._session(request.launch).saves.share(request)
+            case api.Want(restore):
+                return await self._session(restore.launch).want(request)
+            case api.Recount(occasion):
+                record = rules.find_launch(self._ledger.run(occasion.launch.run), occasion.launch.token)
+                self._services.diary.hear(request, record, self._save_in_flight(occasion), time.monotonic())
+                return Done()
+
+    async def _read_manifest(self, request: _OfManifest) -> Message:
+        save, keepers = request.save, self._services.keepers
+        manifest = await self._library.manifest(save)
+        match request:
+            case api.GetPages(numbers=numbers):
+                keepers.begin_asking(save, manifest.keepers)
+                return api.Pages(_pick(manifest.index.pages, numbers), None if numbers else manifest.index.root)
+            case api.Locate(segment_numbers=numbers):
+                keepers.begin_asking(save, manifest.keepers)
+                pairs = zip(_pick(manifest.segments, numbers), await keepers.of(save, numbers), strict=True)
+                return api.Placements([self._fleet.placement(save, each, keeper) for each, keeper in pairs])
+            case api.Describe():
+                return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
+
+    async def _list(self, request: _Listing) -> Message:
+        match request:
+            case api.ListSteps(run):
+                return api.Steps([checkpoint.step for checkpoint in self._ledger.run(run).checkpoints])
+            case api.Recall(run, kind):
+                chronicle = self._services.diary.last(run, kind)
+                return api.Recalled(pack_timeline(chronicle.timeline(self._ledger.store.nodes)))
+            case api.Find(run, step):
+                return api.Found(rules.require_step(self._ledger.run(run), step))
+            case api.ListCheckpoints():
+                await self._fleet.refresh()
+                kept = [(name, each) for name, run in sorted(self._ledger.runs.items()) for each in run.checkpoints]
+                return api.Checkpoints([await self._library.describe(name, each) for name, each in kept])
+
+    async def _obey(self, request: _OfOperator) -> Message:
+        match request:
+            case operator_api.GetStatus():
+                return self.overview.status()
+            case operator_api.LocateAll(save):
+                segments = await self._library.segments(save)
+                return api.Placements([self._fleet.placement(save, each) for each in segments])
+            case operator_api.Remove(run, serials, is_dry_run=True):
+                rules.remove_checkpoints(copy_of(self._ledger.run(run)), serials)
+            case operator_api.Remove(run, serials):
+                await self._ledger.update(run, lambda record: rules.remove_checkpoints(record, serials))
+                log.warning("An operator removed saves %s of run %r", serials, run)
+            case operator_api.Keep(run, step, is_kept):
+                await self._ledger.update(run, lambda record: rules.set_kept(record, step, is_kept))
+            case operator_api.Drain(node, is_draining):
+                await self._ledger.update_store(lambda store: set_draining(store, node, is_draining))
+        return Done()
+
+    def _save_in_flight(self, occasion: api.Occasion) -> Chronicle | None:
+        session = self._sessions.get(occasion.launch)
+        gathering = session.saves.gatherings.get(Attempt(occasion.step, occasion.number)) if session else None
+        return gathering.chronicle if gathering else None
+
+    def _session(self, launch: api.LaunchId) -> Session:
+        if launch not in self._sessions:
+            check_run_name(launch.run)
+            self._sessions[launch] = session = Session(launch, self._sessions, self._services, self._pin_seconds)
+            self._services.background.spawn(self._run_session(launch, session))
+        return self._sessions[launch]
+
+    async def _run_session(self, launch: api.LaunchId, session: Session) -> None:
+        try:
+            with contextlib.suppress(UnavailableError):  # the mandate has ended, and the reign is about to
+                await session.run()
+        finally:
+            del self._sessions[launch]
+
+
+def _pick(parts: list[T], numbers: list[int]) -> list[T]:
+    """Each at most once, or a small request could ask for a reply of any size."""
+    if len(set(numbers)) < len(numbers) or max(numbers, default=-1) >= len(parts):
+        raise NotFoundError("The manifest has no such part, or one was asked for twice.")
+    return [parts[number] for number in numbers]

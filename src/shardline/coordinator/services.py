@@ -1,0 +1,26 @@
+"""What all launches under one leader share."""
+
+from collections import Counter
+
+from shardline.coordinator.chronicle import Diary
+from shardline.coordinator.election import Mandate
+from shardline.coordinator.fleet import Fleet
+from shardline.coordinator.keepers import Keepers
+from shardline.coordinator.ledger import Ledger
+from shardline.coordinator.library import Library
+from shardline.format.records import Status
+from shardline.wire.client import Client
+from shardline.wire.tasks import Background
+
+
+class Services:
+    def __init__(self, mandate: Mandate, client: Client, background: Background) -> None:
+        self.mandate = mandate
+        self.background = background
+        self.fleet = Fleet(client, background)
+        self.ledger = Ledger(mandate, self.fleet)
+        self.library = Library(client, self.ledger, self.fleet)
+        self.keepers = Keepers(client.as_job(), background)
+        self.diary = Diary()
+        self.outcomes = Counter[tuple[str, Status]]()
+        """Of this leader's saves, by run and status."""
