@@ -1,6 +1,5 @@
 """The embedded catalog: one SQLite file beside a lone coordinator."""
 
-import os
 import sqlite3
 import threading
 from collections.abc import Iterator, Mapping
@@ -9,6 +8,7 @@ from pathlib import Path
 
 from shardline.catalog.interface import ABSENT, Entry
 from shardline.errors import UnavailableError
+from shardline.files import make_durable_directory, sync_directory
 
 LOCK_WAIT_SECONDS = 3.0
 
@@ -30,7 +30,7 @@ class SqliteCatalog:
         self._path = path
         self._lock = threading.Lock()
         with self._access():
-            _make_durable_directory(path.parent)
+            make_durable_directory(path.parent)
             self._db = sqlite3.connect(path, LOCK_WAIT_SECONDS, isolation_level=None, check_same_thread=False)
             self._db.executescript(SCHEMA)
             sync_directory(path.parent)
@@ -86,18 +86,3 @@ class SqliteCatalog:
         if value is None:
             return self._db.execute("DELETE FROM entries WHERE key = ?", (key.encode(),)).rowcount
         return self._db.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key.encode(), value, revision)).rowcount
-
-
-def _make_durable_directory(path: Path) -> None:
-    if not path.parent.exists():
-        _make_durable_directory(path.parent)
-    path.mkdir(exist_ok=True)
-    sync_directory(path.parent)
-
-
-def sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

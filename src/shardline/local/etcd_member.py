@@ -1,30 +1,26 @@
 """Become an etcd member, safely whatever has happened to its directory. `etcd_rules` says when and why."""
 
 import ctypes
-import json
 import logging
 import os
 import shutil
 import signal
-import socket
-import ssl
 import subprocess
 import sys
-import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
-from shardline.catalog.gateway import ATTEMPT_SECONDS, Gateway, encode, require_safe_version, split_url
-from shardline.catalog.sqlite import sync_directory
+from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
 from shardline.errors import InvalidInputError, UnavailableError
+from shardline.files import sync_directory
+from shardline.local.etcd_beacon import run_beacon
 from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
 from shardline.local.etcd_wal import Position, read_position
-from shardline.wire.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_context, etcd_tls_folder
+from shardline.wire.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
 
 POLL_SECONDS = 0.05
 CATCH_UP_SECONDS = 300.0
@@ -43,6 +39,8 @@ ETCD_OPTIONS = (
     "--strict-reconfig-check=false",  # it bars new members for 5 s after a start; we prove a quorum
     "--logger=zap",
 )
+
+_PROBE_KEY = encode(b"shardline-members")
 
 log = logging.getLogger(__name__)
 
@@ -84,7 +82,7 @@ def find_etcd(configured: Path | None = None) -> Path:
 def is_serving(client_url: str) -> bool:
     """Whether the member answers a linearizable read, which takes a vote of its own and a quorum."""
     with suppress(UnavailableError), Gateway(client_url) as gateway:
-        gateway.call("kv/range", {"key": encode(b"shardline-members")})
+        gateway.call("kv/range", {"key": _PROBE_KEY})
         return True
     return False
 
@@ -133,7 +131,7 @@ def _await_turn(data_dir: Path, me: Member, others: Sequence[Member]) -> tuple[V
     """Return how to start and with whom. To rejoin, we are by then enrolled as a learner with no data."""
     everyone = [me, *others]
     said = ""
-    with _beacon(me, read_position(data_dir)) as beacon:
+    with run_beacon(me.name, me.peer_url, read_position(data_dir)) as beacon:
         while True:
             verdict = decide(me.name, beacon.position, {other.name: _sight(other) for other in others})
             if verdict.value != said:
@@ -177,7 +175,7 @@ def _resign(gateway: Gateway, me: Member) -> None:
     """Give up the member ID under which we may have acknowledged more than we now hold."""
     # A write that commits without us proves that a majority has all we ever had, and leaves their logs
     # fresher than ours: if we are interrupted below, our directory will not be the one to start.
-    gateway.call("kv/put", {"key": encode(b"shardline-members"), "value": encode(me.name.encode())})
+    gateway.call("kv/put", {"key": _PROBE_KEY, "value": encode(me.name.encode())})
     for entry in gateway.call("cluster/member/list", {})["members"]:
         if me.peer_url in entry["peerURLs"]:
             gateway.call("cluster/member/remove", {"ID": entry["ID"]})
@@ -238,52 +236,3 @@ def _child(argv: Sequence[str]) -> Iterator[subprocess.Popen[bytes]]:
             yield child
         finally:
             child.kill()
-
-
-class _Beacon(ThreadingHTTPServer):
-    """Stands in for etcd on its peer port, and tells the other members how far our log goes."""
-
-    position: Position
-    tls: ssl.SSLContext | None
-
-    def get_request(self) -> tuple[socket.socket, Any]:
-        sock, address = super().get_request()
-        sock.settimeout(ATTEMPT_SECONDS)
-        if self.tls:  # the handshake is left to the connection's own thread
-            sock = self.tls.wrap_socket(sock, server_side=True, do_handshake_on_connect=False)
-        return sock, address
-
-    def handle_error(self, *_: Any) -> None:
-        """Say nothing of a peer that hung up."""
-
-
-class _BeaconHandler(BaseHTTPRequestHandler):
-    server: _Beacon
-
-    def do_GET(self) -> None:
-        if self.path != "/members":
-            self.send_error(503)
-            return
-        self.send_response(200)
-        self.end_headers()
-        self.wfile.write(json.dumps(self.server.position._asdict()).encode())
-
-    def log_message(self, *_: Any) -> None:
-        """Say nothing of each request."""
-
-
-@contextmanager
-def _beacon(me: Member, position: Position) -> Iterator[_Beacon]:
-    host, _, port = split_url(me.peer_url)[1].rpartition(":")
-    try:
-        beacon = _Beacon((host, int(port)), _BeaconHandler)
-    except OSError as error:
-        raise UnavailableError(f"Cannot listen on {me.peer_url}: {error}. Is {me.name} still running?") from error
-    beacon.position = position
-    beacon.tls = etcd_context(folder, ssl.PROTOCOL_TLS_SERVER) if (folder := etcd_tls_folder()) else None
-    threading.Thread(target=beacon.serve_forever, args=(POLL_SECONDS,), daemon=True).start()
-    with beacon:
-        try:
-            yield beacon
-        finally:
-            beacon.shutdown()

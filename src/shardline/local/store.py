@@ -10,8 +10,8 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any, Self
 
-from shardline.catalog.sqlite import sync_directory
 from shardline.errors import CatalogLostError, InvalidInputError, UnavailableError
+from shardline.files import sync_directory
 from shardline.local.etcd_member import find_etcd, is_serving, member_scheme
 from shardline.local.layout import Layout
 from shardline.local.ports import Ports

@@ -1,0 +1,64 @@
+"""Stands in for etcd on its peer port, and tells the other members how far our log goes."""
+
+import json
+import socket
+import ssl
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+from shardline.catalog.gateway import ATTEMPT_SECONDS, split_url
+from shardline.errors import UnavailableError
+from shardline.local.etcd_wal import Position
+from shardline.wire.tls import etcd_context, etcd_tls_folder
+
+_POLL_SECONDS = 0.05
+
+
+class Beacon(ThreadingHTTPServer):
+    position: Position
+    tls: ssl.SSLContext | None
+
+    def get_request(self) -> tuple[socket.socket, Any]:
+        sock, address = super().get_request()
+        sock.settimeout(ATTEMPT_SECONDS)
+        if self.tls:  # the handshake is left to the connection's own thread
+            sock = self.tls.wrap_socket(sock, server_side=True, do_handshake_on_connect=False)
+        return sock, address
+
+    def handle_error(self, *_: Any) -> None:
+        """Say nothing of a peer that hung up."""
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: Beacon
+
+    def do_GET(self) -> None:
+        if self.path != "/members":
+            self.send_error(503)
+            return
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(self.server.position._asdict()).encode())
+
+    def log_message(self, *_: Any) -> None:
+        """Say nothing of each request."""
+
+
+@contextmanager
+def run_beacon(name: str, peer_url: str, position: Position) -> Iterator[Beacon]:
+    host, _, port = split_url(peer_url)[1].rpartition(":")
+    try:
+        beacon = Beacon((host, int(port)), _Handler)
+    except OSError as error:
+        raise UnavailableError(f"Cannot listen on {peer_url}: {error}. Is {name} still running?") from error
+    beacon.position = position
+    beacon.tls = etcd_context(folder, ssl.PROTOCOL_TLS_SERVER) if (folder := etcd_tls_folder()) else None
+    threading.Thread(target=beacon.serve_forever, args=(_POLL_SECONDS,), daemon=True).start()
+    with beacon:
+        try:
+            yield beacon
+        finally:
+            beacon.shutdown()
