@@ -152,12 +152,9 @@ class Conversation:
                     await calls.resolve(launch, self._worker, call, ask)
                 case api.Read():
                     member, self._worker.last_read = self._worker.member, ask.number
-                    restore, save = (
-                        RestoreId(launch.id, ask.number, member.world_size),
-                        SaveId(launch.id.run, ask.serial),
-                    )
+                    restore = RestoreId(launch.id, ask.number, member.world_size)
                     self._reader = Reader(call, member.rank, ask.layout, ask.timeout)
-                    await self._batches.read(launch, restore, save, self._reader)
+                    await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
                 case api.AskSteps():
                     await calls.list_steps(self._services, launch.id.run, call)
                 case api.AskContents():

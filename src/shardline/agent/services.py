@@ -10,7 +10,7 @@ from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import coding_buffers
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client, Leader
-from shardline.wire.config import parse_address, parse_store
+from shardline.wire.config import family_of, parse_address, parse_store
 from shardline.wire.coordinator_api import Recount
 from shardline.wire.messages import Done
 from shardline.wire.server import listen
@@ -57,8 +57,7 @@ def listen_for_peers(store: str, ports: str) -> socket.socket:
 def _own_address_towards(addresses: list[str]) -> str:
     for address in addresses:
         host, port = parse_address(address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        with contextlib.suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as probe:
+        with contextlib.suppress(OSError), socket.socket(family_of(host), socket.SOCK_DGRAM) as probe:
             probe.connect((host, port))  # sends nothing, but picks the route
             return str(probe.getsockname()[0])
     raise UnavailableError("There is no route to the store.")

@@ -18,6 +18,6 @@ def etcd_member(
     ],
     binary: Annotated[Path | None, typer.Option(help="Default: SHARDLINE_ETCD, or the etcd on PATH.")] = None,
 ) -> None:
-    """Run one etcd member, safely, be it a first start, a restart, and an empty or old disk."""
+    """Run one etcd member safely: at a first start or a restart, and on an empty or old disk too."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     become_member(find_etcd(binary), dir, name, [Member.parse(text) for text in member])

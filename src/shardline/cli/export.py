@@ -1,13 +1,12 @@
 """`shardline export`"""
 
 from enum import StrEnum
-from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from shardline.cli.options import Json, Run, Step, Store, Timeout, parse_size
+from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches, parse_size
 from shardline.cli.output import progress_bar, say
 from shardline.errors import InvalidInputError, NotFoundError
 from shardline.transfer import safetensors
@@ -25,7 +24,7 @@ def export(
     store: Store,
     step: Step = None,
     format: Annotated[Format, typer.Option(help="DCP needs PyTorch, and takes plain values too.")] = Format.SAFETENSORS,
-    match: Annotated[list[str] | None, typer.Option(help="Only names like this, such as 'model.*'. Repeats.")] = None,
+    match: Match = None,
     strip_prefix: Annotated[str, typer.Option(help="Safetensors: is taken off the names, such as 'model.'.")] = "",
     file_size: Annotated[str, typer.Option(help="Safetensors: the most in a file of several tensors.")] = "5GB",
     json: Json = False,
@@ -38,7 +37,7 @@ def export(
     if strip_prefix and format is Format.DCP:
         raise InvalidInputError("--strip-prefix is for safetensors only.")
     with progress_bar("Exporting") as bar, exporting(store, run, step, timeout, bar.show) as exporter:
-        chosen = [each for each in exporter.tensors if any(fnmatchcase(each.name, glob) for glob in match or ["*"])]
+        chosen = [each for each in exporter.tensors if matches(each.name, match)]
         names = {tensor: tensor.name.removeprefix(strip_prefix) for tensor in chosen}
         if not chosen:
             raise NotFoundError(f"Nothing in step {exporter.step} matches. `shardline show` lists the names.")

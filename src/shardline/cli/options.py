@@ -1,6 +1,7 @@
 """The arguments and options that several verbs share."""
 
 import re
+from fnmatch import fnmatchcase
 from typing import Annotated, Any
 
 import typer
@@ -12,7 +13,12 @@ Store = Annotated[str, typer.Option(envvar="SHARDLINE_STORE", help="The coordina
 Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the store.")]
 Json = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 Run = Annotated[str, typer.Argument(help="The run's name.")]
+Match = Annotated[list[str] | None, typer.Option(help="Only names like this, such as 'model.*'. Repeats.")]
 Step = Annotated[int | None, typer.Option(help="By default, the latest.", **STEP_BOUNDS)]
+
+
+def matches(name: str, globs: list[str] | None) -> bool:
+    return not globs or any(fnmatchcase(name, glob) for glob in globs)
 
 
 def parse_size(text: str) -> int:

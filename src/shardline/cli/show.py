@@ -1,14 +1,11 @@
 """`shardline show`"""
 
-from fnmatch import fnmatchcase
-from typing import Annotated
-
 import msgspec
 import typer
 from rich.filesize import decimal
 from rich.table import Table
 
-from shardline.cli.options import Json, Run, Step, Store, Timeout
+from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches
 from shardline.cli.output import say
 from shardline.errors import NotFoundError
 from shardline.format.records import SaveId
@@ -48,19 +45,17 @@ def show(
     run: Run,
     store: Store,
     step: Step = None,
-    match: Annotated[list[str] | None, typer.Option(help="Only names like this, such as 'model.*'. Repeats.")] = None,
+    match: Match = None,
     json: Json = False,
     timeout: Timeout = 10,
 ) -> None:
     """Describe a checkpoint: its size, how its save went, and how each tensor is cut into chunks."""
 
-    def is_wanted(name: str) -> bool:
-        return any(fnmatchcase(name, glob) for glob in match or ["*"])
-
     async def look(leader: Leader) -> Shown:
         checkpoint = (await leader.call(Find(run, step), Found)).checkpoint
         save = SaveId(run, checkpoint.serial)
-        described, entries = await leader.call(Describe(save), Described), await list_entries(leader, save, is_wanted)
+        described = await leader.call(Describe(save), Described)
+        entries = await list_entries(leader, save, lambda name: matches(name, match))
         timings = _timings(unpack_timeline(described.timeline)) if described.timeline else None
         return Shown(run, checkpoint.step, checkpoint.size, checkpoint.world_size, described.codes, timings, entries)
 

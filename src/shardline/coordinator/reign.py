@@ -26,6 +26,7 @@ Request = desk.Request | api.Announce | api.IsLeading | operator_api.Recover
 
 _CUT_OFF_SECONDS = 5.0
 _FIRST_SURVEYS_SECONDS = 1.0
+_LOOK_SECONDS = 0.1
 
 
 @dataclass(frozen=True)
@@ -104,7 +105,7 @@ class Reign:
         while not self._is_behind():
             if newcomers := [node for node in fleet.up() if ledger.store.nodes.get(node.name) != node.address]:
                 await ledger.enrol(newcomers)
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(_LOOK_SECONDS)
         if not self._is_serving:
             log.error("The catalog is behind the storage nodes. Run `shardline recover`.")
             self._is_lost = True

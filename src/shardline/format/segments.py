@@ -131,7 +131,7 @@ def check(segment: Segment, index: int, blocks: Blocks, records: Memory) -> Mask
     """Say which of these records of fragment `index` are intact."""
     _require(len(records) == segment.records_size(blocks) and segment.has(blocks))
     intact = np.empty(len(blocks), np.bool_)
-    kernels.check_records(_header(segment), index, *_span(blocks), c_void_p(pointer_to(records)), _at(intact))
+    kernels.check_records(_header(segment), index, *_numbers(blocks), c_void_p(pointer_to(records)), _at(intact))
     return intact
 
 
@@ -147,7 +147,7 @@ def decode(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], 
         (c_int64 * segment.k)(*indexes),
         _tables(segment.k, indexes, tuple(index for index in range(segment.k) if index not in records)),
         _pointers([records[index] for index in indexes]),
-        *_span(blocks),
+        *_numbers(blocks),
         c_void_p(pointer_to(out)),
         *map(_at, decoded),
     )
@@ -159,7 +159,7 @@ def are_intact(segment: Segment, blocks: Blocks, data: memoryview, checksums: by
     _require(len(data) == segment.plain_size(blocks) and segment.has(blocks))
     if len(checksums) != 8 * len(blocks):
         return False
-    return bool(kernels.blocks_are_intact(_header(segment), *_span(blocks), c_void_p(pointer_to(data)), checksums))
+    return bool(kernels.blocks_are_intact(_header(segment), *_numbers(blocks), c_void_p(pointer_to(data)), checksums))
 
 
 def salvage(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], out: memoryview) -> Decoded:
@@ -201,7 +201,7 @@ def _header(segment: Segment) -> bytes:
     return struct.pack("Qqq", segment.id, segment.size, segment.k)
 
 
-def _span(blocks: Blocks) -> tuple[bytes, c_int64]:
+def _numbers(blocks: Blocks) -> tuple[bytes, c_int64]:
     return struct.pack(f"{len(blocks)}q", *blocks), c_int64(len(blocks))
 
 

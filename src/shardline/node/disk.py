@@ -16,6 +16,7 @@ import shutil
 import threading
 from collections.abc import Collection, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -39,6 +40,12 @@ log = logging.getLogger(__name__)
 _FILE_NAME = re.compile(r"([0-9a-f]{16})-(\d+)-([1-8])\+([12])\.(\d)")
 _RESERVED_BYTES = 4 * MIB
 """Kept free of fragments, so that a full disk can still take the notes that free it."""
+
+
+class Usage(NamedTuple):
+    total: int
+    used: int
+    free: int
 
 
 class Disk:
@@ -66,13 +73,13 @@ class Disk:
     def store_id(self) -> str | None:
         return next((note.store_id for note in list(self.notes.values())), None)
 
-    def usage(self) -> "shutil._ntuple_diskusage":
+    def usage(self) -> Usage:
         """As with `df`, blocks that are reserved for root count as neither used nor there."""
         try:
             usage = shutil.disk_usage(self._root)
         except FileNotFoundError:  # removed under us; the next write makes it again
             usage = shutil.disk_usage(self._root.parent)
-        return usage._replace(total=usage.used + usage.free)
+        return Usage(usage.used + usage.free, usage.used, usage.free)
 
     def count_damaged(self) -> int:
         return len(self._damaged)

@@ -12,7 +12,7 @@ import msgspec
 
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
-from shardline.wire.config import parse_address, parse_store
+from shardline.wire.config import family_of, parse_address, parse_store
 from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_server
 from shardline.wire.messages import Failure, Message, Payload, Proceed, Queued
@@ -113,7 +113,7 @@ class Client:
 
     async def _connect(self, address: str, silence_seconds: float) -> Connection:
         host, port = parse_address(address)
-        sock = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+        sock = socket.socket(family_of(host))
         with contextlib.ExitStack() as on_failure:
             on_failure.enter_context(sock).setblocking(False)
             async with asyncio.timeout(silence_seconds):

@@ -2,6 +2,7 @@
 
 import os
 import re
+import socket
 
 from shardline.errors import AuthenticationError, InvalidInputError
 
@@ -14,6 +15,10 @@ def parse_address(address: str) -> tuple[str, int]:
     if not match or int(match[2]) > 65535:
         raise InvalidInputError(f"{address!r} is not an address. Write it as host:port.")
     return match[1], int(match[2])
+
+
+def family_of(host: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in host else socket.AF_INET
 
 
 def parse_store(store: str) -> list[str]:

@@ -95,13 +95,12 @@ class Tell(Message):
     """The step asked for, by the restore's number."""
     layouts: dict[bytes, bytes] = {}
     asks_who_is_absent: bool = False
+    host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)] = ""
+    """The agent's name, for people to read."""
 
     def __post_init__(self) -> None:
         if any(refusal.status == "committed" or refusal.warnings for refusal in self.refusals):
             raise ValueError("Only the coordinator speaks of a commit")
-
-    host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)] = ""
-    """The agent's name, for people to read."""
 
 
 class Told(Message):

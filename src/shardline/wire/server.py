@@ -13,7 +13,7 @@ import msgspec
 
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.limits import JOB_REQUEST_BYTES_MAX, MESSAGE_BYTES_MAX, QUEUED_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
-from shardline.wire.config import parse_address
+from shardline.wire.config import family_of, parse_address
 from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_client
 from shardline.wire.messages import Failure, Message, Queued
@@ -38,8 +38,7 @@ _strangers: OrderedDict[asyncio.Task[Any] | None, asyncio.Timeout] = OrderedDict
 def listen(address: str) -> socket.socket:
     host, port = parse_address(address)
     try:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        return socket.create_server((host, port), family=family, backlog=4096)
+        return socket.create_server((host, port), family=family_of(host), backlog=4096)
     except OSError as error:
         raise UnavailableError(f"Cannot listen on {address}: {error.strerror}.") from error
 

@@ -200,15 +200,7 @@ class Checkpointer:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _prepare(self, state: State) -> None:
-        self._require_open()
-        if not self._member.read_only and self._in_flight is None:
-            try:
-                self._stager.prepare(state)
-            except StagingError:
-                with contextlib.suppress(UnavailableError):
-                    self._link.ask_for(api.LetGo, Done, CONTROL_SECONDS)
-                self._stager.prepare(state)
+    # The next four are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
 
     def _prepare_if_possible(self, state: State) -> None:
         try:
@@ -248,6 +240,16 @@ class Checkpointer:
         with self._lock:
             attempt, _ = self._attempts.begin(_integer("step", step, _INT64))
         self._link.refuse(Verdict(attempt, "failed", self._blame(error)))
+
+    def _prepare(self, state: State) -> None:
+        self._require_open()
+        if not self._member.read_only and self._in_flight is None:
+            try:
+                self._stager.prepare(state)
+            except StagingError:
+                with contextlib.suppress(UnavailableError):
+                    self._link.ask_for(api.LetGo, Done, CONTROL_SECONDS)
+                self._stager.prepare(state)
 
     def _blame(self, error: BaseException) -> str:
         return f"On rank {self.rank}: {str(error) or type(error).__name__}"

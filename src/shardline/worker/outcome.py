@@ -9,6 +9,8 @@ from shardline.worker.sideline import Latch
 
 log = logging.getLogger("shardline")
 
+_PAST = {"skipped": "was skipped", "failed": "failed"}
+
 
 @dataclass(frozen=True)
 class Outcome:
@@ -51,6 +53,3 @@ def log_trouble(verdict: Verdict) -> None:
         log.warning("The save of step %d %s: %s", step, _PAST[verdict.status], verdict.reason)
     for warning in verdict.warnings:
         log.warning("In the save of step %d, %s", step, warning)
-
-
-_PAST = {"skipped": "was skipped", "failed": "failed"}
