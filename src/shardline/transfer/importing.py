@@ -82,18 +82,23 @@ class Importer:
                 raise
 
     async def _upload(self, writer: SegmentWriter, advance: Callable[[int], object]) -> list[Segment]:
-        stream, turns = _cut(self._stream()), asyncio.Lock()
+        stream, turn, written = enumerate(_cut(self._stream())), asyncio.Lock(), dict[int, Segment]()
 
-        async def write(number: int) -> Segment:
-            async with turns:  # jobs begin in order, and so they read in order
-                data = await in_thread(lambda: next(stream, None))
-            if data is None:  # the job before this one has raised the stream's error
-                raise asyncio.CancelledError
-            segment = (await writer.write(spans_of(data), number)).segment
-            advance(len(data))
-            return segment
+        async def write_next() -> bool:
+            async with turn:
+                numbered = await in_thread(lambda: next(stream, None))
+            if numbered:
+                number, data = numbered
+                written[number] = (await writer.write(spans_of(data), number)).segment
+                advance(len(data))
+            return numbered is not None
 
-        return await run_all(map(write, range(-(-self.size // SEGMENT_BYTES))), _SEGMENTS_AT_ONCE)
+        async def keep_writing() -> None:
+            while await write_next():
+                pass
+
+        await run_all((keep_writing() for _ in range(_SEGMENTS_AT_ONCE)), _SEGMENTS_AT_ONCE)
+        return [written[number] for number in range(len(written))]
 
     def _stream(self) -> Iterator[bytes]:
         for incoming, size in self._parts:
@@ -116,4 +121,5 @@ def _cut(stream: Iterable[bytes]) -> Iterator[memoryview]:
             count = min(len(data), SEGMENT_BYTES - filled)
             segment[filled : filled + count], data = data[:count], data[count:]
             filled += count
-    yield segment[:filled]
+    if filled:
+        yield segment[:filled]
