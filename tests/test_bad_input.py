@@ -23,6 +23,7 @@ from shardline import (
     StagingError,
     UnavailableError,
 )
+from shardline.agent.services import listen_for_peers
 from shardline.wire.local import stop_agent
 
 SHAPE = tensor_of(1).shape
@@ -226,3 +227,9 @@ def test_an_unreachable_store_is_an_error_and_not_an_empty_run(cluster: Cluster)
             with pytest.raises(UnavailableError):
                 job.ranks[0].restore({})
             assert isinstance(joining.exception(), UnavailableError)
+
+
+@pytest.mark.parametrize("ports", ["", "-7299", "7200-x"])
+def test_a_bad_range_of_peer_ports_is_named(ports: str) -> None:
+    with pytest.raises(InvalidInputError, match="not a range of ports"):
+        listen_for_peers("shardline://127.0.0.1:1", ports)

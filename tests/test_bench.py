@@ -22,6 +22,7 @@ from shardline.bench.machines import Machines
 from shardline.bench.rank import Launch, Rank
 from shardline.bench.workload import Layout, Model, Piece, Workload
 from shardline.local import LocalStore
+from shardline.wire.tokens import job_token
 
 GIB = 2**30
 BENCH = (sys.executable, "-m", "shardline", "bench", "--size", "8MiB", "--workers-per-host", "2")
@@ -160,16 +161,7 @@ def agents_and_servers_of(marker: Path) -> list[str]:
 
 
 def test_bench_on_its_own_store_leaves_nothing_behind(tmp_path: Path) -> None:
-    options = [
-        "--writers",
-        "4",
-        "--readers",
-        "3:transposed,1:weights",
-        "--saves",
-        "2",
-        "--dir",
-        str(tmp_path),
-    ]
+    options = ["--writers", "4", "--readers", "3:transposed,1:weights", "--saves", "2", "--dir", str(tmp_path)]
     env = {**os.environ, "TEST_MARKER": str(tmp_path)}
     report = json.loads(subprocess.check_output([*BENCH, *options, "--json"], env=env))
     assert len(report["saves"]) == 2
@@ -196,3 +188,10 @@ def test_two_machines_add_up_to_one_job(tmp_path: Path) -> None:
     assert other.returncode == 0
     (save,), (restore,) = report["saves"], report["restores"]
     assert save["held_bytes"] == restore["delivered_bytes"] == save["unique_bytes"]
+
+
+def test_a_job_token_is_refused_before_any_worker_starts() -> None:
+    env = os.environ | {"SHARDLINE_TOKEN": job_token("secret")}
+    command = [*BENCH, "--store", "shardline://127.0.0.1:1", "--writers", "1", "--timeout", "1"]
+    done = subprocess.run(command, env=env, capture_output=True, text=True)
+    assert done.returncode == 4 and "operator's token" in done.stderr and "Starting" not in done.stderr

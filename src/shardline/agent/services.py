@@ -45,7 +45,7 @@ class Services:
 def listen_for_peers(store: str, ports: str) -> socket.socket:
     """Listen on the interface that leads to the store, at the first free one of `ports`, such as "7200-7299"."""
     first, _, last = ports.partition("-")
-    if not (first + last).isdecimal():
+    if not (first.isdecimal() and (last or first).isdecimal()):
         raise InvalidInputError(f"{ports!r} is not a range of ports. Write it as 7200-7299, as 0 for any, or as off.")
     host = _own_address_towards(parse_store(store))
     for port in range(int(first), int(last or first)):

@@ -13,7 +13,9 @@ from shardline.bench import report
 from shardline.bench.job import Job, Settings, Trainer, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
 from shardline.bench.workload import Layout, Model, Workload
-from shardline.cli.options import parse_size
+from shardline.cli.options import Json, parse_size
+from shardline.errors import AuthenticationError
+from shardline.wire.tokens import is_job_token
 
 READERS_HELP = (
     "A restore for each count, such as 12,24:transposed,4:weights. With ':weights' it reads no optimizer "
@@ -33,6 +35,7 @@ def bench(
     threads: Annotated[bool, Option("--threads", help="A process for each host, not each rank.")] = False,
     warm: Annotated[float, Option(min=0, max=1, help=WARM_HELP)] = 0,
     trainer: Annotated[Trainer, Option(help=TRAINER_HELP)] = Trainer.IDLE,
+    # Not the shared option: a SHARDLINE_STORE left in the shell must not aim a benchmark at a store in use.
     store: Annotated[str | None, Option(help="Use this store, and start none of our own.")] = None,
     nodes: Annotated[int, Option(min=2, help="Own store: storage nodes.")] = 6,
     etcd: Annotated[int, Option(min=0, help="Own store: etcd members, or 0 for SQLite.")] = 0,
@@ -44,7 +47,7 @@ def bench(
     keep_last: Annotated[int, Option(min=1, help="Checkpoints that retention keeps.")] = 3,
     seed: Annotated[int, Option(help="Chooses the bytes.")] = 0,
     timeout: Annotated[float, Option(min=1, help="Seconds that any one step may take.")] = 600,
-    json: Annotated[bool, Option("--json", help="Print JSON, not a table.")] = False,
+    json: Json = False,
 ) -> None:
     """Time saves and restores of a synthetic model, and check every restored byte.
 
@@ -62,6 +65,8 @@ def bench(
         raise BadParameter("Several machines need --store and --rendezvous HOST:PORT.")
     if store and "SHARDLINE_TOKEN" not in os.environ:
         raise BadParameter("--store needs that store's token in SHARDLINE_TOKEN.")
+    if store and machine == 0 and is_job_token(os.environ["SHARDLINE_TOKEN"]):
+        raise AuthenticationError("Counting the nodes' traffic takes the operator's token, and this is a job's.")
 
     unwind_on_signals()
     with Machines(machines, machine) as group, ExitStack() as stack:

@@ -17,7 +17,7 @@ REAP_SECONDS = 0.05
 
 def up(
     dir: Annotated[Path, typer.Option(help="Where the data, the logs and cluster.json go.", file_okay=False)],
-    nodes: Annotated[int, typer.Option(min=1, help="Storage nodes.")] = 6,
+    nodes: Annotated[int, typer.Option(min=2, help="Storage nodes.")] = 6,
     etcd: Annotated[int, typer.Option(min=0, help="etcd members. With none, the catalog is SQLite.")] = 0,
 ) -> None:
     """Run a whole store on this machine, until a signal stops it."""
