@@ -36,3 +36,14 @@ sharing between agents, which also reads each byte from storage once. So it is a
   the next job took `StopIteration` from the dead generator, which an asyncio future cannot carry, and never ended.
 - **A wrong guess about strided shards.** DCP takes such a shard for one box, and we expected to have to refuse the save. In our case its own check of overlaps does
   that. A load has no such check, so the refusal is there.
+
+## What a restore passed over in silence
+
+Black-box tests, written from the interface alone, found restores that returned a step and had left saved state behind: an
+optimizer with fewer groups, or without the `initial_lr` that a scheduler adds; moments saved by name and restored by position; an
+object whose fresh state has an empty dict, a shorter list or fewer keys; and a fresh optimizer through `StorageReader`. Going back
+to a step at which a parameter had no moments yet was an error.
+
+An optimizer's entries now follow the checkpoint, and the rest are refused, but for fewer keys. No rank can tell those from a
+pipeline stage without a collective, so they get a warning. Building the missing entries was not tried: a name does not say whether
+its key was `3` or `"3"`.

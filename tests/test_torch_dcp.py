@@ -160,3 +160,15 @@ def test_rot_beyond_repair_is_an_error(cluster: Cluster) -> None:
     reader = StorageReader(cluster.store, "run", timeout=PATIENCE)
     with pytest.raises(dcp.CheckpointException, match="DataLossError"):
         dcp.load({"model": {"w": torch.zeros(50, 900)}}, storage_reader=reader)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_a_fresh_optimizer_is_refused_where_it_would_get_no_moments(healthy: Cluster) -> None:
+    run, host, weight = secrets.token_hex(8), healthy.host("host-0"), torch.ones(2, requires_grad=True)
+    old, new = torch.optim.AdamW([weight]), torch.optim.AdamW([weight])
+    weight.sum().backward()
+    old.step()
+    dcp.save({"optimizer": old}, storage_writer=StorageWriter(healthy.store, run, 1, host=host))
+    launches.end(launches.Run(healthy.store, run))
+    with pytest.raises(dcp.CheckpointException, match=r"'optimizer\.state' is empty"):
+        dcp.load({"optimizer": new}, storage_reader=StorageReader(healthy.store, run, host=host))

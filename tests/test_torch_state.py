@@ -17,6 +17,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from layouts import Case, cases
 from torch import nn
+from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch.distributed.tensor import Shard as Split
 from torch.distributed.tensor.placement_types import _StridedShard
 from torch_ranks import Remote, is_identical, random_tensor
@@ -203,3 +204,55 @@ def test_the_optimizer_waits_for_an_overlapped_copy(ckpt: Checkpointer, monkeypa
     assert save.wait(PATIENCE) == Outcome("committed")
     ckpt.restore(restored := trainer(1, 0))
     assert_same_trainer(restored, expected)
+
+
+def test_an_optimizer_goes_back_to_before_a_parameter_had_state(ckpt: Checkpointer) -> None:
+    old, new = trainer(0, 2), trainer(0, 2)
+    commit(ckpt, old)
+    new["model"][3].requires_grad_(True)
+    train(new)
+    ckpt.restore(new)
+    assert_same_trainer(old, new)
+
+
+def test_an_optimizer_gets_the_keys_that_a_scheduler_added_to_its_groups(ckpt: Checkpointer) -> None:
+    old, new = trainer(0, 2), trainer(1, 0)
+    torch.optim.lr_scheduler.StepLR(old["optimizer"], 5)
+    commit(ckpt, old)
+    ckpt.restore(new)
+    assert_same_trainer(old, new)
+
+
+def test_an_optimizer_refuses_state_that_was_saved_by_the_parameters_names(ckpt: Checkpointer) -> None:
+    model = nn.Linear(2, 2)
+    commit(ckpt, {"optimizer": get_optimizer_state_dict(model, torch.optim.AdamW(model.parameters()))})
+    with pytest.raises(InvalidInputError, match=r"no place for 'optimizer\.state\.bias\.exp_avg'"):
+        ckpt.restore({"optimizer": torch.optim.AdamW(model.parameters())})
+
+
+class Holder:
+    def __init__(self, **state: Any) -> None:
+        self.state = state
+
+    def state_dict(self) -> Any:
+        return self.state
+
+    def load_state_dict(self, state: Any) -> None:
+        self.state = state
+
+
+@pytest.mark.parametrize(("saved", "fresh"), [({3: torch.ones(2)}, {}), ([torch.ones(2)] * 2, [torch.zeros(2)])])
+def test_an_object_with_an_empty_dict_or_a_shorter_list_is_refused(ckpt: Checkpointer, saved: Any, fresh: Any) -> None:
+    commit(ckpt, {"app": Holder(count=1, seen=saved)})
+    with pytest.raises(InvalidInputError, match=r"no place for 'app\.seen\.[13]'"):
+        ckpt.restore({"app": Holder(count=0, seen=fresh)})
+    assert ckpt.restore({"app": {"count": 0, "seen": fresh}}) == 1  # plain dicts can ask for any subset
+
+
+def test_an_object_with_fewer_keys_is_warned_of(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture) -> None:
+    commit(ckpt, {"app": Holder(count=1, best=torch.ones(2))})
+    ckpt.restore({"app": Holder(count=0, best=torch.zeros(2))})
+    assert not caplog.text
+    ckpt.restore({"app": (app := Holder(count=0))})
+    assert app.state == {"count": 1}
+    assert "'app.best'" in caplog.text

@@ -1,5 +1,6 @@
 """The front door for a PyTorch training loop."""
 
+import logging
 from contextlib import nullcontext
 from typing import Any
 
@@ -15,6 +16,8 @@ from shardline.torch.tensors import Sharder
 from shardline.torch.tree import Outline, Template, Tree
 from shardline.worker import Save
 from shardline.worker.state import State
+
+log = logging.getLogger("shardline")
 
 
 class Checkpointer(worker.Checkpointer):
@@ -71,6 +74,13 @@ class Checkpointer(worker.Checkpointer):
         if relay:
             relay.complete()
         template.settle()
+        if self.rank == 0 and (names := template.passed_over):
+            log.warning(
+                "%r and %d more were saved, but are not in their object's `state_dict()` on rank 0. "
+                "Unless another rank holds them, they have not been restored.",
+                names[0],
+                len(names) - 1,
+            )
         self._prepare_if_possible(template.flat)
         return pinned.checkpoint.step
 

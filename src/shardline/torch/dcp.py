@@ -4,6 +4,7 @@ import io
 import os
 import secrets
 from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any, TypeVar
@@ -23,6 +24,7 @@ from shardline.torch import launches
 from shardline.torch.group import identity
 from shardline.torch.launches import Run, Seat
 from shardline.torch.tensors import Sharder, data_of, dtype_named
+from shardline.torch.tree import refuse_fresh_optimizer
 from shardline.torch.values import from_plain, to_plain
 from shardline.wire import operator
 from shardline.wire.client import Leader
@@ -141,6 +143,7 @@ class StorageReader(dcp.StorageReader):
         seat: Seat = plan.storage_data
         with Checkpointer(self._store, self._run, read_only=True, **seat._asdict(), **self._options) as checkpointer:
             _refuse_strided(planner)
+            _refuse_fresh_optimizers("", getattr(planner, "original_state_dict", {}), self._saved)
             state: dict[str, Any] = defaultdict(list)
             tensors = [self._aim(item, planner, state) for item in plan.items if item.type == LoadItemType.TENSOR]
             values = [item for item in plan.items if item.type == LoadItemType.BYTE_IO]
@@ -201,6 +204,13 @@ def _refuse_strided(planner: object) -> None:
     for name, value in getattr(planner, "state_dict", {}).items():
         if isinstance(value, DTensor) and (placing := sharder.placing(name, value)) and len(placing.boxes) > 1:
             raise InvalidInputError(f"DCP misplaces the strided shards of {name!r}. Use shardline.torch.Checkpointer.")
+
+
+def _refuse_fresh_optimizers(prefix: str, branch: Mapping[Any, Any], saved: Iterable[str]) -> None:
+    for key, value in branch.items():
+        if isinstance(value, Mapping):
+            refuse_fresh_optimizer(f"{prefix}{key}", value, saved)
+            _refuse_fresh_optimizers(f"{prefix}{key}.", value, saved)
 
 
 def _describe(tensor: Tensor) -> dcp.TensorStorageMetadata | dcp.BytesStorageMetadata:

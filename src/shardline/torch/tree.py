@@ -92,22 +92,32 @@ class Template(Tree):
         self._state = state
         self._contents = contents
         self._state_dicts: dict[str, Any] = {}
+        self._branches: dict[str, Any] = {}
+        self._saved_of_objects: set[str] = set()
         super().__init__(state, sharder)
+        self.passed_over = sorted(self._saved_of_objects - self.flat.keys())
+        """What objects saved and do not ask for now. Other ranks may, as the stages of a pipeline do."""
+        for name in self.passed_over:
+            self._require_optional(name)
 
     def settle(self) -> None:
         self._settle_branch("", self._state)
 
     def _enter(self, name: str, branch: Any) -> None:
-        if _is_optimizer_state(branch) and not branch["state"]:
-            self._require_nothing_under(f"{name}.state")
+        if _is_optimizer_state(branch) and name not in self._state_dicts:
+            saved = [each.name for each in self._contents(f"{name}.state.")]
+            refuse_fresh_optimizer(name, branch, saved)
+            self._saved_of_objects.update(saved)
+        self._branches[name] = branch
         super()._enter(name, branch)
 
     def _state_of(self, name: str, stateful: Any) -> Any:
         self._state_dicts[name] = state = stateful.state_dict()
-        if isinstance(stateful, torch.optim.Optimizer) and _is_optimizer_state(state):
-            _add_missing_state(stateful, state, f"{name}.state.", self._contents)
-        elif not isinstance(stateful, torch.nn.Module) and state == {}:
-            self._require_nothing_under(name)
+        if not isinstance(stateful, torch.nn.Module):
+            saved = self._contents(f"{name}.")
+            self._saved_of_objects.update(each.name for each in saved)
+            if isinstance(stateful, torch.optim.Optimizer) and _is_numbered(state):
+                _shape_as_saved(stateful, state, name, saved)
         return state
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
@@ -118,12 +128,13 @@ class Template(Tree):
     def _plain(self, name: str, value: Any) -> Any:
         return [] if isinstance(value, list) and not value else None
 
-    def _require_nothing_under(self, name: str) -> None:
-        if saved := self._contents(f"{name}."):
-            raise InvalidInputError(
-                f"{name!r} is empty, so {saved[0].name!r} and {len(saved) - 1} more would not be restored. For an "
-                "optimizer, put the optimizer itself in the state, or use torch's `get_state_dict`."
-            )
+    def _require_optional(self, name: str) -> None:
+        """A dict with other keys may be a subset on purpose. An empty one, or a shorter list, has yet to grow."""
+        parent = name
+        while parent not in self._branches and "." in parent:
+            parent = parent.rpartition(".")[0]
+        if isinstance(branch := self._branches.get(parent), list) or not branch:
+            raise _no_place(name, f"{parent!r} is empty, or shorter than it was. Give it the entries that it had.")
 
     def _settle(self, name: str, value: Any) -> Any:
         """Return what belongs where `value` is."""
@@ -151,31 +162,62 @@ def is_stateful(value: object) -> bool:
     return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
 
 
-def _add_missing_state(optimizer: torch.optim.Optimizer, state: Any, prefix: str, contents: Contents) -> None:
-    """An optimizer makes a parameter's state at its first step. Until then, the checkpoint says what it will be."""
-    numbers = [number for group in state["param_groups"] for number in group["params"]]
+def refuse_fresh_optimizer(name: str, value: Any, saved: Iterable[str]) -> None:
+    """Its `state_dict()` asks for no moments, and would get none."""
+    is_fresh = _is_optimizer_state(value) and not value["state"]
+    if is_fresh and (lost := [each for each in saved if each.startswith(f"{name}.state.")]):
+        raise InvalidInputError(
+            f"'{name}.state' is empty, so {lost[0]!r} and {len(lost) - 1} more would not be restored. Use torch's "
+            "`get_state_dict`, or give the optimizer itself to `shardline.torch.Checkpointer`."
+        )
+
+
+def _shape_as_saved(optimizer: torch.optim.Optimizer, state: Any, name: str, contents: list[Tensor]) -> None:
+    """An optimizer makes a parameter's state at its first step, and schedulers add keys to its groups.
+
+    So the checkpoint says which entries there are. Those that exist already are filled in place.
+    """
+    groups = {str(number): group for number, group in enumerate(state["param_groups"])}
+    numbers = [number for group in groups.values() for number in group["params"]]
     parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-    pairs = zip(numbers, parameters, strict=True)
-    fresh = {str(number): (number, parameter) for number, parameter in pairs if not state["state"].get(number)}
-    for saved in contents(prefix) if fresh else ():
-        owner, _, key = saved.name.removeprefix(prefix).partition(".")
-        if owner in fresh:
-            if "." in key:
-                raise InvalidInputError(f"{saved.name!r} is nested state, which a fresh optimizer has no place for.")
-            number, parameter = fresh[owner]
-            state["state"].setdefault(number, {})[key] = _blank(saved, parameter) if saved.is_array else None
+    owners = {str(number): parameter for number, parameter in zip(numbers, parameters, strict=True)}
+    held, state["state"] = state["state"], {}
+    for saved in contents:
+        match saved.name.removeprefix(f"{name}.").split("."):
+            case ["state", owner, key, *deeper] if owner in owners:
+                entries = state["state"].setdefault(int(owner), dict(held.get(int(owner), {})))
+                if key not in entries:
+                    if deeper:
+                        raise _no_place(saved.name, "a fresh optimizer cannot be given nested state.")
+                    entries[key] = _blank(saved, owners[owner])
+            case ["state", *_]:
+                raise _no_place(saved.name, "it is of another optimizer, or was saved by way of `get_state_dict`.")
+            case ["param_groups", number, key] if number in groups and key not in groups[number]:
+                groups[number][key] = _blank(saved)
 
 
-def _blank(saved: Tensor, parameter: torch.Tensor) -> torch.Tensor:
+def _no_place(name: str, reason: str) -> InvalidInputError:
+    return InvalidInputError(f"The state has no place for {name!r}: {reason}")
+
+
+def _blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor | None:
     """Moments are sharded as their parameter is."""
+    if not saved.is_array:
+        return None
     dtype = dtype_named(saved.dtype, saved.name)
-    if saved.shape == parameter.shape and not saved.name.endswith(".step"):
+    if parameter is not None and saved.shape == parameter.shape and not saved.name.endswith(".step"):
         return torch.empty_like(parameter, dtype=dtype)
     return torch.empty(saved.shape, dtype=dtype, device="cpu")
 
 
 def _is_optimizer_state(value: object) -> bool:
     return isinstance(value, Mapping) and "state" in value and "param_groups" in value
+
+
+def _is_numbered(state: Any) -> bool:
+    """As torch's own optimizers have it: parameters go by their positions."""
+    groups = state["param_groups"] if _is_optimizer_state(state) else []
+    return bool(groups) and all(isinstance(number, int) for group in groups for number in group["params"])
 
 
 def _is_array(value: object) -> bool:
