@@ -19,7 +19,9 @@ from shardline.worker.state import Box
 LEASE_SECONDS = 8
 
 
-def import_step(cluster: Cluster, run: str, before_call: Callable[[bool], None], seconds: float = 0) -> None:
+def import_step(
+    cluster: Cluster, run: str, before_call: Callable[[bool], None], seconds: float = 0, step: int = 1
+) -> None:
     """`before_call` hears whether the call is the one that reports the upload."""
 
     class Meddled(Leader):
@@ -37,7 +39,7 @@ def import_step(cluster: Cluster, run: str, before_call: Callable[[bool], None],
 
     async def conduct() -> None:
         with contextlib.closing(Client(cluster.token)) as client:
-            await importer.run(Meddled(client, cluster.store, PATIENCE), run, 1, lambda _: None)
+            await importer.run(Meddled(client, cluster.store, PATIENCE), run, step, lambda _: None)
 
     asyncio.run(conduct())
 
@@ -70,6 +72,6 @@ def test_an_import_may_take_any_time_but_a_dead_one_is_given_up(
             raise UnavailableError("cut off")
 
     with pytest.raises(UnavailableError):
-        import_step(healthy, run, die)
+        import_step(healthy, run, die, step=2)
     eventually(lambda: healthy.stored_serials(run) == {1})
     healthy.assert_restores(run, 1)
