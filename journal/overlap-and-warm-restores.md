@@ -17,6 +17,9 @@ over the state, 1 ms for 340 tensors when the caches are warm. The slowest of 16
 copy, or it would begin 5 ms late, waiting for the GIL. Working out the addresses could move to the thread too. That would improve the figure and nothing
 else, as it holds the GIL wherever it runs, so it stays.
 
+**The outliers were the benchmark's.** One or two saves in five stalled for 0.1 to 0.36 of the copy, and I blamed scheduling, then the garbage collector. Printing each rank showed 2 to 4 ms in `save` and the rest
+in `wait_staged`, always on a rank whose own plain copy had taken 22 to 34 ms, against 90 for the slowest. Its loop lasted twice its own, while the ratio was taken against the slowest. Every loop now lasts twice the slowest's.
+
 Stores that bypass the cache took the blocking copy from 83 to 73 ms. The C library uses them only for one huge copy, and ours are 300 smaller ones.
 
 **What went wrong.** Four versions of `save` were needed. Reviewers broke the first three with signals, which the history checker has none of.

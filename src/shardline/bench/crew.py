@@ -48,7 +48,7 @@ class Crew:
         theirs.close()
         self._machines.check()
 
-    def take(self, step: Step, *arguments: int) -> Figures:
+    def take(self, step: Step, *arguments: float) -> Figures:
         """Have every rank on every machine take a step, and return when the last has."""
         self._machines.combine({})
         for pipe in self._processes:
@@ -91,7 +91,7 @@ def _serve(pipe: Connection, env: dict[str, str], launch: Launch, numbers: Seque
     ranks = [Rank(launch, number, host) for number in numbers]
     threads, together = ThreadPoolExecutor(len(ranks)), threading.Barrier(len(ranks))
 
-    def take(rank: Rank, step: Step, arguments: tuple[int, ...]) -> Figures:
+    def take(rank: Rank, step: Step, arguments: tuple[float, ...]) -> Figures:
         if step not in ONE_RANK_AT_A_TIME:
             together.wait()
         try:

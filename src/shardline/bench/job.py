@@ -80,7 +80,7 @@ class Job:
                 saved = {**figures, **crew.take(Rank.train, step)}
                 if step == 1:
                     saved |= crew.take(Rank.join) | crew.take(Rank.prepare)
-                saved |= crew.take(Rank.plain_copy)
+                saved |= _time_plain_copy(crew)
                 self._progress(f"Saving step {step} from {writers} workers")
                 saves.append(saved | self._measure(crew, _SAVES[settings.trainer], step))
         return saves
@@ -113,7 +113,7 @@ class Job:
             crew.take(Rank.restore, step)
             crew.take(Rank.check, step)
             crew.take(Rank.train, step + 1)
-            return crew.take(Rank.plain_copy) | self._measure(crew, _SAVES[settings.trainer], step + 1)
+            return _time_plain_copy(crew) | self._measure(crew, _SAVES[settings.trainer], step + 1)
 
     def __enter__(self) -> Self:
         return self
@@ -184,6 +184,12 @@ class Job:
         for stop in stops:
             stop.result()
         self._hosts = {index: host for index, host in self._hosts.items() if index in kept}
+
+
+def _time_plain_copy(crew: Crew) -> Figures:
+    figures = crew.take(Rank.plain_copy)
+    crew.take(Rank.note_slowest_copy, figures["copy_seconds"])
+    return figures
 
 
 @contextmanager

@@ -75,8 +75,12 @@ class Rank:
         """The floor under a stall: this rank's fair share, in one piece, into memory already touched."""
         start = perf_counter()
         np.copyto(self._target, self._source)
-        self._copy_seconds = perf_counter() - start
-        return {"copy_seconds": self._copy_seconds}
+        return {"copy_seconds": perf_counter() - start}
+
+    def note_slowest_copy(self, seconds: float) -> Figures:
+        """A rank's own can be a third of it, if that rank began before the others and had the memory to itself."""
+        self._copy_seconds = seconds
+        return {}
 
     def save(self, step: int) -> Figures:
         start = perf_counter()
