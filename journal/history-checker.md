@@ -271,3 +271,33 @@ Read, and left as they are: an import replaces even a kept step of its number, w
 
 **The conductor's change in b739984 is as strict.** It ends launches that a restarted host missed and no rank has joined. Only the lanes' lingering and the wait for the last launch read that mark; the judge does
 not, and no limit or floor changed. Ranks that do join are still awaited and judged. The floors of *works* are easier to meet, but only by time that the test itself had idled.
+
+## The check repeated on 76b8df6: no promise broken, but both long runs fail *works*
+
+By somebody who wrote none of it, once each, on virtual machines.
+
+| Run | Faults | Cold: commits, restores | Warm: commits (overlapped), restores | From memory | Violations |
+|---|---|---|---|---|---|
+| long, seed 1, 487 s | 1,024 | 1,108, 2,276 | 389 (368), 1,513 | 4.5 GB | **2 of *works*** |
+| long, seed 3, 454 s | 1,026 | 1,130, 2,219 | 422 (391), 1,431 | 3.7 GB | **1 of *works*** |
+| ten machines, 225 s | the same as above | 1,053, 617 | 175 (166), 399 | 1.7 GB | 0 |
+| ten machines, no `fsync` | one power cut | 229, 73 | 29 (28), 69 | 0.2 GB | 135 `DataLossError`s, as it must |
+| the operator's verbs, seeds 1 to 4, 45 to 67 s | 10 each | | | | 0 |
+
+No server or agent logged a traceback, and only etcd members on full disks ended by themselves.
+
+**In three of twelve stores the swift warm run served too little from memory during faults:** 16.1, 3.5 and 8.2 MB, against 17. The cause is not proved. Both machines' 8 cores
+were full, and cold commits are a third fewer than on 76d9ec6, with as many saves failed as committed. Runs of 150 faults, in pairs on one machine, did not single out a change: 272 cold commits against
+bf80f0b's 277, 356 against 334 with the old conductor, and 239 against 299 with the old store. This code missed that floor in two of its three, and bf80f0b missed it too.
+
+**Changes to fault tests, reviewed.**
+
+| Change | Verdict |
+|---|---|
+| The import that dies takes step 2. | Stricter: its bytes were those of step 1, so a wrong commit could have passed for the right one. |
+| A disk is emptied at a margin of one. | As strict, and harsher. The full margin is still demanded at the end. |
+| `TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1` | As strict on the store. But it is set for every `torchrun`, so no test has PyTorch's default rendezvous, though only the elastic one needs it. |
+| Strided shards are refused on load. | Stricter. The save must still raise, and the load is new. |
+| `verify`'s test flips a cell's byte, and not a checksum's. | As strict. With only checksums flipped, the step can be restored. The old form passed three times of three here, and `test_formats.py` flips any bit. |
+| The test of tokens moved to `test_security.py`; renamed calls. | As strict. It now tries every request of every role. |
+| A `StorageWriter` is fenced by a foreign launch. | That is right, but the same edit is **not as strict**: it gave the fenced save the options of the one before. With other options, as the old test had, a fenced job begins a new launch, commits, and fences its successor. Found by reading. |

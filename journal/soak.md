@@ -164,3 +164,12 @@ Every copy is now made on a thread of its own. Once each, on virtual machines wi
 | `--etcd 3`, 485 s | 939 | 56.6, 56.7, 56.7, 57.7 | 73.9, 76.1 | 61.1, 63.8 |
 
 The etcd member went from 113.5 to 114.2 MB. On etcd the workers gained about 1.2 MB in every quarter, which is within the limit but not level.
+
+## Repeated on 76b8df6: two runs pass, and the cold one on SQLite fails
+
+On bf80f0b the warm soak failed because a node kept 5 pooled connections after a rebuild (descriptors 17, 18, 23, 23, against a limit of 22.9); b739984 fixed that.
+On 76b8df6, once each, `--warm` passed (936 committed, the node's descriptors at 14 throughout) and so did `--etcd 3` (939), but **the cold soak on SQLite failed** (936): the node's memory was
+57.2, 58.2, 60.4 and **85.8** MB, where 62.1 is allowed.
+
+That node had failed three rebuilds of saves that had just been retired, two of them by the middle of the last quarter. In twelve partial runs, such a failure kept about 13 MB of repair's buffers until the
+next collection, and never for longer than 10 s. Two of those are the growth, but why they stayed is not known. One way: the pause between collections is 200 times the last one's wall time, with no bound.
