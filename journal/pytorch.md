@@ -24,7 +24,7 @@ sharing between agents, which also reads each byte from storage once. So it is a
 - **`StorageWriter` keeps one launch for a process.** With one for each save, arenas would be touched anew each time, and a zombie job would fence its
   successor instead of being fenced. The first version kept it for good. Review showed that a job would then fence itself by following `async_save` in a process
   with a last `dcp.save`, that ranks as threads would deadlock, and that a replaced rank would be refused. Now the ranks report their seats with their plans,
-  and the launch goes on only if all are still in it.
+  and the launch goes on only if all are still in it. For a while, other options began a new launch too. A reviewer saw that a fenced job could take the run back that way, so now they only give a warning.
 - **`StorageReader`'s metadata serves only for planning.** Each rank asks for it alone, so they could see different steps. The step is resolved once, in `read_data`.
 - **`import` speaks to the leader itself.** A worker stages all it saves, which would take the whole checkpoint in memory.
 

@@ -173,3 +173,5 @@ On 76b8df6, once each, `--warm` passed (936 committed, the node's descriptors at
 
 That node had failed three rebuilds of saves that had just been retired, two of them by the middle of the last quarter. In twelve partial runs, such a failure kept about 13 MB of repair's buffers until the
 next collection, and never for longer than 10 s. Two of those are the growth, but why they stayed is not known. One way: the pause between collections is 200 times the last one's wall time, with no bound.
+
+Both are closed. A buffer that is trimmed now gives its pages back at once, whoever still refers to it, and the pause is two minutes at most.

@@ -14,6 +14,7 @@ from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES
 from shardline.node.disk import Disk
+from shardline.storage.buffers import Buffers
 from shardline.storage.reader import SegmentReader
 from shardline.wire import handshake, operator
 from shardline.wire.client import Client
@@ -130,3 +131,13 @@ def test_reserved_blocks_do_not_make_a_disk_look_full(tmp_path: Path, monkeypatc
     blocks, unused, available = 100, 90, 30
     monkeypatch.setattr(os, "statvfs", lambda _: os.statvfs_result((1, 1, blocks, unused, available, 0, 0, 0, 0, 0)))
     assert Disk(tmp_path).usage() == (40, 10, 30)
+
+
+def test_an_idle_buffer_s_memory_goes_back_though_something_still_refers_to_it() -> None:
+    async def use_and_idle() -> memoryview:
+        async with Buffers(1, BLOCK_BYTES, idle_seconds=0.05).borrow() as buffer:
+            buffer[:4] = b"used"
+        await asyncio.sleep(0.5)
+        return buffer
+
+    assert asyncio.run(use_and_idle())[:4] == bytes(4)  # the pages are new

@@ -71,7 +71,7 @@ def save_in_every_way(store: str, run: str) -> None:
                 assert ckpt.save(step, state_at(step)).wait(PATIENCE).status == "committed"
         else:
             save_steps(store, run, way, range(step, step + 1))
-    writer = StorageWriter(store, run, 9, keep_last=1)
+    writer = StorageWriter(store, run, 9, keep_last=2)
     for step in (2, 3):
         dcp.save(state_at(step), storage_writer=writer)
     dcp.load(state := state_at(0), storage_reader=StorageReader(store, run))
@@ -80,7 +80,7 @@ def save_in_every_way(store: str, run: str) -> None:
 
 def test_a_job_that_changes_its_way_of_saving_does_not_fence_itself(healthy: Cluster) -> None:
     on_ranks(healthy, 2, save_in_every_way, run := secrets.token_hex(8))
-    assert healthy.steps(run) == [9]
+    assert healthy.steps(run) == [8, 9]
 
 
 def test_ranks_may_be_threads_and_one_may_be_replaced(healthy: Cluster) -> None:
@@ -130,7 +130,7 @@ def fail_on_one_rank(store: str, run: str) -> None:
     save_steps(store, run, "plain", range(2, 3))
     shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job").close()
     with pytest.raises(dcp.CheckpointException, match="fenced"):
-        dcp.save(state_at(3), storage_writer=StorageWriter(store, run, 3, keep_last=2))
+        dcp.save(state_at(3), storage_writer=StorageWriter(store, run, 3))
 
 
 def test_a_save_that_fails_or_is_fenced_raises_and_is_not_visible(healthy: Cluster) -> None:

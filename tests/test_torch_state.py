@@ -249,6 +249,13 @@ def test_an_object_with_an_empty_dict_or_a_shorter_list_is_refused(ckpt: Checkpo
     assert ckpt.restore({"app": {"count": 0, "seen": fresh}}) == 1  # plain dicts can ask for any subset
 
 
+def test_an_object_s_empty_list_does_not_pass_for_a_tensor(ckpt: Checkpointer) -> None:
+    commit(ckpt, {"app": Holder(seen=torch.ones(2), unseen=[])})
+    with pytest.raises(InvalidInputError, match=r"'app\.seen' was saved as float32"):
+        ckpt.restore({"app": Holder(seen=[], unseen=[])})
+    assert ckpt.restore({"app": Holder(seen=torch.zeros(2), unseen=[])}) == 1
+
+
 def test_an_object_with_fewer_keys_is_warned_of(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture) -> None:
     commit(ckpt, {"app": Holder(count=1, best=torch.ones(2))})
     ckpt.restore({"app": Holder(count=0, best=torch.zeros(2))})

@@ -24,8 +24,8 @@ def torchrun(cluster: Cluster, ranks: int, *words: object, rendezvous: str = "--
     cluster.host(os.uname().nodename)
     options = [*rendezvous.split(), "--local-addr=127.0.0.1", f"--nproc-per-node={ranks}"]
     env = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1", "STORE": cluster.store}
-    # Or after a restart gloo can read the dead workers' addresses, and fail or hang in `init_process_group`.
-    env["TORCH_DISABLE_SHARE_RDZV_TCP_STORE"] = "1"
+    if "--max-restarts" in rendezvous:  # or gloo can read the dead workers' addresses, in `init_process_group`
+        env["TORCH_DISABLE_SHARE_RDZV_TCP_STORE"] = "1"
     command = [sys.executable, "-m", "torch.distributed.run", *options, *map(str, words)]
     with subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True) as launcher:
         try:

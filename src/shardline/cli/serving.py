@@ -22,7 +22,8 @@ from shardline.wire.server import listen
 
 log = logging.getLogger(__name__)
 
-_COLLECTION_SECONDS = 10.0
+_COLLECTION_SECONDS, _COLLECTION_SECONDS_MAX = 10.0, 120.0
+"""Between collections. A process that is paused during one would otherwise put the next off for hours."""
 
 
 class LogFormat(StrEnum):
@@ -89,6 +90,5 @@ def _collect_garbage() -> None:
     """By the clock: every failed request leaves a cycle, and a few small objects in one can hold a large buffer."""
     started = time.monotonic()
     gc.collect()
-    asyncio.get_running_loop().call_later(
-        max(_COLLECTION_SECONDS, 200 * (time.monotonic() - started)), _collect_garbage
-    )
+    pause = min(max(_COLLECTION_SECONDS, 200 * (time.monotonic() - started)), _COLLECTION_SECONDS_MAX)
+    asyncio.get_running_loop().call_later(pause, _collect_garbage)

@@ -5,6 +5,7 @@ import contextlib
 import mmap
 import time
 from collections.abc import AsyncIterator
+from typing import cast
 
 _HUGE_PAGE_BYTES = 2 << 20
 IDLE_SECONDS = 15.0
@@ -36,7 +37,9 @@ class Buffers:
                     self._trim()
 
     def _trim(self) -> None:
-        self._free = [(buffer, since) for buffer, since in self._free if time.monotonic() - since < self._idle_seconds]
+        while self._free and time.monotonic() - self._free[0][1] >= self._idle_seconds:
+            # Dropping it is not enough: the traceback of a request that failed may still refer to it.
+            cast(mmap.mmap, self._free.pop(0)[0].obj).madvise(mmap.MADV_DONTNEED)
         self._trimming = (
             asyncio.get_running_loop().call_later(self._idle_seconds / 3, self._trim) if self._free else None
         )

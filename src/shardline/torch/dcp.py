@@ -40,7 +40,7 @@ _LISTING_SECONDS = 30.0
 
 
 class StorageWriter(dcp.StorageWriter):
-    """Saves one step. `options` are those of `shardline.Checkpointer`.
+    """Saves one step. `options` are those of `shardline.Checkpointer`, and count at a job's first save of the run.
 
     The step is committed when `dcp.save` returns, and if it is skipped or fails, that raises.
     """
@@ -57,7 +57,7 @@ class StorageWriter(dcp.StorageWriter):
         self._has_coordinator = True
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
-        self._seat = launches.current_seat(self._run, kwargs.get("rank", 0), self._options)
+        self._seat = launches.current_seat(self._run, kwargs.get("rank", 0))
         self._has_coordinator = kwargs.get("use_collectives", True) or not dist.is_initialized()
         if not self._has_coordinator and not self._seat:
             self._seat = Seat(**identity(None))

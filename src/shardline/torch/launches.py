@@ -4,6 +4,7 @@ Saves that share a launch reuse its staging memory, and a newer job fences them.
 so it ends its launch whenever it goes on to save in another way.
 """
 
+import logging
 import os
 import threading
 import weakref
@@ -13,6 +14,8 @@ from typing import Any, NamedTuple
 import torch.distributed as dist
 
 from shardline.worker import Checkpointer
+
+log = logging.getLogger("shardline")
 
 
 class Run(NamedTuple):
@@ -31,6 +34,7 @@ class Seat(NamedTuple):
 class Launch(NamedTuple):
     seat: Seat
     terms: object
+    options: dict[str, Any]
     checkpointer: Checkpointer
     turns: threading.Lock
     """`async_save` can have several threads in one Checkpointer."""
@@ -44,19 +48,22 @@ _joins: Counter[tuple[Run, Seat]] = Counter()
 os.register_at_fork(after_in_child=_kept.clear)
 
 
-def current_seat(run: Run, rank: int, options: dict[str, Any]) -> Seat | None:
+def current_seat(run: Run, rank: int) -> Seat | None:
     launch = _kept.get((run, rank))
-    return launch.seat if launch and launch.terms == _terms(run, options) else None
+    return launch.seat if launch and launch.terms == _terms(run) else None
 
 
 def join(run: Run, seat: Seat, options: dict[str, Any]) -> Launch:
-    if current_seat(run, seat.rank, options) != seat:
+    if current_seat(run, seat.rank) != seat:
         _close(run, seat.rank)
         _joins[run, seat] += 1  # a plan from DCP's cache brings an old seat back
         name = f"{seat.launch}-{_joins[run, seat]}"
         checkpointer = Checkpointer(*run, rank=seat.rank, world_size=seat.world_size, launch=name, **options)
-        _kept[run, seat.rank] = Launch(seat, _terms(run, options), checkpointer, threading.Lock())
-    return _kept[run, seat.rank]
+        _kept[run, seat.rank] = Launch(seat, _terms(run), options, checkpointer, threading.Lock())
+    launch = _kept[run, seat.rank]
+    if options != launch.options:  # a new launch for them would let a job that is fenced take the run back
+        log.warning("Run %r goes on with the options of its first save, %s.", run.name, launch.options)
+    return launch
 
 
 def ranks_in(run: Run) -> list[int]:
@@ -74,6 +81,6 @@ def _close(run: Run, rank: int) -> None:
         launch.checkpointer.close()
 
 
-def _terms(run: Run, options: dict[str, Any]) -> object:
+def _terms(run: Run) -> object:
     """A launch lasts while these stay the same. A new process group is a new start."""
-    return eras[run], options, dist.group.WORLD and weakref.ref(dist.group.WORLD)
+    return eras[run], dist.group.WORLD and weakref.ref(dist.group.WORLD)

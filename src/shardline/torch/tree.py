@@ -126,7 +126,8 @@ class Template(Tree):
         return PerRank(None, lambda values: to_plain(name, merge([from_plain(name, value) for value in values])))
 
     def _plain(self, name: str, value: Any) -> Any:
-        return [] if isinstance(value, list) and not value else None
+        # The caller's own empty list may mean "no boxes of this tensor". An object's asks for what was saved.
+        return [] if isinstance(value, list) and not value and name not in self._saved_of_objects else None
 
     def _require_optional(self, name: str) -> None:
         """A dict with other keys may be a subset on purpose. An empty one, or a shorter list, has yet to grow."""
