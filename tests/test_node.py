@@ -12,7 +12,7 @@ from shardline import DataLossError, NotFoundError, VersionError
 from shardline.errors import DiskError
 from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
-from shardline.limits import BLOCK_BYTES
+from shardline.limits import BLOCK_BYTES, SEGMENT_BYTES
 from shardline.node.disk import Disk
 from shardline.storage.buffers import Buffers
 from shardline.storage.reader import SegmentReader
@@ -135,7 +135,7 @@ def test_reserved_blocks_do_not_make_a_disk_look_full(tmp_path: Path, monkeypatc
 
 def test_an_idle_buffer_s_memory_goes_back_though_something_still_refers_to_it() -> None:
     async def use_and_idle() -> memoryview:
-        async with Buffers(1, BLOCK_BYTES, idle_seconds=0.05).borrow() as buffer:
+        async with Buffers(1, SEGMENT_BYTES, idle_seconds=0.05).borrow() as buffer:
             buffer[:4] = b"used"
         await asyncio.sleep(0.5)
         return buffer
