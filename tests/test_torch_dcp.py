@@ -71,7 +71,7 @@ def save_in_every_way(store: str, run: str) -> None:
                 assert ckpt.save(step, state_at(step)).wait(PATIENCE).status == "committed"
         else:
             save_steps(store, run, way, range(step, step + 1))
-    writer = StorageWriter(store, run, 9, keep_last=2)
+    writer = StorageWriter(store, run, 9, keep_last=1)  # too late to count
     for step in (2, 3):
         dcp.save(state_at(step), storage_writer=writer)
     dcp.load(state := state_at(0), storage_reader=StorageReader(store, run))

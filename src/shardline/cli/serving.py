@@ -68,7 +68,7 @@ def run_server(
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     # Collections that walk every waiting connection make a server's work grow faster than its clients do.
     gc.freeze()
-    gc.set_threshold(50_000)
+    gc.set_threshold(1_000_000)
     sys.setswitchinterval(0.001)  # the event loop needs the GIL back after every system call
 
     async def run() -> None:

@@ -70,8 +70,6 @@ class Fleet:
         self._client = client
         self._background = background
         self.notes: dict[str, Note] = {}
-        self.open_serials: dict[str, list[int]] = {}
-        """By run."""
         self._dismissed: set[str] = set()
 
     def add(self, name: str, address: str) -> None:
@@ -129,7 +127,7 @@ class Fleet:
 
     async def confirm(self, save: SaveId, segments: Collection[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of them."""
-        surveys = {self._background.spawn(self.survey(node, even_of=save)): node for node in self.nodes.values()}
+        surveys = {self._background.spawn(self.survey(node)): node for node in self.nodes.values()}
         pending = set(surveys)
         while pending:
             _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
@@ -138,12 +136,9 @@ class Fleet:
                 return True
         return False
 
-    async def survey(self, node: NodeState, even_of: SaveId | None = None) -> None:
-        """A save that is being uploaded changes all the time. Listing it anew each time would cost its size squared."""
+    async def survey(self, node: NodeState) -> None:
         async with node.surveying:
-            growing = (save for save in node.holdings if save.serial in self.open_serials.get(save.run, ()))
-            stamps = [holding.stamp for holding in node.holdings.values()]
-            request = Survey(stamps, [save for save in growing if save != even_of])
+            request = Survey([holding.stamp for holding in node.holdings.values()])
             try:
                 inventory = await self._client.call(node.address, request, Inventory)
                 if inventory.name != node.name:

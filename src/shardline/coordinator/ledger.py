@@ -178,4 +178,3 @@ class Ledger:
         else:
             run = msgspec.msgpack.decode(note.body, type=Run)
             self.runs[run.name] = run
-            self._fleet.open_serials[run.name] = rules.open_serials(run)

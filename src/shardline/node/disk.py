@@ -149,15 +149,14 @@ class Disk:
     def all_fragments(self) -> list[Fragment]:
         return [fragment for save in self._saves() for fragment in self._fragments(save)]
 
-    def shelves(self, known_stamps: Collection[str], unwanted: Collection[SaveId] = ()) -> list[Shelf]:
+    def shelves(self, known_stamps: Collection[str]) -> list[Shelf]:
         """List what is really on the disk, which need not be what was put there."""
         shelves = []
         for save in self._saves():
             with contextlib.suppress(FileNotFoundError):
                 changed = self._folder(save).stat().st_mtime_ns
                 stamp = f"{save.run}/{save.serial}/{self._changes.get(save, self._boot)}/{changed}"
-                is_wanted = stamp not in known_stamps and save not in unwanted
-                shelves.append(self._list(save, stamp) if is_wanted else Shelf(save, stamp, None, []))
+                shelves.append(Shelf(save, stamp, None, []) if stamp in known_stamps else self._list(save, stamp))
         return shelves
 
     def keep(self, note: Note) -> None:

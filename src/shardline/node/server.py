@@ -86,8 +86,8 @@ class Node:
                 self._has_trash.set()
             case api.GetNotes():
                 return api.Notes(list(self._disk.notes.values()))
-            case api.Survey():
-                return await in_thread(self._inventory, request)
+            case api.Survey(known_stamps):
+                return await in_thread(self._inventory, set(known_stamps))
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
@@ -139,10 +139,9 @@ class Node:
                     rate = _SCRUB_BYTES_PER_SECOND_BUSY if is_busy else _SCRUB_BYTES_PER_SECOND_IDLE
                     await asyncio.sleep(fragment.segment.fragment_size / rate)
 
-    def _inventory(self, survey: api.Survey) -> api.Inventory:
+    def _inventory(self, known_stamps: set[str]) -> api.Inventory:
         disk = self._disk
-        versions, usage = disk.note_versions(), disk.usage()
-        shelves = disk.shelves(set(survey.known_stamps), set(survey.unwanted))
+        versions, shelves, usage = disk.note_versions(), disk.shelves(known_stamps), disk.usage()
         return api.Inventory(self._name, disk.store_id, versions, shelves, self._traffic, usage.free, usage.total)
 
     async def _announce(self, coordinator: str, address: str) -> None:

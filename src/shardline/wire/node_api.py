@@ -65,8 +65,6 @@ class Notes(Message):
 class Survey(Message):
     known_stamps: list[str]
     """Of the shelves whose contents the caller has already."""
-    unwanted: list[SaveId] = []
-    """Saves whose contents it can do without for now."""
 
 
 class Shelf(msgspec.Struct, array_like=True):
@@ -76,7 +74,7 @@ class Shelf(msgspec.Struct, array_like=True):
     stamp: str
     """Changes whenever the contents do."""
     intact: list[tuple[int, int]] | None
-    """None if the stamp is known, or the save unwanted."""
+    """None if the stamp is known."""
     damaged: list[tuple[int, int]]
 
 
