@@ -72,7 +72,7 @@ disk is then also discarding the save that was just retired, which the plain wri
 | Only two segments coded at once, so that the first leaves sooner | Nothing. Not kept. |
 
 That figure mixed two things. The benchmark now takes a floor just before each save, and lets the disk finish freeing before both, as it would in the minutes between real saves. The same code then
-reached 80 to 94%. Back-to-back saves are reported beside it. Writing over retired files would spare them the discards, but only if deleting were put off, and I would rather have retention free space at once. Not built.
+reached 80 to 94% against floors of 2.3 to 3.3 GB/s, and 76 to 82% in a run where all floors were above 3.1: the commit takes 2.5 s either way. Back-to-back saves are reported beside it. Writing over retired files would spare them the discards, but only if deleting were put off, and I would rather have retention free space at once. Not built.
 
 ## A paused node
 

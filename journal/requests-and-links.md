@@ -69,3 +69,15 @@ and reads ahead, and servers collect by the clock. That halved the cost at both 
 The 2.35 s was also the wrong measure: the benchmark made a new connection for each heartbeat, behind thousands of others, and a standby keeps its own. It now reports both.
 
 Collecting less often had a price. Each failed request leaves a cycle, which can hold a 32 MiB buffer, and the soak caught nodes growing. Hence the clock.
+
+## 7. Listing a save while it grows
+
+Once the rest had become cheaper, the coordinator's cost grew 8.2 to 8.9 times for 8 times the chunks. Profiles of the two sizes, side by side, showed one function with 36 times its share: taking in the nodes'
+listings. A save being uploaded changes between any two surveys, so all its fragments were listed twice a second, which costs its size times its duration. At 5 TB that would be up to 1.5 million entries each time. Only the
+commit needs that listing, so in 1852109 routine surveys left an open save as they first saw it.
+
+**That was removed again**, in 14f97dd. The gain was smaller than the noise: the next three runs gave 9.6 times in all. And a reviewer found a hole. A node whose confirming survey had failed could come back with
+an old disk, be marked up by a routine survey, and be counted with its old listing. One more condition would close it, but it is the commit's safety against no measured gain. The cost is still there, and
+should be measured with a million fragments; a survey that sends only what has changed would be the better cure.
+
+The same commit lets Python's own collections wait for a million new objects, not 50,000, since only the large job ever got that far. The growth was then 8.4 times, which is no proof that it helped.
