@@ -301,3 +301,21 @@ bf80f0b's 277, 356 against 334 with the old conductor, and 239 against 299 with 
 | `verify`'s test flips a cell's byte, and not a checksum's. | As strict. With only checksums flipped, the step can be restored. The old form passed three times of three here, and `test_formats.py` flips any bit. |
 | The test of tokens moved to `test_security.py`; renamed calls. | As strict. It now tries every request of every role. |
 | A `StorageWriter` is fenced by a foreign launch. | That is right, but the same edit is **not as strict**: it gave the fenced save the options of the one before. With other options, as the old test had, a fenced job begins a new launch, commits, and fences its successor. Found by reading. |
+
+## The check repeated on 14f97dd: every run passes
+
+By somebody who wrote none of it, once each, with the tests unchanged.
+
+| Run | Faults | Cold: commits, restores | Warm: commits (overlapped), restores | From memory | Violations |
+|---|---|---|---|---|---|
+| long, seed 1, 370 s | 1,025 | 2,460, 2,376 | 475 (450), 1,580 | 5.8 GB | 0 |
+| long, seed 3, 356 s | 1,026 | 2,417, 2,485 | 544 (498), 1,605 | 5.9 GB | 0 |
+| ten machines, 225 s | the same as above | 1,424, 674 | 205 (195), 463 | 1.9 GB | 0 |
+| ten machines, no `fsync` | one power cut | 248, 71 | 28 (27), 64 | 0.2 GB | 159 `DataLossError`s, as it must |
+| the operator's verbs, seed 1, 53 s | 10 | | | | 0 |
+
+**The long runs were on another, larger machine than those that missed the floor of *works* on 76b8df6:** both at once on 32 cores, where those had a virtual machine of 8 cores each.
+In the poorest of the twelve stores the swift warm run now served 55 MB from memory during faults, against a floor of 17. That does not show that 8 cores would meet it, and the cause of that miss is still not proved.
+
+No server or agent logged a traceback. The hosts' logs hold the errors that ranks raised and the record has, and the test's own hosts failing to reach the conductor. In the long runs
+only etcd members ended by themselves, 11 times, each on a full disk. On ten machines such exits are not counted, but no server's log shows a crash.

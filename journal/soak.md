@@ -175,3 +175,8 @@ That node had failed three rebuilds of saves that had just been retired, two of 
 next collection, and never for longer than 10 s. Two of those are the growth, but why they stayed is not known. One way: the pause between collections is 200 times the last one's wall time, with no bound.
 
 Both are closed. A buffer that is trimmed now gives its pages back at once, whoever still refers to it, and the pause is two minutes at most.
+
+## Repeated on 14f97dd: all three runs pass
+
+Once each, on virtual machines with 4 cores, the cold soak on SQLite (936 committed in 380 s), `--warm` (936, 386 s) and `--etcd 3` (939, 462 s) passed with no traceback, and in the cold one, which had failed,
+the node's memory was 57.3, 57.4, 58.4 and 58.4 MB.
