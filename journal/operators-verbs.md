@@ -13,7 +13,13 @@ These were settled by reasoning about such races, not by measuring, and each has
 The node may go when every checkpoint has its full width without it. That is stricter than "no worse than before", but needs no knowledge of what a dead node held.
 
 **A wrong guess.** My test added a seventh node and then drained one, and the drain could not finish: the saves in between had become 5+2. Repair keeps a stripe's width, since coding anew would change a
-committed manifest. Marking the node first avoids it, and the docs say so.
+committed manifest. At first the docs said to mark the node before adding the other, but that is not the order in which anybody replaces a machine.
+
+| Option | |
+|---|---|
+| Always leave one node out of each stripe | Six nodes would store 1.67 times the bytes, not 1.5, for a drain that may never come. |
+| 4+2 all the way from six to nine nodes | 1.5 times on nine, not 1.29, and it still fails from five to six and from nine to ten. |
+| **No wider than the coordinators' `--nodes`** | Chosen. An extra node takes its share by rotation, as from eleven on. Below five it does not apply, or a store left at the default of 2 would never get its second parity. |
 
 **Who tells the node to empty itself?** The leader, in its answer to the node's announcement. With an `--undo` that worked after the end, a deposed leader could give that answer about a node that is back in
 service. So a drained name never returns, and the answer cannot be out of date.

@@ -24,7 +24,7 @@ from shardline.format.segments import (
 )
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES
-from shardline.storage.placement import choose_code
+from shardline.storage.placement import choose_code, nodes_to_code_for
 
 
 def coded(size: int, k: int, m: int) -> tuple[Segment, bytes, list[memoryview]]:
@@ -106,6 +106,13 @@ def test_intact_bytes_in_the_wrong_place_fail_their_checksums() -> None:
 )
 def test_the_code_fits_the_nodes(total: int, usable: int, code: tuple[int, int]) -> None:
     assert choose_code(total, usable) == code
+
+
+@pytest.mark.parametrize(
+    ("in_service", "planned", "coded_for"), [(7, 6, 6), (6, 5, 5), (5, 6, 5), (5, 4, 5), (9, 2, 9)]
+)
+def test_extra_nodes_widen_stripes_only_in_a_small_store(in_service: int, planned: int, coded_for: int) -> None:
+    assert nodes_to_code_for(in_service, planned) == coded_for
 
 
 scalars = st.none() | st.booleans() | st.integers() | st.floats(allow_nan=False) | st.text() | st.binary()

@@ -28,6 +28,7 @@ def extra_node(cluster: Cluster, name: str, folder: Path) -> Iterator[None]:
     address = f"127.0.0.1:{cluster.closing(Ports()).claim_any()}"
     with subprocess.Popen(argv(cluster, "node", "--dir", folder, "--name", name, "--listen", address)) as node:
         try:
+            eventually(lambda: name in (nodes := nodes_of(cluster)) and nodes[name].up)
             yield
         finally:
             node.kill()
@@ -146,7 +147,6 @@ def test_retention_spares_a_step_that_is_being_verified(cluster: Cluster) -> Non
 
 def test_a_node_added_to_a_running_store_takes_its_share(cluster: Cluster, tmp_path: Path) -> None:
     with cluster.launch("run", 2) as job, extra_node(cluster, "new", tmp_path / "new"):
-        eventually(lambda: "new" in (nodes := nodes_of(cluster)) and nodes["new"].up)
         for step in range(1, 6):
             job.commit(step)
         cluster.listing("run")  # surveys the nodes
@@ -164,9 +164,8 @@ def test_a_node_is_drained_under_saves_with_no_loss_of_redundancy(cluster: Clust
         assert cluster.listing("run")[0].tolerates == 2
         shardline(cluster, "drain", "node-2", "--undo")
         assert not nodes_of(cluster)["node-2"].draining
-        shardline(cluster, "drain", "node-2", exits=6)  # before the new node joins, or stripes would widen to all seven
+        shardline(cluster, "drain", "node-2", exits=6)
         with extra_node(cluster, "new", tmp_path / "new"):
-            eventually(lambda: "new" in (nodes := nodes_of(cluster)) and nodes["new"].up)
             draining, step = in_background(lambda: shardline_json(cluster, "drain", "node-2")), 1
             while not draining.done():
                 if step < 8:
@@ -182,6 +181,18 @@ def test_a_node_is_drained_under_saves_with_no_loss_of_redundancy(cluster: Clust
                 cluster.local.kill(name)
             for each in (1, step):
                 cluster.assert_restores("run", each, named=True)
+
+
+def test_a_node_is_drained_after_its_replacement_has_taken_saves(cluster: Cluster, tmp_path: Path) -> None:
+    with cluster.launch("run", 2, keep_every=1) as job, extra_node(cluster, "new", tmp_path / "new"):
+        for step in range(1, 4):
+            job.commit(step)
+        assert any((tmp_path / "new" / "saves" / "run").glob("*/*"))
+        assert "is drained" in shardline(cluster, "drain", "node-2")
+        for name in ("node-0", "node-1", "node-2"):
+            cluster.local.kill(name)
+        for step in range(1, 4):
+            cluster.assert_restores("run", step, named=True)
 
 
 def test_a_draining_node_stays_while_a_save_in_flight_has_fragments_on_it(tmp_path: Path) -> None:
@@ -223,7 +234,6 @@ def test_a_dead_node_is_drained_and_its_disk_is_left_alone_if_it_returns(cluster
         job.commit(1)
     cluster.local.kill("node-4")
     with extra_node(cluster, "new", tmp_path / "new"):
-        eventually(lambda: "new" in (nodes := nodes_of(cluster)) and nodes["new"].up)
         assert "is drained" in shardline(cluster, "drain", "node-4")
         assert cluster.listing("run")[0].tolerates == 2
         cluster.local.start("node-4")

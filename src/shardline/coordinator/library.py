@@ -12,6 +12,7 @@ from shardline.format.manifest import Manifest, pack_manifest, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.limits import SEGMENT_BYTES
+from shardline.storage.placement import nodes_to_code_for
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.client import Client
@@ -21,18 +22,20 @@ _MANIFESTS_CACHED = 16
 
 
 class Library:
-    def __init__(self, client: Client, ledger: Ledger, fleet: Fleet) -> None:
+    def __init__(self, client: Client, ledger: Ledger, fleet: Fleet, nodes_planned: int) -> None:
         self._reader = SegmentReader(client)
         self._client = client
         self._ledger = ledger
         self._fleet = fleet
+        self._nodes_planned = nodes_planned
         self._buffers = coding_buffers()
         self._manifests: OrderedDict[SaveId, Manifest] = OrderedDict()
         self._segments: dict[SaveId, list[Segment]] = {}
         self._loading: defaultdict[SaveId, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def nodes(self) -> NodeSet:
-        return self._fleet.node_set(len(self._ledger.store.nodes) - len(self._ledger.store.draining))
+        in_service = len(self._ledger.store.nodes) - len(self._ledger.store.draining)
+        return self._fleet.node_set(nodes_to_code_for(in_service, self._nodes_planned))
 
     def checkpoints(self) -> Iterator[tuple[SaveId, Checkpoint]]:
         for run in list(self._ledger.runs.values()):

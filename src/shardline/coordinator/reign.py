@@ -34,7 +34,7 @@ class Settings:
     address: str
     """Where the other coordinators reach this one."""
     nodes: int
-    """How many nodes a blank catalog waits for, to learn whether the store is new or the catalog lost."""
+    """Bounds stripes. A blank catalog waits for this many, to learn whether the store is new or the catalog lost."""
     pin_seconds: float
     """How long a restore keeps its checkpoint after the last sign of its workers."""
 
@@ -45,7 +45,7 @@ class Reign:
         self._client = client
         self._settings = settings
         self._background = Background()
-        services = Services(mandate, client, self._background)
+        services = Services(mandate, client, self._background, settings.nodes)
         self._fleet, self._ledger = services.fleet, services.ledger
         self._repair = Repair(client, services.ledger, services.fleet, services.library)
         self._desk = desk.Desk(services, self._repair, settings.address, settings.pin_seconds)

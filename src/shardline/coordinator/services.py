@@ -14,12 +14,12 @@ from shardline.wire.tasks import Background
 
 
 class Services:
-    def __init__(self, mandate: Mandate, client: Client, background: Background) -> None:
+    def __init__(self, mandate: Mandate, client: Client, background: Background, nodes_planned: int) -> None:
         self.mandate = mandate
         self.background = background
         self.fleet = Fleet(client, background)
         self.ledger = Ledger(mandate, self.fleet)
-        self.library = Library(client, self.ledger, self.fleet)
+        self.library = Library(client, self.ledger, self.fleet, nodes_planned)
         self.keepers = Keepers(client.as_job(), background)
         self.diary = Diary()
         self.outcomes = Counter[tuple[str, Status]]()

@@ -127,6 +127,7 @@ class Watch(Message):
 class NodeSet(msgspec.Struct, frozen=True):
     up: tuple[str, ...]
     total: int
+    """How many nodes the code is chosen for. More may be up, or fewer."""
 
 
 class View(msgspec.Struct):
