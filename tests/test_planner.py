@@ -22,7 +22,7 @@ from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
 from shardline.plan.restore import Pieces
 from shardline.plan.save import compare_copies, plan_save
-from shardline.plan.sharing import no_lots, plan_trips, wants_of
+from shardline.plan.sharing import demand_of, no_lots, plan_trips, wants_of
 from shardline.plan.tiling import find_flaw
 from shardline.wire.agent_api import Fill, Placed, Plan
 from shardline.wire.local import SharedMemory
@@ -69,7 +69,7 @@ def test_any_layout_restores_any_other(case: Case) -> None:
     window = SharedMemory.create("test", SEGMENT_BYTES)
     for filling, pieces in zip(fillings, plans, strict=True):
         filling.begin(Plan(pack_table(pieces)), window)
-        for trip in plan_trips(wants_of(pieces), no_lots(), np.random.default_rng(0)):
+        for trip in plan_trips(wants_of([demand_of(pieces)]), no_lots(), np.random.default_rng(0)):
             data = b"".join(
                 memoryview(segments[trip.segment])[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in trip.wanted
             )

@@ -16,7 +16,7 @@ from hypothesis import strategies as st
 from shardline import Checkpointer, Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SEGMENT_BYTES
-from shardline.plan.sharing import NO_LOT, Wants, plan_trips, share_out
+from shardline.plan.sharing import NO_LOT, STRIPS_FRACTION_MAX, Wants, plan_trips, share_out, wants_of
 from shardline.wire import operator
 from shardline.wire.local import agent_pid, agent_traffic
 from shardline.wire.operator_api import NodeInfo
@@ -65,6 +65,25 @@ def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:
     held, served = np.bincount(lots.home, sizes, 64), np.bincount(lots.home, sizes * lots.readers, 64)
     assert held.max() <= 1.3 * held.mean()
     assert served.max() <= 1.3 * served.mean()
+
+
+@pytest.mark.parametrize("hot_density", [0.3, 0.4, 0.9])
+def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: float) -> None:
+    """Every host wants some of every block: next to nothing of most, and much of a few in each segment."""
+    hosts, blocks = 64, np.arange(16 * EXTENT_BLOCKS)
+    segment, position = np.divmod(blocks, EXTENT_BLOCKS)
+    density = np.where(position < 48 * (segment % 3), hot_density, 0.002)
+    demand = Wants(blocks * BLOCK_BYTES, (blocks + 1) * BLOCK_BYTES, (density * BLOCK_BYTES).astype(np.int64))
+    wants = wants_of([demand])
+    assert len(wants) <= 2 * 16
+
+    lots, _ = share_out([wants] * hosts)
+
+    served = np.zeros(hosts)
+    for trip in plan_trips(wants, lots, np.random.default_rng(0)):
+        fraction = density[trip.segment * EXTENT_BLOCKS + trip.wanted].mean()
+        served[lots.home[trip.lot]] += len(trip.wanted) * (1 if fraction > STRIPS_FRACTION_MAX else fraction)
+    assert served.max() <= 1.5 * served.mean()
 
 
 def copies(rank: int, size: int) -> Shard:

@@ -15,7 +15,7 @@ from shardline.format.strips import Strips
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
 from shardline.limits import SEGMENT_BYTES
 from shardline.plan.restore import PieceFinder, Pieces, span_of
-from shardline.plan.sharing import NO_LOT, Lots, Trip, no_lots, plan_trips, wants_of
+from shardline.plan.sharing import NO_LOT, Lots, Trip, demand_of, no_lots, plan_trips, wants_of
 from shardline.wire import coordinator_api as api
 from shardline.wire.manifests import get_pages, get_root
 from shardline.wire.peer_api import GetBlocks
@@ -39,7 +39,7 @@ class Source:
         pieces = Pieces.concatenate(wanted)
         self._pieces = pieces[np.argsort(pieces.address, kind="stable")]
         self._finder = PieceFinder(self._pieces)
-        self._wants = wants_of(self._pieces)
+        self._wants = wants_of([demand_of(self._pieces[self._pieces.itemsize > 0])])
         self._peers = Peers(services, timeout)
         self._nonce = secrets.randbits(63)
         self._homes = api.Homes(is_ready=False)

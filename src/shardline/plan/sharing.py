@@ -11,10 +11,13 @@ from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SEGMENT_BYTES
 from shardline.plan.boxes import Ints, Table, expand, product, run_starts, starts_of
 from shardline.plan.restore import Pieces
+
+Floats = NDArray[np.float64]
 
 NO_LOT = -1
 STRIPS_FRACTION_MAX = 1 / 3
@@ -23,6 +26,9 @@ STRIPS_FRACTION_MAX = 1 / 3
 _SEGMENT_BLOCKS = SEGMENT_BYTES // BLOCK_BYTES
 _ADDRESS_MAX = 1 << 50
 _SMALL_EXTENT_BYTES = 4 * MIB
+_CELL_BYTES = 1 * MIB
+"""The grain at which a host tells how much it wants. It is about that of the smallest lots."""
+_DENSITY_STEPS = (STRIPS_FRACTION_MAX / 4, STRIPS_FRACTION_MAX)
 _TRIPS_MIN = 100
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _LOTS_PER_HOST = (2, 16)
@@ -43,6 +49,9 @@ class Runs(Table):
 class Wants(Runs):
     size: Ints
     """The bytes that are really wanted of the run: few, if the host wants only strips."""
+
+    def density(self) -> Floats:
+        return self.size / (self.stop - self.start)
 
     def are_sound(self) -> bool:
         edges = np.column_stack([self.start, self.stop]).ravel()
@@ -75,14 +84,17 @@ def no_lots() -> Lots:
     return Lots(*np.zeros((5, 0), np.int64))
 
 
-def wants_of(pieces: Pieces) -> Wants:
-    """The pieces must be in order of address."""
-    starts = pieces.address // BLOCK_BYTES * BLOCK_BYTES
-    stops = np.maximum.accumulate(-(-pieces.ends() // BLOCK_BYTES) * BLOCK_BYTES)
-    after_gap = np.ones(len(starts), np.bool_)
-    after_gap[1:] = starts[1:] > stops[:-1]
-    sizes = np.bincount(np.cumsum(after_gap) - 1, product(pieces.counts) * pieces.itemsize).astype(np.int64)
-    return Wants(starts[after_gap], stops[np.roll(after_gap, -1)], sizes)
+def demand_of(pieces: Pieces) -> Wants:
+    """In full detail: a run ends wherever the blocks of a piece do. No piece may be empty."""
+    start, stop = pieces.address // BLOCK_BYTES * BLOCK_BYTES, -(-pieces.ends() // BLOCK_BYTES) * BLOCK_BYTES
+    return _add_up(Wants(start, stop, product(pieces.counts) * pieces.itemsize))
+
+
+def wants_of(demands: Sequence[Wants]) -> Wants:
+    """Sum demands up in few runs. Where much is wanted stays apart from where little is, or a hot spot would hide."""
+    demand = _add_up(Wants.concatenate(demands))
+    cells = _join(demand, demand.start // _CELL_BYTES)
+    return _join(cells, np.searchsorted(_DENSITY_STEPS, cells.density()))
 
 
 def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
@@ -90,10 +102,13 @@ def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
     shared, load = _shared_stretches(Wants.concatenate(hosts))
     if not len(shared):
         return no_lots(), [np.zeros(0, np.int64)] * len(hosts)
-    runs, number, load = _cut_into_lots(shared, load, len(hosts))
-    read_by_host = [np.unique(number[_overlaps(wants, runs)]) for wants in hosts]
-    readers = np.bincount(np.concatenate(read_by_host), minlength=number[-1] + 1)
-    home = _deal(np.bincount(number, load), np.bincount(number, runs.stop - runs.start), len(hosts))
+    cuts = _even_cuts(shared, load, len(hosts))
+    runs, number, read_by_host, size, load = _weigh_lots(shared, cuts, hosts)
+    # A lot that is part hot and part cold may be sent whole, and then costs up to three times what was foreseen.
+    if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
+        middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
+        runs, number, read_by_host, size, load = _weigh_lots(shared, np.union1d(cuts, middles), hosts)
+    home, readers = _deal(load, size, len(hosts)), np.bincount(np.concatenate(read_by_host), minlength=len(size))
     rows = np.bincount(number)
     first_row = starts_of(rows)
     rows_by_host = [expand(first_row[lots], rows[lots])[1] for lots in read_by_host]
@@ -134,15 +149,38 @@ def _trip(wanted: Ints, lot: int, extent: Ints) -> Trip:
     return Trip(int(wanted[0]) // _SEGMENT_BLOCKS, wanted % _SEGMENT_BLOCKS, int(lot), extent % _SEGMENT_BLOCKS)
 
 
-def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
-    """Return the stretches worth sharing, and the bytes that serving each of them moves."""
-    edges, position = np.unique(np.concatenate([wants.start, wants.stop]), return_inverse=True)
-    density = wants.size / (wants.stop - wants.start)
-    density[density > STRIPS_FRACTION_MAX] = 1
-    readers, demand = (
-        np.cumsum(np.bincount(position, np.concatenate([each, -each])))[:-1] for each in (np.ones(len(wants)), density)
+def _overlay(runs: Runs, amounts: Floats) -> tuple[Runs, Floats, Floats]:
+    """Cut at the edges of all runs. Return the stretches, how many runs cover each, and the sum of their amounts."""
+    edges, position = np.unique(np.concatenate([runs.start, runs.stop]), return_inverse=True)
+    covers, sums = (
+        np.cumsum(np.bincount(position, np.concatenate([each, -each])), dtype=np.float64)[:-1]
+        for each in (np.ones(len(runs)), amounts)
     )
-    stretches, lengths = Runs(edges[:-1], edges[1:]), np.diff(edges)
+    return Runs(edges[:-1], edges[1:]), covers, sums
+
+
+def _add_up(overlapping: Wants) -> Wants:
+    runs, covers, density = _overlay(overlapping, overlapping.density())
+    size = np.round(np.maximum(density, 0) * (runs.stop - runs.start)).astype(np.int64)
+    return Wants(runs.start, runs.stop, size)[covers > 0]
+
+
+def _join(wants: Wants, kind: Ints) -> Wants:
+    """Make one run of neighbours that touch and are of a kind."""
+    is_first = run_starts(kind)
+    is_first[1:] |= wants.start[1:] > wants.stop[:-1]
+    size = np.add.reduceat(wants.size, np.flatnonzero(is_first))
+    return Wants(wants.start[is_first], wants.stop[np.roll(is_first, -1)], size)
+
+
+def _fraction_sent(density: Floats) -> Floats:
+    return np.where(density > STRIPS_FRACTION_MAX, 1, density)
+
+
+def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
+    """Return the stretches worth sharing, and about how many bytes serving each of them moves."""
+    stretches, readers, demand = _overlay(wants, _fraction_sent(wants.density()))
+    lengths = stretches.stop - stretches.start
     is_shared = readers > 1
     island = np.cumsum(run_starts(is_shared.astype(np.int64))) - 1
     rereads = np.bincount(island, np.maximum(readers - 1, 0) * lengths)
@@ -152,19 +190,33 @@ def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
     return stretches[is_shared], ((1 + demand) * lengths).astype(np.int64)[is_shared]
 
 
-def _cut_into_lots(shared: Runs, load: Ints, hosts: int) -> tuple[Runs, Ints, Ints]:
-    """Cut so that no lot is large in bytes or in load. Positions count along the stretches laid end to end."""
+def _even_cuts(shared: Runs, load: Ints, hosts: int) -> Ints:
+    """Where to cut so that no lot is large in bytes or in load. Positions count along the stretches laid end to end."""
     position, loads = (np.concatenate([[0], np.cumsum(each)]) for each in (shared.stop - shared.start, load))
     count = hosts * int(np.clip(position[-1] // (hosts * _SMALL_EXTENT_BYTES), *_LOTS_PER_HOST))
     weight = position / position[-1] + loads / loads[-1]
-    cuts = np.round(np.interp(np.linspace(0, 2, count + 1), weight, position) / BLOCK_BYTES) * BLOCK_BYTES
+    cuts: Floats = np.interp(np.linspace(0, 2, count + 1), weight, position)
+    return np.round(cuts / BLOCK_BYTES).astype(np.int64) * BLOCK_BYTES
+
+
+def _cut_into_lots(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
+    position = np.concatenate([[0], np.cumsum(shared.stop - shared.start)])
     gaps = position[1:-1][shared.start[1:] != shared.stop[:-1]]
-    edges = np.unique(np.concatenate([cuts.astype(np.int64), gaps]))
+    edges = np.unique(np.concatenate([cuts, gaps]))
     stretch = np.searchsorted(position, edges[:-1], "right") - 1
     start = shared.start[stretch] + edges[:-1] - position[stretch]
     # Runs stay in one lot across a gap if they can go in one request.
     number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SEGMENT_BYTES)) - 1
-    return Runs(start, start + np.diff(edges)), number, np.diff(np.interp(edges, position, loads)).astype(np.int64)
+    return Runs(start, start + np.diff(edges)), number
+
+
+def _weigh_lots(shared: Runs, cuts: Ints, hosts: Sequence[Wants]) -> tuple[Runs, Ints, Sequence[Ints], Ints, Ints]:
+    """Return the rows and their lots' numbers, the lots that each host reads from, and each lot's size and load."""
+    runs, number = _cut_into_lots(shared, cuts)
+    read_by_host, sent_by_host = zip(*(_sent_of_lots(wants, runs, number) for wants in hosts), strict=True)
+    size = np.bincount(number, runs.stop - runs.start).astype(np.int64)
+    sent = np.bincount(np.concatenate(read_by_host), np.concatenate(sent_by_host), len(size)).astype(np.int64)
+    return runs, number, read_by_host, size, size + sent
 
 
 def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
@@ -177,6 +229,11 @@ def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
     return homes
 
 
-def _overlaps(runs: Runs, others: Runs) -> Ints:
-    first = np.searchsorted(others.stop, runs.start, "right")
-    return expand(first, np.searchsorted(others.start, runs.stop) - first)[1]
+def _sent_of_lots(wants: Wants, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
+    """The lots that a host reads from, and the bytes that it is sent of each: all of a lot in strips, or none."""
+    first = np.searchsorted(runs.stop, wants.start, "right")
+    want, row = expand(first, np.searchsorted(runs.start, wants.stop) - first)
+    lengths = np.minimum(wants.stop[want], runs.stop[row]) - np.maximum(wants.start[want], runs.start[row])
+    firsts = np.flatnonzero(run_starts(number[row]))
+    touched, wanted = np.add.reduceat(lengths, firsts), np.add.reduceat(lengths * wants.density()[want], firsts)
+    return number[row[firsts]], touched * _fraction_sent(wanted / touched)
