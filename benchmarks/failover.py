@@ -30,7 +30,7 @@ def leader(local: LocalStore) -> str:
 
 def etcd_leader(local: LocalStore) -> str:
     def leads(port: int) -> bool:
-        with Gateway(f"http://127.0.0.1:{port}") as gateway:
+        with Gateway(f"http://127.0.0.1:{port}", local.env["SHARDLINE_TOKEN"]) as gateway:
             status = gateway.call("maintenance/status", {})
         return bool(status["leader"] == status["header"]["member_id"])
 

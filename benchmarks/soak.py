@@ -171,7 +171,7 @@ def first_agent(local: LocalStore) -> int:
     return pid
 
 
-def fill_log(member: str) -> None:
+def fill_log(member: str, token: str) -> None:
     """etcd keeps its last 6,000 writes in memory and 128 MB of them on disk, whatever its clients do.
 
     A thousand saves are too few to reach either bound. They start from there, so that any growth is news.
@@ -179,10 +179,10 @@ def fill_log(member: str) -> None:
     key = encode(b"filler")
 
     def write(_: int) -> None:
-        with Gateway(member, PATIENCE) as gateway:
+        with Gateway(member, token, PATIENCE) as gateway:
             gateway.call("kv/put", {"key": key, "value": encode(os.urandom(RECORD_BYTES))})
 
-    with ThreadPoolExecutor(16) as threads, Gateway(member, PATIENCE) as gateway:
+    with ThreadPoolExecutor(16) as threads, Gateway(member, token, PATIENCE) as gateway:
         for _ in range(100):
             list(threads.map(write, range(120)))
             revision = gateway.call("kv/deleterange", {"key": key})["header"]["revision"]
@@ -264,10 +264,10 @@ def main() -> None:
             stack.callback(stop_agent, local.store, host)
         members = [f"http://127.0.0.1:{each.port}" for each in local.processes if each.role == "etcd"]
         embedded = local.process("coordinator-0").dir / "catalog.sqlite"
-        catalog: Catalog = EtcdCatalog(members) if members else SqliteCatalog(embedded)
+        catalog: Catalog = EtcdCatalog(members, local.env["SHARDLINE_TOKEN"]) if members else SqliteCatalog(embedded)
         stack.callback(catalog.close)
         if members:
-            fill_log(members[0])
+            fill_log(members[0], local.env["SHARDLINE_TOKEN"])
         started = time.monotonic()
         samples = soak(local, catalog, options.saves, bool(members))
         print(f"{options.saves} saves in {time.monotonic() - started:.0f} s")

@@ -15,14 +15,16 @@ from shardline.local.ports import Ports
 from shardline.local.processes import Children
 
 T = TypeVar("T")
+TOKEN = "the-operators-token"
 
 
 class EtcdCluster:
     def __init__(self, layout: Layout) -> None:
         self.dir = layout.dir
+        self.ports = layout.ports
         self.members = {process.name: process for process in layout.etcd_processes(find_etcd())}
         self.urls = dict(zip(self.members, layout.etcd_endpoints, strict=True))
-        self.children = Children(layout.dir / "logs", {})
+        self.children = Children(layout.dir / "logs", {"SHARDLINE_TOKEN": TOKEN})
 
     def start(self, *names: str) -> None:
         for name in names:
@@ -36,15 +38,15 @@ class EtcdCluster:
         def serving() -> bool:
             dead = self.children.reap().keys() & set(names)
             assert not dead, [self.log(name)[-2000:] for name in dead]
-            return all(is_serving(self.urls[name]) for name in names)
+            return all(is_serving(self.urls[name], TOKEN) for name in names)
 
         wait_for(serving)
 
     def catalog(self, *names: str) -> EtcdCatalog:
-        return EtcdCatalog([self.urls[name] for name in names or self.members])
+        return EtcdCatalog([self.urls[name] for name in names or self.members], TOKEN)
 
     def status(self, name: str) -> Any:
-        with Gateway(self.urls[name], timeout=30) as gateway:
+        with Gateway(self.urls[name], TOKEN, timeout=30) as gateway:
             return gateway.call("maintenance/status", {})
 
     def log(self, name: str) -> str:

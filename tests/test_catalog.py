@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
-from etcd_cluster import etcd_cluster, patiently
+from etcd_cluster import TOKEN, etcd_cluster, patiently
 
 from shardline.catalog import ABSENT, Catalog, Entry, EtcdCatalog, SqliteCatalog
 from shardline.errors import InvalidInputError, UnavailableError, VersionError
@@ -31,7 +31,7 @@ def catalog(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Catalog]
     if request.param == "sqlite":
         catalog = SqliteCatalog(tmp_path / "not" / "there" / "catalog.db")
     else:
-        catalog = EtcdCatalog([request.getfixturevalue("etcd_url")])
+        catalog = EtcdCatalog([request.getfixturevalue("etcd_url")], TOKEN)
         catalog.transact({}, dict.fromkeys(catalog.scan("")))
     with closing(catalog):
         yield catalog
@@ -146,7 +146,7 @@ def test_etcd_is_used_through_another_member_when_the_leader_fails(tmp_path: Pat
 
 def test_etcd_refuses_an_oversized_transaction_for_good(etcd_url: str) -> None:
     with pytest.raises(InvalidInputError, match="too many operations"):
-        EtcdCatalog([etcd_url]).transact({}, {str(i): b"" for i in range(129)})
+        EtcdCatalog([etcd_url], TOKEN).transact({}, {str(i): b"" for i in range(129)})
 
 
 @contextmanager
@@ -171,8 +171,8 @@ def member_that_hangs_up(version: str) -> Iterator[tuple[str, list[str]]]:
 
 def test_etcd_repeats_a_read_but_not_a_write_in_doubt(etcd_url: str) -> None:
     with member_that_hangs_up("3.5.6") as (url, calls):
-        assert EtcdCatalog([url, etcd_url]).get("in doubt") is None
-        catalog = EtcdCatalog([url, etcd_url])
+        assert EtcdCatalog([url, etcd_url], TOKEN).get("in doubt") is None
+        catalog = EtcdCatalog([url, etcd_url], TOKEN)
         with pytest.raises(UnavailableError):
             catalog.transact({}, {"in doubt": b""})
         assert catalog.get("in doubt") is None
@@ -182,5 +182,5 @@ def test_etcd_repeats_a_read_but_not_a_write_in_doubt(etcd_url: str) -> None:
 @pytest.mark.parametrize("version", ["3.3.27", "3.4.21", "3.5.0", "3.5.5"])
 def test_an_etcd_that_can_lose_writes_gets_none(version: str) -> None:
     with member_that_hangs_up(version) as (url, calls), pytest.raises(VersionError, match=version):
-        EtcdCatalog([url]).transact({}, {"key": b""})
+        EtcdCatalog([url], TOKEN).transact({}, {"key": b""})
     assert not calls

@@ -11,11 +11,12 @@ from pathlib import Path
 from typing import Literal
 
 import pytest
-from etcd_cluster import EtcdCluster, etcd_cluster, patiently, wait_for
+from etcd_cluster import TOKEN, EtcdCluster, etcd_cluster, patiently, wait_for
 
 from shardline.catalog import Entry
 from shardline.catalog.gateway import Gateway
 from shardline.local.etcd_member import find_etcd, is_serving
+from shardline.local.etcd_peers import PeerTls
 from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
 from shardline.local.etcd_wal import EMPTY, Position, read_position
 
@@ -64,8 +65,8 @@ def runs_etcd(cluster: EtcdCluster, name: str) -> bool:
     return running_argv(cluster, name)[:1] == [str(find_etcd())]
 
 
-def list_members(peer_url: str) -> object:
-    with Gateway(peer_url) as gateway:
+def list_members(peer_url: str, peers: PeerTls) -> object:
+    with Gateway(peer_url, TOKEN, tls=peers.client) as gateway:
         return gateway.get("/members")
 
 
@@ -102,13 +103,16 @@ def test_a_member_rejoins_under_a_new_id_and_then_votes(cluster: EtcdCluster, di
 def test_bare_etcd_loses_the_write_that_only_a_dead_member_holds(cluster: EtcdCluster, disk: Disk) -> None:
     """The control for the next test: the same faults, with etcd restarted directly."""
     bare = {name: running_argv(cluster, name) for name in (B, C)}
+    peer_url = next(arg for arg in bare[C] if arg.startswith("--listen-peer-urls")).partition("=")[2]
+    peers = PeerTls(TOKEN, [peer_url])
+    for name, argv in bare.items():  # a member's gate and its certificate end with it
+        argv += [f"--listen-client-urls={cluster.urls[name]}", *peers.etcd_options]
     leave_a_write_on_a_alone(cluster, disk)
     cluster.kill(A)
     # etcd's own advice for a member with no data. It fetches the member list from C, so C goes first.
     bare[B].append("--initial-cluster-state=existing")
     cluster.children.start(replace(cluster.members[C], argv=bare[C]))
-    peer_url = next(arg for arg in bare[C] if arg.startswith("--listen-peer-urls")).partition("=")[2]
-    patiently(lambda: list_members(peer_url))
+    patiently(lambda: list_members(peer_url, peers))
     cluster.children.start(replace(cluster.members[B], argv=bare[B]))
     cluster.await_serving(B, C)
     entry = read(cluster, C)
@@ -124,7 +128,7 @@ def test_members_wait_for_the_one_that_may_hold_the_last_write(cluster: EtcdClus
     cluster.start(B, C)
     wait_for(lambda: all(Verdict.AWAIT_SILENT.value in cluster.log(n)[earlier[n] :] for n in (B, C)))
     time.sleep(3)  # time enough for an election
-    assert not any(runs_etcd(cluster, name) or is_serving(cluster.urls[name]) for name in (B, C))
+    assert not any(runs_etcd(cluster, name) or is_serving(cluster.urls[name], TOKEN) for name in (B, C))
 
     cluster.start(A)
     cluster.await_serving(*EVERYONE)
@@ -161,7 +165,9 @@ def test_a_full_stop_in_the_middle_of_a_rejoin_is_survived(cluster: EtcdCluster)
 
 def test_a_second_copy_of_a_running_member_touches_nothing(cluster: EtcdCluster) -> None:
     latest = write(cluster, b"latest")
-    second = subprocess.run(cluster.members[A].argv, capture_output=True, text=True)
+    second = subprocess.run(
+        cluster.members[A].argv, env=os.environ | {"SHARDLINE_TOKEN": TOKEN}, capture_output=True, text=True
+    )
     assert second.returncode != 0
     assert "Cannot listen" in second.stderr
     assert read(cluster, A) == latest

@@ -33,6 +33,7 @@ from shardline.wire.peer_api import IsKept, Kept
 from shardline.wire.server import serve
 from shardline.wire.tasks import Background
 from shardline.wire.tls import tls_from_environment
+from shardline.wire.tokens import job_token
 
 PAGE = (Path(__file__).parents[1] / "docs/security.md").read_text()
 MAKE_AUTHORITY, MAKE_FOLDER = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
@@ -190,10 +191,13 @@ def test_etcd_hears_only_those_with_its_certificates(tmp_path: Path, folders: di
     with mock.patch.dict(os.environ, env), Cluster(tmp_path, nodes=3, etcd=3) as cluster:
         assert json.loads(cluster.local.cluster_file.read_text())["env"].items() > env.items()
         ports = json.loads((tmp_path / "identity.json").read_text())["ports"]
-        for port in (ports["etcd-0"], ports["etcd-0-peer"]):
-            assert [answers(port, certificate) for certificate in ("foreign", "server", "")] == [True, False, False]
-        assert not is_serving(f"http://127.0.0.1:{ports['etcd-0']}")
-        with pytest.raises(UnavailableError, match="mismatch"), Gateway(f"https://localhost:{port}", PATIENCE) as other:
+        port, certificates = ports["etcd-0"], ("foreign", "server", "")
+        assert [answers(port, certificate) for certificate in certificates] == [True, False, False]
+        assert not any(answers(ports["etcd-0-peer"], certificate) for certificate in certificates)
+        assert not is_serving(f"http://127.0.0.1:{port}", cluster.token)
+        assert not is_serving(f"https://127.0.0.1:{port}", job_token(cluster.token))
+        misnamed = Gateway(f"https://localhost:{port}", cluster.token, PATIENCE)
+        with pytest.raises(UnavailableError, match="mismatch"), misnamed as other:
             other.get("/version")
 
         cluster.restart("etcd-1", emptied=True)

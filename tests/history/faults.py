@@ -229,7 +229,8 @@ class Faults:
             is_noticed = time.monotonic() - self._doubtful_since > _NOTICED_SECONDS
             if self._catalog_is_lost or not is_noticed or self._rot():
                 raise NotNowError
-            if not all(map(is_serving, self._roles.etcd_urls)) or self._roles.tolerates() < 1:
+            token = os.environ["SHARDLINE_TOKEN"]
+            if not all(is_serving(url, token) for url in self._roles.etcd_urls) or self._roles.tolerates() < 1:
                 raise NotNowError
             self._rotten.clear()
         yield

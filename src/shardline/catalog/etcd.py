@@ -23,12 +23,13 @@ class EtcdCatalog:
     By default etcd takes at most 128 expectations, 128 writes and 1.5 MiB in a transaction.
     """
 
-    def __init__(self, endpoints: Sequence[str]) -> None:
+    def __init__(self, endpoints: Sequence[str], token: str) -> None:
         if not endpoints:
             raise InvalidInputError("An etcd catalog needs at least one endpoint.")
         for endpoint in endpoints:
             split_url(endpoint)
         self._endpoints = tuple(endpoints)
+        self._token = token
         self._preferred = 0  # only a hint, so threads may race on it
 
     def get(self, key: str) -> Entry | None:
@@ -62,7 +63,7 @@ class EtcdCatalog:
         while True:
             chosen, sent = self._preferred, False
             try:
-                with Gateway(self._endpoints[chosen]) as gateway:
+                with Gateway(self._endpoints[chosen], self._token) as gateway:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
                     require_safe_version(gateway.get("/version")["etcdserver"])
                     sent = True

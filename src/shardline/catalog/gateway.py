@@ -3,6 +3,7 @@
 The gateway sends keys and values as base64 and 64-bit numbers as strings, and omits false and zero fields.
 """
 
+import hmac
 import json
 import re
 import ssl
@@ -19,16 +20,24 @@ ATTEMPT_SECONDS = 1.0
 
 GRPC_INVALID_ARGUMENT = 3
 
+CHALLENGE_HEADER, PROOF_HEADER = "Shardline-Challenge", "Shardline-Proof"
+"""Our own members set each connection a challenge. Somebody else's etcd sets none, and is sent no proof."""
+
 
 class Gateway:
     """One connection to the member at `url`, made on first use. Nothing is ever sent twice."""
 
-    def __init__(self, url: str, timeout: float = ATTEMPT_SECONDS) -> None:
+    def __init__(
+        self, url: str, token: str, timeout: float = ATTEMPT_SECONDS, tls: ssl.SSLContext | None = None
+    ) -> None:
         scheme, address = split_url(url)
         self._url = url
+        self._token = token
+        self._proof: dict[str, str] = {}
         if scheme == "https":
-            context = etcd_context(folder, ssl.PROTOCOL_TLS_CLIENT) if (folder := etcd_tls_folder()) else None
-            self._connection: HTTPConnection = HTTPSConnection(address, timeout=timeout, context=context)
+            if tls is None and (folder := etcd_tls_folder()):
+                tls = etcd_context(folder, ssl.PROTOCOL_TLS_CLIENT)
+            self._connection: HTTPConnection = HTTPSConnection(address, timeout=timeout, context=tls)
         else:
             self._connection = HTTPConnection(address, timeout=timeout)
 
@@ -42,8 +51,10 @@ class Gateway:
         return self._request("GET", path, None, {})
 
     def call(self, method: str, request: dict[str, Any]) -> Any:
+        if self._connection.sock is None:
+            self.get("/version")  # for the challenge
         # With this header a member that has no leader refuses at once, where it would have us wait.
-        headers = {"Grpc-Metadata-hasleader": "true"}
+        headers = {"Grpc-Metadata-hasleader": "true"} | self._proof
         return self._request("POST", f"/v3/{method}", json.dumps(request).encode(), headers)
 
     def _request(self, verb: str, path: str, body: bytes | None, headers: dict[str, str]) -> Any:
@@ -53,10 +64,17 @@ class Gateway:
             reply = json.loads(response.read())
         except (OSError, HTTPException, ValueError) as error:
             raise UnavailableError(f"etcd at {self._url} did not answer: {error}") from error
+        if challenge := response.getheader(CHALLENGE_HEADER):
+            self._proof = {PROOF_HEADER: prove(self._token, challenge)}
         if response.status == 200:
             return reply
         refusal = f"etcd at {self._url} refused {path}: {reply.get('message')}"
         raise (InvalidInputError if reply.get("code") == GRPC_INVALID_ARGUMENT else UnavailableError)(refusal)
+
+
+def prove(token: str, challenge: str) -> str:
+    # The prefix keeps a false member from having us compute any of the token's other uses.
+    return hmac.digest(token.encode(), b"etcd client " + challenge.encode(), "sha256").hex()
 
 
 def split_url(url: str) -> tuple[str, str]:

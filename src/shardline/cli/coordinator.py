@@ -27,7 +27,7 @@ def coordinator(
     begin_logging(log_format)
     token, listener = server_token_from_environment(), server.listen(listen)
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-    catalog: Catalog = EtcdCatalog(etcd.split(",")) if etcd else SqliteCatalog(dir / "catalog.sqlite")
+    catalog: Catalog = EtcdCatalog(etcd.split(","), token) if etcd else SqliteCatalog(dir / "catalog.sqlite")
     settings = Settings(advertised(listen, advertise), nodes, pin_seconds)
     role = Coordinator(catalog, settings)
     run_server(lambda: role.run(listener, token), metrics, role.metrics)

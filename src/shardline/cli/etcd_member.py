@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from shardline.local.etcd_member import Member, become_member, find_etcd
+from shardline.wire.tokens import server_token_from_environment
 
 
 def etcd_member(
@@ -20,4 +21,5 @@ def etcd_member(
 ) -> None:
     """Run one etcd member safely: at a first start or a restart, and on an empty or old disk too."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    become_member(find_etcd(binary), dir, name, [Member.parse(text) for text in member])
+    members = [Member.parse(text) for text in member]
+    become_member(find_etcd(binary), dir.absolute(), name, members, server_token_from_environment())

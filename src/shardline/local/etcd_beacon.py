@@ -12,21 +12,19 @@ from typing import Any
 from shardline.catalog.gateway import ATTEMPT_SECONDS, split_url
 from shardline.errors import UnavailableError
 from shardline.local.etcd_wal import Position
-from shardline.wire.tls import etcd_context, etcd_tls_folder
 
 _POLL_SECONDS = 0.05
 
 
 class Beacon(ThreadingHTTPServer):
     position: Position
-    tls: ssl.SSLContext | None
+    tls: ssl.SSLContext
 
     def get_request(self) -> tuple[socket.socket, Any]:
         sock, address = super().get_request()
         sock.settimeout(ATTEMPT_SECONDS)
-        if self.tls:  # the handshake is left to the connection's own thread
-            sock = self.tls.wrap_socket(sock, server_side=True, do_handshake_on_connect=False)
-        return sock, address
+        # The handshake is left to the connection's own thread.
+        return self.tls.wrap_socket(sock, server_side=True, do_handshake_on_connect=False), address
 
     def handle_error(self, *_: Any) -> None:
         """Say nothing of a peer that hung up."""
@@ -48,14 +46,14 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def run_beacon(name: str, peer_url: str, position: Position) -> Iterator[Beacon]:
+def run_beacon(name: str, peer_url: str, position: Position, tls: ssl.SSLContext) -> Iterator[Beacon]:
     host, _, port = split_url(peer_url)[1].rpartition(":")
     try:
         beacon = Beacon((host, int(port)), _Handler)
     except OSError as error:
         raise UnavailableError(f"Cannot listen on {peer_url}: {error}. Is {name} still running?") from error
     beacon.position = position
-    beacon.tls = etcd_context(folder, ssl.PROTOCOL_TLS_SERVER) if (folder := etcd_tls_folder()) else None
+    beacon.tls = tls
     threading.Thread(target=beacon.serve_forever, args=(_POLL_SECONDS,), daemon=True).start()
     with beacon:
         try:

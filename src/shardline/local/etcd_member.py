@@ -18,6 +18,8 @@ from shardline.catalog.gateway import Gateway, encode, require_safe_version, spl
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.files import sync_directory
 from shardline.local.etcd_beacon import run_beacon
+from shardline.local.etcd_gate import ETCD_SOCKET, start_gate
+from shardline.local.etcd_peers import PeerTls
 from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
 from shardline.local.etcd_wal import Position, read_position
 from shardline.wire.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
@@ -40,6 +42,12 @@ ETCD_OPTIONS = (
     "--logger=zap",
 )
 
+ETCD_ENVIRONMENT = {
+    "GOGC": "25",  # left to itself, Go lets the heap swing to twice what is live
+    # A host with several addresses may call from any of them. As an option, this would stop an etcd that lacks it.
+    "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+}
+
 _PROBE_KEY = encode(b"shardline-members")
 
 log = logging.getLogger(__name__)
@@ -60,7 +68,15 @@ class Member:
                 f"{text!r} is not of the form NAME,{scheme}://IP:CLIENT_PORT,{scheme}://IP:PEER_PORT. "
                 f"Members use https just when {TLS_VARIABLE} or {ETCD_TLS_VARIABLE} is set."
             )
-        return cls(name, *urls)
+        return cls(name, urls[0], f"https://{split_url(urls[1])[1]}")  # between members, TLS is always on
+
+
+@dataclass(frozen=True)
+class _Keys:
+    """What opens the members' ports."""
+
+    token: str
+    peers: PeerTls
 
 
 def member_scheme() -> str:
@@ -79,85 +95,78 @@ def find_etcd(configured: Path | None = None) -> Path:
     return Path(found).absolute()
 
 
-def is_serving(client_url: str) -> bool:
+def is_serving(client_url: str, token: str) -> bool:
     """Whether the member answers a linearizable read, which takes a vote of its own and a quorum."""
-    with suppress(UnavailableError), Gateway(client_url) as gateway:
+    with suppress(UnavailableError), Gateway(client_url, token) as gateway:
         gateway.call("kv/range", {"key": _PROBE_KEY})
         return True
     return False
 
 
-def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Member]) -> NoReturn:
+def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Member], token: str) -> NoReturn:
     """Wait until it is safe, then replace this process with etcd, so that signals to our pid reach it."""
     others = [member for member in members if member.name != name]
     if len({member.name for member in members}) != len(members) or len(others) == len(members):
         raise InvalidInputError(f"The members must have distinct names, and {name!r} must be one of them.")
     me = next(member for member in members if member.name == name)
 
+    workdir = start_gate(me.client_url, token)
+    keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     data_dir.chmod(0o700)  # etcd insists
     while True:
-        verdict, cluster = _await_turn(data_dir, me, others)
-        argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND)
-        if verdict is not Verdict.REJOIN or _earn_vote(argv, data_dir, me, others):
-            # Left to itself, Go lets the heap swing to twice what is live.
-            os.execve(binary, [*argv, f"--data-dir={data_dir}"], {"GOGC": "25"} | dict(os.environ))
+        verdict, cluster = _await_turn(data_dir, me, others, keys)
+        argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND) + keys.peers.etcd_options
+        if verdict is not Verdict.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
+            os.chdir(workdir)
+            os.execve(binary, [*argv, f"--data-dir={data_dir}"], ETCD_ENVIRONMENT | dict(os.environ))
 
 
 def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding: bool) -> list[str]:
     return [
         str(binary),
         f"--name={me.name}",
-        f"--listen-client-urls={me.client_url}",
+        f"--listen-client-urls=unix://{ETCD_SOCKET}",
         f"--advertise-client-urls={me.client_url}",
         f"--listen-peer-urls={me.peer_url}",
         f"--initial-advertise-peer-urls={me.peer_url}",
         f"--initial-cluster={','.join(f'{member.name}={member.peer_url}' for member in cluster)}",
         f"--initial-cluster-state={'new' if founding else 'existing'}",
         *ETCD_OPTIONS,
-        *_tls_options(),
     ]
 
 
-def _tls_options() -> list[str]:
-    """On both ports, nobody is heard without a certificate."""
-    if (folder := etcd_tls_folder()) is None:
-        return []
-    files = f"trusted-ca-file={folder}/ca.pem", f"cert-file={folder}/cert.pem", f"key-file={folder}/key.pem"
-    return [f"--{port}{option}" for port in ("", "peer-") for option in (*files, "client-cert-auth")]
-
-
-def _await_turn(data_dir: Path, me: Member, others: Sequence[Member]) -> tuple[Verdict, list[Member]]:
+def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Keys) -> tuple[Verdict, list[Member]]:
     """Return how to start and with whom. To rejoin, we are by then enrolled as a learner with no data."""
     everyone = [me, *others]
     said = ""
-    with run_beacon(me.name, me.peer_url, read_position(data_dir)) as beacon:
+    with run_beacon(me.name, me.peer_url, read_position(data_dir), keys.peers.server) as beacon:
         while True:
-            verdict = decide(me.name, beacon.position, {other.name: _sight(other) for other in others})
+            verdict = decide(me.name, beacon.position, {other.name: _sight(other, keys) for other in others})
             if verdict.value != said:
                 log.info("%s, at %s: %s", me.name, beacon.position, said := verdict.value)
             if verdict in (Verdict.FOUND, Verdict.RESUME):
                 return verdict, everyone
             if verdict is Verdict.REJOIN:
                 for other in others:
-                    with suppress(UnavailableError), Gateway(other.client_url) as gateway:
+                    with suppress(UnavailableError), Gateway(other.client_url, keys.token) as gateway:
                         _resign(gateway, me)
                         _discard(data_dir)
                         beacon.position = read_position(data_dir)
-                        peer_urls = _enrol_as_learner(gateway, me, others)
+                        peer_urls = _enrol_as_learner(gateway, me, others, keys.token)
                         return verdict, [member for member in everyone if member.peer_url in peer_urls]
             time.sleep(POLL_SECONDS)
 
 
-def _sight(member: Member) -> Sighting:
+def _sight(member: Member, keys: _Keys) -> Sighting:
     try:
-        with Gateway(member.peer_url) as gateway:
+        with Gateway(member.peer_url, keys.token, tls=keys.peers.client) as gateway:
             reply = gateway.get("/members")
     except UnavailableError:
         return None
     if isinstance(reply, dict):
         return Position(**reply)
-    status = _status(member)
+    status = _status(member, keys.token)
     return Running(
         # A member publishes its client URLs through Raft before it opens to clients.
         has_served=any(entry.get("clientURLs") for entry in reply or ()),
@@ -165,8 +174,8 @@ def _sight(member: Member) -> Sighting:
     )
 
 
-def _status(member: Member) -> Any | None:
-    with suppress(UnavailableError), Gateway(member.client_url, STATUS_SECONDS) as gateway:
+def _status(member: Member, token: str) -> Any | None:
+    with suppress(UnavailableError), Gateway(member.client_url, token, STATUS_SECONDS) as gateway:
         return gateway.call("maintenance/status", {})
     return None
 
@@ -189,29 +198,31 @@ def _discard(data_dir: Path) -> None:
         shutil.rmtree(scratch)
 
 
-def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member]) -> set[str]:
+def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member], token: str) -> set[str]:
     """Return the peer URLs of the cluster that now expects us."""
     reply = gateway.call("cluster/member/add", {"peerURLs": [me.peer_url], "isLearner": True})
     # etcd will ask any one of them for its new ID. A linearizable read makes each apply the change first.
     for other in others:
-        is_serving(other.client_url)
+        is_serving(other.client_url, token)
     return {entry["peerURLs"][0] for entry in reply["members"]}
 
 
-def _earn_vote(argv: Sequence[str], data_dir: Path, me: Member, others: Sequence[Member]) -> bool:
+def _earn_vote(
+    argv: Sequence[str], workdir: Path, data_dir: Path, me: Member, others: Sequence[Member], token: str
+) -> bool:
     """Catch up as a learner and get promoted. Until both are done, our directory counts as empty."""
     scratch = data_dir / "learner"
-    with _child([*argv, f"--data-dir={scratch}"]) as learner:
+    with _child([*argv, f"--data-dir={scratch}"], workdir) as learner:
         deadline = time.monotonic() + CATCH_UP_SECONDS
         # etcd answers clients only once it has applied the log up to its own arrival.
-        while not (status := _status(me)):
+        while not (status := _status(me, token)):
             # Without a quorum we must step aside, or the others would count on a vote that we do not have.
-            has_quorum = any(is_serving(other.client_url) for other in others)
+            has_quorum = any(is_serving(other.client_url, token) for other in others)
             if not has_quorum or learner.poll() is not None or time.monotonic() > deadline:
                 return False
             time.sleep(POLL_SECONDS)
     for other in others:
-        with suppress(UnavailableError), Gateway(other.client_url) as gateway:
+        with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
             gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
             (scratch / "member").rename(data_dir / "member")
             scratch.rmdir()
@@ -222,8 +233,8 @@ def _earn_vote(argv: Sequence[str], data_dir: Path, me: Member, others: Sequence
 
 
 @contextmanager
-def _child(argv: Sequence[str]) -> Iterator[subprocess.Popen[bytes]]:
-    """Run a process that is killed on leaving the block, or when we are."""
+def _child(argv: Sequence[str], workdir: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Run an etcd that is killed on leaving the block, or when we are."""
     prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 
     def die_with_parent() -> None:
@@ -231,8 +242,12 @@ def _child(argv: Sequence[str]) -> Iterator[subprocess.Popen[bytes]]:
         if os.getppid() != parent:
             os._exit(1)
 
-    with subprocess.Popen(argv, preexec_fn=die_with_parent) as child:
+    with subprocess.Popen(
+        argv, cwd=workdir, env=ETCD_ENVIRONMENT | dict(os.environ), preexec_fn=die_with_parent
+    ) as child:
         try:
             yield child
         finally:
             child.kill()
+            child.wait()
+            (workdir / ETCD_SOCKET).unlink(missing_ok=True)  # or the next etcd would find it in use

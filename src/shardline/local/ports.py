@@ -6,6 +6,8 @@ whoever holds the abstract Unix socket named after it, which the kernel frees wh
 
 import socket
 import time
+from collections.abc import Iterable
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 
@@ -14,6 +16,7 @@ from shardline.errors import UnavailableError
 HOST = "127.0.0.1"
 LOWEST_PORT = 10_000
 PORTS_A_SECOND = 100
+CLOSE_SECONDS = 2.0
 
 
 class Ports:
@@ -44,6 +47,16 @@ class Ports:
     def close(self) -> None:
         while self._claims:
             self._claims.pop().close()
+
+
+def await_closed(ports: Iterable[int]) -> None:
+    """Give whatever listens on them a little time to end."""
+    deadline = time.monotonic() + CLOSE_SECONDS
+    for port in ports:
+        with suppress(OSError):
+            while time.monotonic() < deadline:
+                socket.create_connection((HOST, port), CLOSE_SECONDS).close()
+                time.sleep(0.01)
 
 
 def _candidates() -> range:

@@ -14,7 +14,7 @@ from shardline.errors import CatalogLostError, InvalidInputError, UnavailableErr
 from shardline.files import sync_directory
 from shardline.local.etcd_member import find_etcd, is_serving, member_scheme
 from shardline.local.layout import Layout
-from shardline.local.ports import Ports
+from shardline.local.ports import Ports, await_closed
 from shardline.local.processes import Children, Process
 from shardline.wire import operator
 from shardline.wire.tls import tls_environment
@@ -73,11 +73,15 @@ class LocalStore:
                 *(layout.etcd_processes(etcd_binary) if etcd_binary else ()),
             ]
             self._children = Children(self.dir / "logs", self.env)
+            # A member's gate ends a moment after the member.
+            undo.callback(await_closed, [process.port for process in self.processes if process.role == "etcd"])
             undo.callback(self._children.stop)
             undo.callback(self.cluster_file.unlink, missing_ok=True)
             for process in reversed(self.processes):
                 self._children.start(process)
-            self._children.wait_until(lambda: all(map(is_serving, layout.etcd_endpoints)), "the etcd members")
+            self._children.wait_until(
+                lambda: all(is_serving(url, self._token) for url in layout.etcd_endpoints), "the etcd members"
+            )
             self._children.wait_until(self._is_ready, "a coordinator that sees every node")
             self._describe()
             self._undo = undo.pop_all()

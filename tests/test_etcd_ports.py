@@ -1,0 +1,187 @@
+"""Both ports of our etcd members are closed to all but holders of the operator's token."""
+
+import json
+import os
+import signal
+import socket
+import ssl
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+import pytest
+from etcd_cluster import TOKEN, EtcdCluster, etcd_cluster, patiently, wait_for
+from history.roles import children
+from proxy import Proxy, tap
+
+from shardline.catalog import EtcdCatalog
+from shardline.catalog.gateway import Gateway, encode
+from shardline.errors import UnavailableError
+from shardline.local.etcd_gate import STRANGERS_MAX
+from shardline.local.etcd_member import find_etcd, is_serving
+from shardline.local.etcd_peers import PeerTls
+from shardline.local.etcd_rules import Verdict
+from shardline.local.ports import HOST, Ports
+from shardline.local.processes import Children
+from shardline.wire.tokens import job_token
+
+A, B, C = EVERYONE = ("etcd-0", "etcd-1", "etcd-2")
+OTHER_TOKENS = ["", "mistyped", job_token(TOKEN)]
+KEY = {"key": encode(b"shardline/key")}
+CALLS: dict[str, Any] = {
+    "kv/range": KEY,
+    "kv/put": KEY,
+    "kv/deleterange": KEY,
+    "kv/txn": {"success": [{"request_delete_range": KEY}]},
+    "kv/compaction": {"revision": 2},
+    "watch": {"create_request": KEY},
+    "lease/grant": {"TTL": 60},
+    "maintenance/alarm": {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": 1},
+    "maintenance/status/../../kv/deleterange": KEY,
+    "cluster/member/add": {"peerURLs": ["http://127.0.0.1:1"]},
+    "auth/user/add": {"name": "root", "password": "mine"},
+    **{f"maintenance/{verb}": {} for verb in ("snapshot", "defragment", "hash", "transfer-leadership")},
+    **{f"cluster/member/{verb}": {} for verb in ("list", "remove", "update", "promote")},
+}
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory: pytest.TempPathFactory) -> Iterator[EtcdCluster]:
+    with etcd_cluster(tmp_path_factory.mktemp("etcd"), 1) as cluster:
+        patiently(lambda: cluster.catalog().transact({}, {"key": b"secret"}))
+        yield cluster
+        assert value(cluster.catalog()) == b"secret"
+
+
+def value(catalog: EtcdCatalog) -> bytes | None:
+    entry = patiently(lambda: catalog.get("key"))
+    return entry.value if entry else None
+
+
+def exchange(port: int, request: bytes) -> bytes:
+    """Return all that comes back."""
+    reply = b""
+    with socket.create_connection((HOST, port), 60) as sock, suppress(ConnectionError):
+        sock.sendall(request)
+        while chunk := sock.recv(1 << 16):
+            reply += chunk
+    return reply
+
+
+def assert_peer_port_is_closed(cluster: EtcdCluster, name: str) -> None:
+    port = cluster.ports[f"{name}-peer"]
+
+    def answers(connection: HTTPConnection) -> bool:
+        with closing(connection), suppress(OSError, HTTPException):
+            connection.request("GET", "/members")
+            return connection.getresponse().status == 200
+        return False
+
+    def answers_to(token: str) -> bool:
+        context = PeerTls(token, [f"https://{HOST}:{port}"]).client if token else ssl.create_default_context()
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE  # so that only the member can refuse
+        return answers(HTTPSConnection(HOST, port, timeout=60, context=context))
+
+    wait_for(lambda: answers_to(TOKEN))
+    assert not any(map(answers_to, OTHER_TOKENS))
+    assert not answers(HTTPConnection(HOST, port, timeout=60))
+
+
+@pytest.mark.parametrize("token", OTHER_TOKENS, ids=["none", "wrong", "job"])
+def test_no_call_is_open_to_another_token(shared: EtcdCluster, token: str) -> None:
+    for method, request in CALLS.items():
+        with Gateway(shared.urls[A], token, 60) as gateway, pytest.raises(UnavailableError, match="operator's token"):
+            gateway.call(method, request)
+
+
+@pytest.mark.parametrize("probe", ["GET /health", "GET /version", "GET /metrics", "POST /v3/maintenance/status"])
+def test_probes_need_no_token_and_open_nothing(shared: EtcdCluster, probe: str) -> None:
+    with closing(HTTPConnection(HOST, shared.ports[A], timeout=60)) as connection:
+        verb, path = probe.split()
+        connection.request(verb, path, b"{}" if verb == "POST" else None)
+        response = connection.getresponse()
+        assert response.status == 200
+        assert any(map(response.read().__contains__, [b'"health"', b'"etcdserver"', b"etcd_server_", b'"leader"']))
+        connection.request("POST", "/v3/kv/range", json.dumps(KEY))
+        assert connection.getresponse().status == 401
+
+
+def test_grpc_junk_and_idle_strangers_get_nowhere(shared: EtcdCluster) -> None:
+    port, lengthy = shared.ports[A], b"POST /v3/maintenance/status HTTP/1.1\r\nContent-Length: %s\r\n\r\n"
+    assert exchange(port, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").startswith(b"HTTP/1.1 401")
+    for junk in (
+        bytes(1 << 20),
+        lengthy % b"-1",
+        lengthy % b"\xff",
+        b"GET / HTTP/1.1\r\n" + b"a: b\r\n" * 999 + b"\r\n",
+    ):
+        assert exchange(port, junk) == b""
+    with ExitStack() as stack:
+        idle = [stack.enter_context(socket.create_connection((HOST, port), 20)) for _ in range(STRANGERS_MAX + 1)]
+        assert idle[0].recv(1) == b""
+        assert value(shared.catalog()) == b"secret"
+    assert "Traceback" not in shared.log(A)
+
+
+def test_what_is_overheard_opens_nothing(shared: EtcdCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    seen = tap(monkeypatch)
+    with closing(Proxy(shared.ports[A])) as proxy:
+        assert value(EtcdCatalog([f"http://{proxy.address}"], TOKEN)) == b"secret"
+    heard = b"".join(seen)
+    assert exchange(shared.ports[A], heard[heard.rindex(b"POST") :]).startswith(b"HTTP/1.1 401")
+    assert TOKEN not in heard.decode() + shared.log(A) + Path(f"/proc/{shared.members[A].pid}/cmdline").read_text()
+    assert Path(f"/proc/{shared.members[A].pid}/cwd").stat().st_mode & 0o777 == 0o700
+
+
+def test_the_peer_port_is_closed_while_a_member_runs_and_while_it_waits(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 3) as cluster:
+        assert_peer_port_is_closed(cluster, A)
+        cluster.kill(*EVERYONE)
+        cluster.start(A)
+        assert_peer_port_is_closed(cluster, A)
+
+
+def test_the_token_is_changed_by_starting_all_with_the_new_one(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 3) as cluster, ExitStack() as stack:
+        patiently(lambda: cluster.catalog().transact({}, {"key": b"kept"}))
+        renewed = Children(tmp_path / "renewed", {"SHARDLINE_TOKEN": "new"})
+        stack.callback(renewed.stop)
+        cluster.kill(A)
+        renewed.start(cluster.members[A])
+        wait_for(lambda: Verdict.AWAIT_SILENT.value in (tmp_path / "renewed" / f"{A}.log").read_text())
+
+        cluster.kill(B, C)
+        for name in (B, C):
+            renewed.start(cluster.members[name])
+        wait_for(lambda: all(is_serving(url, "new") for url in cluster.urls.values()))
+        assert value(EtcdCatalog([cluster.urls[A]], "new")) == b"kept"
+        assert not any(is_serving(url, TOKEN) for url in cluster.urls.values())
+
+
+def test_a_member_and_its_gate_end_together(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 1) as cluster:
+        folder = Path(f"/proc/{cluster.members[A].pid}/cwd").readlink()
+        cluster.kill(A)
+        wait_for(lambda: not folder.exists())
+
+        cluster.start(A)
+        cluster.await_serving(A)
+        (gate,) = children(cluster.members[A].pid)
+        os.kill(gate, signal.SIGKILL)
+        wait_for(lambda: A in cluster.children.reap())
+
+
+def test_an_etcd_with_no_gate_serves_as_a_catalog(tmp_path: Path) -> None:
+    with closing(Ports()) as ports:
+        url, peer_url = (f"http://{HOST}:{ports.claim_any()}" for _ in range(2))
+        options = [f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--listen-peer-urls={peer_url}"]
+        with subprocess.Popen([find_etcd(), *options], cwd=tmp_path) as etcd:
+            try:
+                catalog = EtcdCatalog([url], TOKEN)
+                patiently(lambda: catalog.transact({}, {"key": b"open"}))
+                assert value(catalog) == b"open"
+            finally:
+                etcd.kill()
