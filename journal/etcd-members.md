@@ -53,7 +53,8 @@ running the command until the member answers a linearizable read; five trials ea
 
 A first start of three took 0.9 to 2.8 s. In the same run a catalog transaction took 5.2 ms at the median and a read
 3.8 ms (SQLite: 0.6 ms and under 0.1 ms). That includes a new connection and a version check for every call, which
-finds a dead or paused member before a write is sent to it.
+finds a dead or paused member before a write is sent to it. These times are from before the members' ports were
+[closed](security.md#etcds-ports).
 
 ## Limits
 
@@ -65,6 +66,5 @@ finds a dead or paused member before a write is sent to it.
 - After a loss of quorum, the second member to start does vote before it has caught up. The freshest log is then in
   every majority, so that vote cannot elect a leader that lacks a committed write.
 - Every restart beside a live majority copies the whole catalog and changes the member's ID.
-- The member list is fixed, the URLs are plain `http://IP:PORT`, and etcd's ports do not check the store's token:
-  keep them on a private network.
+- The member list is fixed.
 - Run only with one and three members, on one machine, on 3.4.23.

@@ -53,3 +53,28 @@ process encrypts on one core, however many it has. Kernel TLS might lift that, a
 
 Handshakes are dear. 3,072 clients at once, with both ends in one process, all got through, in 0.9 CPU seconds plain and 17 with TLS. A client gives a coordinator 3 s and then tries
 again, so with TLS a launch of thousands of hosts may be slow to join. That has not been run.
+
+## etcd's ports
+
+Without TLS, the members that we start took any call from anybody, on both ports. Probes had to go on working over plain HTTP, with nothing more for an operator to set up.
+
+| Option for the client port | What came of it |
+|---|---|
+| etcd's users and roles, with JWTs that clients sign with a key derived from the token | The first choice, and tried on 3.4.23. Our own JWT was accepted, and a stranger's put and defragmentation were refused. But a stranger could still compact, grant leases, list members and **raise a NOSPACE alarm, after which root's puts failed**. |
+| Mutual TLS derived from the token | Not built: plain probes would get no version and no status. |
+| **A gate on the port, and etcd on a private Unix socket** | Chosen. It lists what strangers may ask, and asks etcd in its own words, so nothing rests on which calls a release guards. There is no moment at founding when the port is open, and nothing stored depends on the token. |
+
+The catalog already asked for `/version` before each call. That reply now carries the connection's challenge, so the proof costs no round trip, cannot be replayed and needs no clock.
+The peer port has mutual TLS, by one Ed25519 certificate that every member derives from the token. It does so also when there are certificates of the operator's, since jobs may hold some of those.
+
+The gate is a forked child, so that the member's pid is still etcd's. The socket is not in the data directory, because copying a directory with `shutil.copytree` fails on one.
+A wrong guess: that etcd removes a stale socket. Every rejoin failed on the one that the killed learner had left.
+
+Five runs each, taking turns, at a load average of 90 to 100; the calls are medians of 100:
+
+| | Start of a store with three members, s | Read, ms | Transaction of 1 KiB, ms |
+|---|---|---|---|
+| Open | 2.6 (2.0 to 3.4) | 3.3 (2.4 to 4.6) | 4.4 (3.6 to 6.3) |
+| Closed | 2.8 (2.0 to 3.7) | 4.8 (3.2 to 7.4) | 7.3 (4.5 to 8.8) |
+
+Each gate takes 37 MB. Only etcd 3.4.23 was run behind one. If a gate is killed with SIGKILL, its temporary folder stays, with a dead socket in it.
