@@ -5,6 +5,7 @@ import os
 import secrets
 import shutil
 import signal
+import socket
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -21,6 +22,7 @@ from shardline.local.processes import Process
 from shardline.wire import operator
 from shardline.wire.coordinator_api import CheckpointInfo
 from shardline.wire.local import agent_pid, stop_agent
+from shardline.wire.operator_api import Status
 
 
 class Closable(Protocol):
@@ -33,6 +35,7 @@ State = dict[Any, Any]
 
 PATIENCE = 120.0
 """Bounds waits that should be short, so that a hang fails on a machine of any speed and nothing else does."""
+COMMITTED = Outcome("committed")
 
 
 def eventually(condition: Callable[[], object], seconds: float = PATIENCE) -> None:
@@ -95,7 +98,7 @@ class Job:
         return self.save(step, lambda rank: {"w": split(saved, rank, self.size)})
 
     def commit(self, step: int, whole: NDArray[Any] | None = None) -> None:
-        assert self.save_tensor(step, whole) == Outcome("committed")
+        assert self.save_tensor(step, whole) == COMMITTED
 
     def restore_tensor(self, like: NDArray[Any], step: int | None = None) -> tuple[int | None, NDArray[Any]]:
         """Restore by columns what `save_tensor` saved by rows."""
@@ -119,7 +122,7 @@ class Cluster:
         self._warm = warm
         self.local = LocalStore(folder, **options)
         self._folder = folder
-        self._hosts: set[str] = set()
+        self._hosts = {socket.gethostname()}
         self._cleanup = contextlib.ExitStack()
 
     def __enter__(self) -> Self:
@@ -136,7 +139,7 @@ class Cluster:
         self._cleanup.close()
 
     def host(self, name: str) -> str:
-        """Every host's name goes through here, so that no agent is left behind."""
+        """Every made-up host's name goes through here, so that no agent is left behind."""
         self._hosts.add(name)
         return name
 
@@ -161,6 +164,12 @@ class Cluster:
         assert found == step
         assert np.array_equal(restored, expected)
 
+    def status(self) -> Status:
+        return operator.status(self.store, self.token, PATIENCE)
+
+    def bytes_out_of_nodes(self) -> int:
+        return sum(node.bytes_out for node in self.status().nodes)
+
     def listing(self, run: str) -> list[CheckpointInfo]:
         return [each for each in operator.checkpoints(self.store, self.token, PATIENCE) if each.run == run]
 
@@ -175,7 +184,7 @@ class Cluster:
         return [each for each in self.local.processes if each.role == role]
 
     def leader_and_standby(self) -> tuple[str, str]:
-        address = operator.status(self.store, self.token, PATIENCE).leader
+        address = self.status().leader
         leader, standby = sorted(self.processes("coordinator"), key=lambda each: not address.endswith(f":{each.port}"))
         return leader.name, standby.name
 
@@ -186,7 +195,13 @@ class Cluster:
         self.local.start(name)
 
     def until_nodes_are_up(self) -> None:
-        eventually(lambda: all(node.up for node in operator.status(self.store, self.token, PATIENCE).nodes))
+        eventually(lambda: all(node.up for node in self.status().nodes))
+
+    def until_full_width(self, run: str) -> None:
+        eventually(lambda: {each.tolerates for each in self.listing(run)} == {2})
+
+    def log(self, name: str) -> str:
+        return (self.local.dir / "logs" / f"{name}.log").read_text()
 
     def folder(self, name: str) -> Path:
         return Path(self.local.process(name).dir)

@@ -10,9 +10,7 @@ import time
 from collections.abc import Iterator, Sequence
 
 import pytest
-from harness import PATIENCE, Cluster, eventually
-
-from shardline.wire import operator
+from harness import Cluster, eventually
 
 PUT, GET, TRANSACTION = b"PutFragment", b"GetRecords", b"kv/txn"
 FIRST_COMMIT = b"committed"
@@ -145,7 +143,7 @@ def before_nodes(cluster: Cluster) -> list[Proxy]:
         cluster.restart(node.name)
 
     def addresses() -> list[str]:
-        return [node.address for node in operator.status(cluster.store, cluster.token, PATIENCE).nodes if node.up]
+        return [node.address for node in cluster.status().nodes if node.up]
 
     eventually(lambda: addresses() == [proxy.address for proxy in proxies])
     return proxies

@@ -29,7 +29,7 @@ BENCH = (sys.executable, "-m", "shardline", "bench", "--size", "8MiB", "--worker
 BOX = Piece("tensor", item_bytes=2, global_shape=(900, 400), offset=(100, 50), shape=(700, 300))
 
 
-@settings(max_examples=25, deadline=None)
+@settings(max_examples=25)
 @given(
     st.builds(Workload, st.sampled_from(Model), size=st.integers(1, 2**20), writers=st.integers(1, 20)),
     st.builds(Layout, st.integers(1, 20), weights_only=st.booleans(), transposed=st.booleans()),
@@ -107,7 +107,6 @@ def test_a_box_made_alone_is_a_slice_of_the_random_whole(item_bytes: int) -> Non
 
 
 @given(st.integers(0, BOX.nbytes - 1), st.integers(0, 7))
-@settings(deadline=None)
 def test_the_checker_finds_one_wrong_bit(byte: int, bit: int) -> None:
     array = filled(BOX)
     assert content.first_wrong(array, BOX, 0, 1) is None

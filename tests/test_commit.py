@@ -3,13 +3,11 @@
 from pathlib import Path
 
 import pytest
-from harness import Cluster, eventually, outcome_of, tensor_of
+from harness import COMMITTED, Cluster, eventually, outcome_of, tensor_of
 from proxy import FIRST_COMMIT, PUT, TRANSACTION, Proxy, before_etcd, before_nodes, holding
 
 from shardline import Outcome
 from shardline.wire.local import stop_agent
-
-COMMITTED = Outcome("committed")
 
 
 def save_and_empty(cluster: Cluster, nodes: list[Proxy], emptied: list[str]) -> Outcome:

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from commands import argv
+from commands import serving
 from harness import PATIENCE, Cluster, eventually
 
 from shardline.wire.local import agent_pid
@@ -18,31 +18,25 @@ FIRST_JOB = Path(__file__).parents[1] / "examples" / "first_job.py"
 def test_an_agent_that_stays_serves_one_job_after_another(healthy: Cluster) -> None:
     host, env = os.uname().nodename, os.environ | {"SHARDLINE_STORE": healthy.store}
     healthy.stop_agents()
-    with subprocess.Popen(argv(healthy, "agent", "--stay", "--idle-seconds", 0)) as service:
-        try:
-            eventually(lambda: agent_pid(healthy.store, host) == service.pid)
-            for step in (0, 1):
-                job = [sys.executable, str(FIRST_JOB), "0", "1", f"launch-{step}"]
-                printed = subprocess.check_output(job, env=env, text=True, timeout=PATIENCE)
-                assert printed.startswith(f"Began at step {step}. Step {step + 1}: committed.")
-                assert healthy.agent(host) == service.pid
-        finally:
-            service.kill()
+    with serving(healthy, "agent", "--stay", "--idle-seconds", 0) as service:
+        eventually(lambda: agent_pid(healthy.store, host) == service.pid)
+        for step in (0, 1):
+            job = [sys.executable, str(FIRST_JOB), "0", "1", f"launch-{step}"]
+            printed = subprocess.check_output(job, env=env, text=True, timeout=PATIENCE)
+            assert printed.startswith(f"Began at step {step}. Step {step + 1}: committed.")
+            assert healthy.agent(host) == service.pid
 
 
 @contextlib.contextmanager
 def stray_node(cluster: Cluster, log: Path, *options: str, **env: str) -> Iterator[None]:
-    command = argv(cluster, "node", "--dir", log.with_suffix(""), "--listen", "127.0.0.1:0", *options)
-    with log.open("w") as file, subprocess.Popen(command, stderr=file, env=os.environ | env) as node:
-        try:
-            yield
-        finally:
-            node.kill()
+    words = "node", "--dir", log.with_suffix(""), "--listen", "127.0.0.1:0", *options
+    with log.open("w") as file, serving(cluster, *words, stderr=file, env=os.environ | env):
+        yield
 
 
 def test_the_logs_say_why_a_new_node_does_not_join(cluster: Cluster, tmp_path: Path) -> None:
-    log, leaders_log = tmp_path / "stray.log", cluster.local.dir / "logs" / "coordinator-0.log"
+    log = tmp_path / "stray.log"
     with stray_node(cluster, log, SHARDLINE_TOKEN="mistyped"):
         eventually(lambda: "has another token" in log.read_text())
     with stray_node(cluster, log, "--name", "walled-in", "--advertise", "127.0.0.1:1"):
-        eventually(lambda: "walled-in is down: 127.0.0.1:1" in leaders_log.read_text())
+        eventually(lambda: "walled-in is down: 127.0.0.1:1" in cluster.log("coordinator-0"))

@@ -8,18 +8,16 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from harness import PATIENCE, Cluster, eventually, in_background, outcome_of, tensor_of
+from harness import COMMITTED, PATIENCE, Cluster, eventually, in_background, outcome_of, tensor_of
 from proxy import GET, PUT, TRANSACTION, before_etcd, before_nodes, holding
 
-from shardline import InvalidInputError, Outcome, UnavailableError
+from shardline import InvalidInputError, UnavailableError
 from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election import campaign
 from shardline.coordinator.reign import Reign, Settings
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import LaunchId, Tell
 from shardline.wire.operator_api import GetStatus
-
-COMMITTED = Outcome("committed")
 
 killed_or_paused = pytest.mark.parametrize("fate", ["killed", "paused"])
 
@@ -42,7 +40,7 @@ def lost(cluster: Cluster, name: str, fate: str) -> Iterator[None]:
 
 
 def has_stepped_down(cluster: Cluster, name: str) -> bool:
-    return "No longer leading" in (cluster.local.dir / "logs" / f"{name}.log").read_text()
+    return "No longer leading" in cluster.log(name)
 
 
 @killed_or_paused

@@ -367,7 +367,7 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         ask()
         save_badly()
         send("coordinator", encode(hostile_tell("sound", pack_layout(LAYOUT))))
-        eventually(lambda: "'sound' aborted step 1: Storage" in (tmp_path / "logs/coordinator-0.log").read_text())
+        eventually(lambda: "'sound' aborted step 1: Storage" in cluster.log("coordinator-0"))
         cluster.assert_restores("victim", 1)
 
 

@@ -99,7 +99,7 @@ def test_restores_decode_around_dead_nodes(cluster: Cluster, lost: list[str]) ->
     whole = tensor_of(1, (4096, 5000))
     with cluster.launch("run", 4) as job:
         job.commit(1, whole)
-    eventually(lambda: cluster.listing("run")[0].tolerates == 2)
+    cluster.until_full_width("run")
     for name in lost:
         cluster.local.kill(name)
     cluster.assert_restores("run", 1, whole)

@@ -9,7 +9,7 @@ import sys
 import urllib.request
 from pathlib import Path
 
-from commands import argv
+from commands import serving
 from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 from prometheus_client.parser import text_string_to_metric_families
 from proxy import PUT, before_nodes, holding
@@ -75,14 +75,11 @@ def test_metrics_follow_saves_and_losses_and_include_all_that_the_alerts_use(clu
 def test_an_agent_serves_metrics_and_logs_json(cluster: Cluster, tmp_path: Path) -> None:
     port, log = cluster.closing(Ports()).claim_any(), tmp_path / "agent.log"
     words = "agent", "--host", cluster.host("host-0"), "--metrics", f"127.0.0.1:{port}", "--log-format", "json"
-    with log.open("w") as file, subprocess.Popen(argv(cluster, *words), stderr=file) as agent:
-        try:
-            eventually(lambda: f":{port:04X} " in Path("/proc/net/tcp").read_text())
-            with cluster.launch("run", 2, hosts=1) as job:
-                job.commit(5)
-                assert scrape(port)["agent_workers"] == 2
-        finally:
-            agent.kill()
+    with log.open("w") as file, serving(cluster, *words, stderr=file):
+        eventually(lambda: f":{port:04X} " in Path("/proc/net/tcp").read_text())
+        with cluster.launch("run", 2, hosts=1) as job:
+            job.commit(5)
+            assert scrape(port)["agent_workers"] == 2
     lines = [json.loads(line) for line in log.read_text().splitlines()]
     assert any(line["level"] == "INFO" and "Step 5 of 'run': committed" in line["message"] for line in lines)
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import pytest
 from commands import shardline
-from harness import PATIENCE, Cluster, State, eventually, split
+from harness import PATIENCE, Cluster, State, split
 from msgspec.msgpack import decode
 from specimen import COLUMNS, COPIES, ROWS, RUN, STEP, VALUES
 
@@ -63,7 +63,7 @@ def test_it_restores_with_nodes_missing_and_is_repaired_to_the_same_bytes(folder
         assert_restores(cluster)
         cluster.local.start("node-3")
         cluster.restart("node-0", emptied=True)
-        eventually(lambda: cluster.listing(RUN)[0].tolerates == 2)
+        cluster.until_full_width(RUN)
         assert before.items() <= {path.name: path.read_bytes() for path in cluster.fragments(RUN)}.items()
 
 

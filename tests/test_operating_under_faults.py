@@ -187,7 +187,7 @@ def replace_node(cluster: Cluster, clients: Clients, old: str, victims: list[str
         inflict(cluster, fault, draw.choice([old, *victims]), is_drained)
     draining.result()
     cluster.local.kill(standby := cluster.leader_and_standby()[1])  # a new leader would wait for the victims
-    operator.status(cluster.store, cluster.token, PATIENCE)
+    cluster.status()
     for name in (old, *victims):
         cluster.local.kill(name)
     clients.audit(steps)

@@ -8,13 +8,23 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from harness import PATIENCE, Cluster, Job, eventually, in_background, on_every_rank, outcome_of, split, tensor_of
+from harness import (
+    COMMITTED,
+    PATIENCE,
+    Cluster,
+    Job,
+    eventually,
+    in_background,
+    on_every_rank,
+    outcome_of,
+    split,
+    tensor_of,
+)
 from proxy import GET, PUT, before_nodes, holding
 from trainer import Trainer
 
-from shardline import LaunchError, Outcome, PinExpiredError, UnavailableError
+from shardline import LaunchError, PinExpiredError, UnavailableError
 
-COMMITTED = Outcome("committed")
 LARGER_THAN_THE_WINDOW = (4096, 5000)
 
 

@@ -1,11 +1,10 @@
 """A catalog that is lost or rolled back answers nothing and deletes nothing until it is recovered."""
 
 import shutil
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
+from commands import shardline
 from harness import PATIENCE, Cluster, eventually
 
 from shardline import CatalogLostError, UnavailableError
@@ -33,11 +32,6 @@ def replace_catalog(cluster: Cluster, copy: Path | None) -> None:
         cluster.local.start(name)
 
 
-def recover(cluster: Cluster, *options: str) -> subprocess.CompletedProcess[str]:
-    command = [sys.executable, "-m", "shardline", "recover", "--store", cluster.store, *options]
-    return subprocess.run(command, capture_output=True, text=True)
-
-
 def assert_stopped(cluster: Cluster) -> None:
     with pytest.raises(CatalogLostError, match="shardline recover"):
         cluster.listing("run")
@@ -62,7 +56,7 @@ def test_recovery_finds_every_commit_that_was_not_retired(tmp_path: Path, etcd: 
             replace_catalog(cluster, tmp_path / "copy" if fault == "rolled back" else None)
             assert_stopped(cluster)
             assert set(cluster.fragments("run")) >= stored
-            assert "other, run" in recover(cluster, "--timeout", str(PATIENCE)).stdout
+            assert "other, run" in shardline(cluster, "recover", "--timeout", PATIENCE)
 
             assert (cluster.steps("run"), cluster.steps("other")) == ([3, 4], [7])
             cluster.assert_restores("run", 3, named=True)
@@ -78,7 +72,7 @@ def test_a_rollback_does_not_unfence_an_old_launch(cluster: Cluster, tmp_path: P
         cluster.launch("run", 1).close()
         replace_catalog(cluster, tmp_path / "copy")
         assert_stopped(cluster)
-        assert recover(cluster).returncode == 0
+        shardline(cluster, "recover")
         assert old.save_tensor(2).status == "failed"
 
 
@@ -99,24 +93,24 @@ def test_a_commit_that_only_two_nodes_witnessed_is_not_forgotten(cluster: Cluste
 
     with pytest.raises(UnavailableError):  # five nodes agree with the catalog, but one of them knows nothing
         operator.checkpoints(cluster.store, cluster.token, timeout=8)
-    assert "no word from node-0" in recover(cluster, "--timeout", "12").stderr
+    assert "no word from node-0" in shardline(cluster, "recover", "--timeout", 12, exits=3)
 
     cluster.local.start("node-0")
     assert_stopped(cluster)
-    assert recover(cluster).returncode == 0
+    shardline(cluster, "recover")
     cluster.assert_restores("run", 2)
 
 
 def test_force_gives_up_on_nodes_that_are_gone_for_good(cluster: Cluster) -> None:
     with cluster.launch("run", 1) as job:
         job.commit(1)
-    eventually(lambda: cluster.listing("run")[0].tolerates == 2)
+    cluster.until_full_width("run")
     for name in ("node-0", "node-1", "coordinator-0"):
         cluster.local.kill(name)
     cluster.local.start("coordinator-0")
-    assert recover(cluster, "--force").returncode == 0
+    shardline(cluster, "recover", "--force")
     cluster.assert_restores("run", 1)
 
 
 def test_recovering_a_healthy_store_changes_nothing(healthy: Cluster) -> None:
-    assert recover(healthy).stdout == "Serving.\n"
+    assert shardline(healthy, "recover") == "Serving.\n"

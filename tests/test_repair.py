@@ -51,10 +51,7 @@ def test_a_rotten_spare_is_rewritten_too(cluster: Cluster) -> None:
 def test_every_disk_can_be_emptied_in_turn(cluster: Cluster) -> None:
     save_whole(cluster)
     for number in range(6):
-        node = f"node-{number}"
-        cluster.local.kill(node)
-        shutil.rmtree(cluster.folder(node))
-        cluster.local.start(node)
+        cluster.restart(f"node-{number}", emptied=True)
         eventually(lambda: len(cluster.fragments("run")) == 18 and tolerates(cluster) == [2])
     assert_needs_no_more_than(cluster, "node-0", "node-1")
 

@@ -1,23 +1,22 @@
 """Saves and restores through a running store."""
 
-import json
 import os
 import random
 import secrets
 import subprocess
 import sys
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pytest
+from commands import shardline, shardline_json
 from harness import PATIENCE, Cluster, State, eventually, split, tensor_of
 from hypothesis import given, settings
 from layouts import Case, cases
 
 from shardline import Checkpointer, InvalidInputError, Outcome, PerRank, Shard
+from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import MIB
-from shardline.wire import operator
 
 
 @settings(max_examples=60)
@@ -73,7 +72,7 @@ def test_stored_bytes_do_not_grow_with_replicas(healthy: Cluster, replicas: int)
     with healthy.launch(run, 16, hosts=4) as job:
         assert job.save(1, state_of) == Outcome("committed")
     unique = large.nbytes + bare.nbytes + tied.nbytes + small.nbytes
-    eventually(lambda: healthy.listing(run)[0].tolerates == 2)
+    healthy.until_full_width(run)
     assert 1.5 * unique < sum(path.stat().st_size for path in healthy.fragments(run)) <= 1.6 * unique
 
     expected: State = {"large": large, "small": small, "bare": bare, "tied": tied}
@@ -134,17 +133,14 @@ def test_the_layout_may_change_between_saves(healthy: Cluster) -> None:
 
 
 def test_a_subset_reads_little_more_than_itself(cluster: Cluster) -> None:
-    def bytes_out() -> int:
-        return sum(node.bytes_out for node in operator.status(cluster.store, cluster.token, PATIENCE).nodes)
-
     tensors = {f"t{n}": tensor_of(n, (2048, 1024)) for n in range(6)}
     with cluster.launch("subset", 1) as job:
         job.save(1, lambda _: tensors)
         wanted = np.zeros_like(tensors["t3"])
         job.ranks[0].restore({"t3": wanted})
     assert np.array_equal(wanted, tensors["t3"])
-    eventually(lambda: bytes_out() >= wanted.nbytes)
-    assert bytes_out() <= 2 * wanted.nbytes
+    eventually(lambda: cluster.bytes_out_of_nodes() >= wanted.nbytes)
+    assert cluster.bytes_out_of_nodes() <= 2 * wanted.nbytes
 
 
 def test_an_agent_holds_a_window_and_not_the_checkpoint(cluster: Cluster) -> None:
@@ -154,25 +150,22 @@ def test_an_agent_holds_a_window_and_not_the_checkpoint(cluster: Cluster) -> Non
     whole[...] = 0
     with cluster.launch("window", 1, site="reader", read_only=True) as job:
         job.ranks[0].restore({"w": whole})
-    peak = Path(f"/proc/{cluster.agent('reader-0')}/status").read_text().split("VmHWM:")[1].split()[0]
     assert whole[-1, -1] == whole.size - 1
-    assert int(peak) * 1024 < 256 * MIB
+    assert peak_memory_bytes(cluster.agent("reader-0")) < 256 * MIB
 
 
 def test_ls_lists_what_is_committed(healthy: Cluster) -> None:
     with healthy.launch("listed", 2) as job:
         job.commit(10)
-    eventually(lambda: healthy.listing("listed")[0].tolerates == 2)
-    command = [sys.executable, "-m", "shardline", "ls", "--store", healthy.store]
-    listed: list[dict[str, Any]] = json.loads(subprocess.check_output([*command, "--json"]))
+    healthy.until_full_width("listed")
+    listed = shardline_json(healthy, "ls")
     expected = {"run": "listed", "step": 10, "bytes": tensor_of(10).nbytes, "world_size": 2, "tolerates": 2}
     assert [each for each in listed if each["run"] == "listed"] == [expected]
-    assert b"listed" in subprocess.check_output(command)
+    assert "listed" in shardline(healthy, "ls")
 
 
 def test_the_example_in_the_readme_runs(healthy: Cluster) -> None:
     example = (Path(__file__).parents[1] / "README.md").read_text().split("```python\n")[1].split("```")[0]
-    healthy.host(os.uname().nodename)
     for launch, printed in [("first", "None"), ("second", "1000")]:
         job = {"STORE": healthy.store, "RANK": "0", "WORLD_SIZE": "1", "LAUNCH": launch}
         assert printed in subprocess.check_output([sys.executable, "-c", example], env=os.environ | job, text=True)

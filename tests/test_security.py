@@ -113,10 +113,9 @@ def test_the_job_token_is_enough_to_train_and_no_more(healthy: Cluster, monkeypa
         job.commit(1)
     healthy.assert_restores(run, 1)
     assert run in shardline(healthy, "ls", "--json")
-    refused = subprocess.run(
-        [sys.executable, "-m", "shardline", "recover", "--store", healthy.store], stderr=subprocess.PIPE
-    )
-    assert refused.returncode and b"operator's token" in refused.stderr
+    assert "int32" in shardline(healthy, "show", run)
+    for words in (["status"], ["verify", run], ["rm", run, "1"], ["keep", run, "1"], ["drain", "node-0"], ["recover"]):
+        assert "operator's token" in shardline(healthy, *words, exits=4)
 
 
 @pytest.mark.parametrize("role", ["node", "coordinator"])

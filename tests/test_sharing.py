@@ -17,9 +17,7 @@ from shardline import Checkpointer, Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SEGMENT_BYTES
 from shardline.plan.sharing import NO_LOT, STRIPS_FRACTION_MAX, Wants, plan_trips, share_out, wants_of
-from shardline.wire import operator
 from shardline.wire.local import agent_pid, agent_traffic
-from shardline.wire.operator_api import NodeInfo
 
 WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
 HOSTS = 8
@@ -95,13 +93,9 @@ def columns(rank: int, size: int) -> Shard:
 
 
 def bytes_out_of_nodes(cluster: Cluster) -> int:
-    eventually(lambda: sum(node.bytes_out for node in status_of(cluster)) >= WHOLE.nbytes)
+    eventually(lambda: cluster.bytes_out_of_nodes() >= WHOLE.nbytes)
     time.sleep(2)  # the counters come with the next surveys
-    return sum(node.bytes_out for node in status_of(cluster))
-
-
-def status_of(cluster: Cluster) -> list[NodeInfo]:
-    return operator.status(cluster.store, cluster.token, PATIENCE).nodes
+    return cluster.bytes_out_of_nodes()
 
 
 def restore_and_check(job: Job, layout: Callable[[int, int], Shard], readers: int) -> None:

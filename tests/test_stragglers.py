@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import PATIENCE, Cluster, eventually, in_background, outcome_of, tensor_of
+from harness import COMMITTED, PATIENCE, Cluster, eventually, in_background, outcome_of, tensor_of
 from proxy import GET, PUT, Proxy, before_nodes, holding
 from trainer import Trainer
 
@@ -18,7 +18,6 @@ from shardline.wire.agent_api import Fill
 from shardline.wire.local import stop_agent
 from shardline.worker.filling import Filling
 
-COMMITTED = Outcome("committed")
 LARGE = (4096, 5000)
 """Three segments, and more than a restore's window."""
 
@@ -61,7 +60,7 @@ def test_a_restore_decodes_around_ailing_nodes(cluster: Cluster, ailment: str, c
     nodes, whole = before_nodes(cluster), tensor_of(1, LARGE)
     with cluster.launch("run", 2) as job:
         job.commit(1, whole)
-    eventually(lambda: cluster.listing("run")[0].tolerates == 2)
+    cluster.until_full_width("run")
     # A crawling node would need 10 s for each extent, which the readers would take for no progress.
     with cluster.launch("run", 2, read_only=True, timeout=9) as readers, holding(nodes, GET) as gets:
         restoring = in_background(lambda: readers.restore_tensor(whole))

@@ -24,7 +24,6 @@ from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
 from shardline import InvalidInputError, Outcome, ShardlineError
 from shardline.torch import Checkpointer, PerRank, StorageReader, StorageWriter
-from shardline.wire import operator
 
 WHOLES = {
     "even": random_tensor(1, (24, 12)),
@@ -225,8 +224,4 @@ def test_with_broadcast_each_byte_is_read_once_and_all_ranks_fail_together(clust
         cluster.host(f"alone-{rank}")
     on_ranks(cluster, 4, restore_by_broadcast, "run")
     (size,) = [each.bytes for each in cluster.listing("run")]
-    assert (
-        size
-        <= sum(node.bytes_out for node in operator.status(cluster.store, cluster.token, PATIENCE).nodes)
-        < 1.2 * size
-    )
+    assert size <= cluster.bytes_out_of_nodes() < 1.2 * size

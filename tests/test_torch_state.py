@@ -80,7 +80,7 @@ def test_tensors_of_any_type_and_strides(ckpt: Checkpointer, home: Any) -> None:
 
 @settings(max_examples=15)
 @given(cases(ranks_max=4))
-def test_any_layout_on_devices_restores_any_other(shared_cluster: Cluster, case: Case) -> None:
+def test_any_layout_on_devices_restores_any_other(healthy: Cluster, case: Case) -> None:
     """Even ranks save from a device and odd ones from the host, so copies also pass only if both are sampled alike."""
 
     def on_device(shard: Shard) -> Shard:
@@ -96,14 +96,11 @@ def test_any_layout_on_devices_restores_any_other(shared_cluster: Cluster, case:
         return {name: [on_device(each) if is_forwards(each) else each for each in state[name]] for name in state}
 
     run = secrets.token_hex(8)
-    with pytest.MonkeyPatch.context() as patch:
-        for name, value in shared_cluster.env.items():
-            patch.setenv(name, value)
-        with shared_cluster.launch(run, len(case.writers)) as job:
-            outcome = job.save(1, lambda rank: case.writers[rank] if rank % 2 else moved(case.writers[rank]))
-        assert outcome == Outcome("committed")
-        with shared_cluster.launch(run, len(case.readers), read_only=True) as job:
-            job.each(lambda reader: reader.restore(moved(case.readers[reader.rank])))
+    with healthy.launch(run, len(case.writers)) as job:
+        outcome = job.save(1, lambda rank: case.writers[rank] if rank % 2 else moved(case.writers[rank]))
+    assert outcome == Outcome("committed")
+    with healthy.launch(run, len(case.readers), read_only=True) as job:
+        job.each(lambda reader: reader.restore(moved(case.readers[reader.rank])))
     case.assert_readers_are_filled()
 
 

@@ -21,7 +21,6 @@ RECORDED = ROOT / "tests" / "recorded_training.py"
 
 @contextlib.contextmanager
 def torchrun(cluster: Cluster, ranks: int, *words: object, rendezvous: str = "--standalone") -> Iterator[Any]:
-    cluster.host(os.uname().nodename)
     options = [*rendezvous.split(), "--local-addr=127.0.0.1", f"--nproc-per-node={ranks}"]
     env = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1", "STORE": cluster.store}
     if "--max-restarts" in rendezvous:  # or gloo can read the dead workers' addresses, in `init_process_group`

@@ -1,6 +1,7 @@
 """The operator's verbs, on a running store."""
 
 import contextlib
+import os
 import secrets
 import subprocess
 from collections.abc import Iterator
@@ -8,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from commands import argv, shardline, shardline_json
+from commands import argv, serving, shardline, shardline_json
 from harness import PATIENCE, Cluster, eventually, in_background, outcome_of
 from proxy import PUT, before_nodes, holding
 
@@ -16,32 +17,24 @@ from shardline import Outcome
 from shardline.coordinator import rules
 from shardline.format.records import Attempt, Checkpoint, Run
 from shardline.local.ports import Ports
-from shardline.wire import operator
 
 
 def nodes_of(cluster: Cluster) -> dict[str, Any]:
-    return {node.name: node for node in operator.status(cluster.store, cluster.token, PATIENCE).nodes}
+    return {node.name: node for node in cluster.status().nodes}
 
 
 @contextlib.contextmanager
 def extra_node(cluster: Cluster, name: str, folder: Path) -> Iterator[None]:
     address = f"127.0.0.1:{cluster.closing(Ports()).claim_any()}"
-    with subprocess.Popen(argv(cluster, "node", "--dir", folder, "--name", name, "--listen", address)) as node:
-        try:
-            eventually(lambda: name in (nodes := nodes_of(cluster)) and nodes[name].up)
-            yield
-        finally:
-            node.kill()
-
-
-def until_full_width(cluster: Cluster) -> None:
-    eventually(lambda: {each.tolerates for each in cluster.listing("run")} == {2})
+    with serving(cluster, "node", "--dir", folder, "--name", name, "--listen", address):
+        eventually(lambda: name in (nodes := nodes_of(cluster)) and nodes[name].up)
+        yield
 
 
 def test_status_shows_nodes_a_straggling_host_a_pin_and_repair(cluster: Cluster) -> None:
     with cluster.launch("run", 4) as job, cluster.launch("run", 2, site="reader", read_only=True) as readers:
         job.commit(1)
-        until_full_width(cluster)
+        cluster.until_full_width("run")
         readers.ranks[0].restore({})
         with cluster.frozen(cluster.agent("host-1")):
             saves = job.begin(2)
@@ -108,7 +101,7 @@ def test_a_run_that_keeps_too_many_steps_is_warned_and_still_commits() -> None:
 def test_verify_reads_every_byte_and_finds_rot_even_in_parity(cluster: Cluster) -> None:
     with cluster.launch("run", 2) as job:
         job.commit(1)
-    until_full_width(cluster)
+    cluster.until_full_width("run")
     found, fragments = shardline_json(cluster, "verify", "run"), cluster.fragments("run")
     assert (found["bytes_read"], found["tolerates"]) == (sum(path.stat().st_size for path in fragments), 2)
 
@@ -124,7 +117,7 @@ def test_verify_reads_every_byte_and_finds_rot_even_in_parity(cluster: Cluster) 
         rot(stripe[5])
         said = shardline(cluster, "verify", "run", exits=7)
     assert "1 fragments are damaged" in said and "can be restored" in said
-    until_full_width(cluster)
+    cluster.until_full_width("run")
     assert "All is intact" in shardline(cluster, "verify", "run", "--step", 1)
     with cluster.frozen(*(node.name for node in cluster.processes("node"))):
         for path in stripe[:3]:
@@ -136,7 +129,7 @@ def test_retention_spares_a_step_that_is_being_verified(cluster: Cluster) -> Non
     nodes = before_nodes(cluster)
     with cluster.launch("run", 2, keep_last=1) as job:
         job.commit(1)
-        until_full_width(cluster)
+        cluster.until_full_width("run")
         with holding(nodes, b"Inspect") as inspections:
             verifying = in_background(lambda: shardline(cluster, "verify", "run"))
             inspections.wait()
@@ -158,7 +151,7 @@ def test_a_node_added_to_a_running_store_takes_its_share(cluster: Cluster, tmp_p
 def test_a_node_is_drained_under_saves_with_no_loss_of_redundancy(cluster: Cluster, tmp_path: Path) -> None:
     with cluster.launch("run", 2, keep_every=1) as job:
         job.commit(1)
-        until_full_width(cluster)
+        cluster.until_full_width("run")
         assert "no other node to go to" in shardline(cluster, "drain", "node-2", exits=6)
         assert "less redundancy" in shardline(cluster, "drain", "node-3", exits=6)
         assert cluster.listing("run")[0].tolerates == 2
@@ -173,7 +166,7 @@ def test_a_node_is_drained_under_saves_with_no_loss_of_redundancy(cluster: Clust
                 assert cluster.listing("run")[0].tolerates == 2
             assert draining.result() == {"node": "node-2", "drained": True}
             eventually(lambda: not cluster.fragments("run", "node-2"))
-            until_full_width(cluster)
+            cluster.until_full_width("run")
             cluster.restart("coordinator-0")
             assert "node-2" not in nodes_of(cluster)
             assert "another --name" in shardline(cluster, "drain", "node-2", "--undo", exits=6)
@@ -209,19 +202,19 @@ def test_a_draining_node_stays_while_a_save_in_flight_has_fragments_on_it(tmp_pa
         assert "no other node to go to" in shardline(cluster, "drain", "node-0", exits=6)  # step 1 is 5+2
         job.commit(2)
         eventually(lambda: "node-0" not in nodes_of(cluster))
-        until_full_width(cluster)
+        cluster.until_full_width("run")
 
 
 def test_a_drain_that_waits_for_a_node_does_not_keep_repair_from_restoring_the_margin(cluster: Cluster) -> None:
     with cluster.launch("run", 2, keep_last=4) as job:
         for step in range(1, 5):
             job.commit(step)
-    until_full_width(cluster)
+    cluster.until_full_width("run")
     shardline(cluster, "drain", "node-2", exits=6)
     lost = len(cluster.fragments("run", "node-4"))
     cluster.restart("node-4", emptied=True)
     eventually(lambda: len(cluster.fragments("run", "node-4")) == lost)
-    until_full_width(cluster)
+    cluster.until_full_width("run")
 
 
 def test_drain_bears_with_the_moment_in_which_its_node_is_leaving(cluster: Cluster) -> None:
@@ -237,11 +230,21 @@ def test_a_dead_node_is_drained_and_its_disk_is_left_alone_if_it_returns(cluster
         assert "is drained" in shardline(cluster, "drain", "node-4")
         assert cluster.listing("run")[0].tolerates == 2
         cluster.local.start("node-4")
-        eventually(lambda: "node-4 is drained" in (tmp_path / "logs" / "node-4.log").read_text())
+        eventually(lambda: "node-4 is drained" in cluster.log("node-4"))
         assert cluster.fragments("run", "node-4") and "node-4" not in nodes_of(cluster)
 
 
 VERBS = [["status"], ["ls"], ["verify", "a"], ["rm", "a", 1], ["keep", "a", 1], ["drain", "a"], ["recover"]]
+
+
+def test_a_name_that_is_not_text_is_bad_input(healthy: Cluster) -> None:
+    assert "is not utf-8" in shardline(healthy, "show", os.fsdecode(b"\xff"), exits=2)
+
+
+def test_exporting_a_mistyped_name_begins_no_run(healthy: Cluster, tmp_path: Path) -> None:
+    """Its record would stay for good, on every node and in the metrics."""
+    assert "has no checkpoint" in shardline(healthy, "export", "mistyped", tmp_path, exits=5)
+    assert not list(healthy.local.dir.glob("node-*/notes/run.mistyped"))
 
 
 @pytest.mark.parametrize("words", VERBS, ids=lambda words: str(words[0]))

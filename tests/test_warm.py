@@ -16,7 +16,6 @@ from shardline.agent import keeper as keeper_module
 from shardline.agent.keeper import Keeper, StagedSegment
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
-from shardline.wire import operator
 from shardline.wire.coordinator_api import LaunchId
 from shardline.wire.local import Arena, agent_traffic, stop_agent
 from shardline.worker import staging
@@ -29,10 +28,6 @@ LAUNCH, SAVE = LaunchId("run", "launch"), SaveId("run", 1)
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with Cluster(tmp_path, warm=True) as warm:
         yield warm
-
-
-def reads_of_nodes(cluster: Cluster) -> int:
-    return sum(node.bytes_out for node in operator.status(cluster.store, cluster.token, PATIENCE).nodes)
 
 
 def arenas_of(agent: int) -> list[Path]:
@@ -59,8 +54,8 @@ def test_storage_serves_only_the_share_of_a_host_that_is_lost(cluster: Cluster, 
         step, restored = job.restore_tensor(WHOLE)
     assert step == 1
     assert np.array_equal(restored, WHOLE)
-    eventually(lambda: reads_of_nodes(cluster) >= WHOLE.nbytes / 4)
-    assert reads_of_nodes(cluster) < WHOLE.nbytes / 2
+    eventually(lambda: cluster.bytes_out_of_nodes() >= WHOLE.nbytes / 4)
+    assert cluster.bytes_out_of_nodes() < WHOLE.nbytes / 2
 
 
 def test_memory_that_a_failed_save_has_overwritten_is_not_served(cluster: Cluster) -> None:

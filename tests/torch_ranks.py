@@ -21,7 +21,6 @@ T = TypeVar("T")
 
 def on_ranks(cluster: Cluster, count: int, work: Callable[..., T], *arguments: object) -> list[T]:
     """`work` is given the store and the arguments."""
-    cluster.host(os.uname().nodename)
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["shardline.torch", "torch.distributed.fsdp", "torch._dynamo"])
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(count, context) as pool:

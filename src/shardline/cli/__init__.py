@@ -57,6 +57,9 @@ def main() -> None:
     except (ShardlineError, OSError) as error:
         print(f"shardline: {error}", file=sys.stderr)
         sys.exit(next((code for kind, code, _ in _EXITS if isinstance(error, kind)), 1))
+    except UnicodeEncodeError as error:  # a shell passes any bytes
+        print(f"shardline: {error.object!a} is not {error.encoding} text.", file=sys.stderr)
+        sys.exit(2)
     except ModuleNotFoundError as error:
         if error.name != "torch":
             raise
