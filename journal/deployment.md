@@ -22,8 +22,9 @@ one token and no TLS. The second, on 9d00322 and the first two fixes below, had 
 - A node with a mistyped token logged nothing at all, and the page sends people to that log. By the code, nor did the leader log a node that it had never
   reached, as when a name does not resolve. Both now say why, once for each reason.
 - The page needs agents that never exit, and `--idle-seconds inf` would also keep the last save in memory on an idle host. Hence `agent --stay`. This was found in writing the unit.
+- `shardline bench --store` reads the nodes' counters, so it needs the operator's token, but said so only once it had begun.
 - A standby's log was empty. It now says that it stands by.
 - `status` called a disk 91% used where `df` said 56%, and `DiskFilling` would have fired. Blocks reserved for root had counted as used.
 
 **Not done.** The machines did not boot with systemd. A script took `User`, `EnvironmentFile`, `StateDirectory` and `ExecStart` from the units, so their restarts and sandboxing
-are untried, and no separate disk was mounted. Slurm and Kubernetes were not run. `shardline bench --store` reads the nodes' counters, so it needs the operator's token, but says so only once it has begun.
+are untried, and no separate disk was mounted. Slurm and Kubernetes were not run.

@@ -72,8 +72,8 @@ do, and a death by a signal is a violation. It has not recurred. (etcd exits on 
 18 swaps, 15 truncations, 15 empty and 15 old catalogs. A fault that spoils fragments spoils all of a node's.
 
 **Planted bugs** (`planted.py`) were each caught in the first burst of faults, in 6 to 14 s: no fencing as *fence*, no pin as
-*pin*, no checksum as *bytes*, each rank resolving alone as *one step*. They and 25 faults on each catalog are part of
-`make test`. The short run takes a minute; two at once, on two cores shared with the long run, took 209 s and passed.
+*pin*, no checksum as *bytes*, each rank resolving alone as *one step*. They and a short run on each catalog, then of 25 faults, are part of
+`make test`. The short run took a minute; two at once, on two cores shared with the long run, took 209 s and passed.
 
 **On ten virtual machines** (`history machine` on nine, `history conduct` on the tenth; etcd; before the last two fixes), with
 faults from outside, in 225 s: power cut to all nine at once four times, each at most 0.14 s of record after a confirmed commit;
@@ -266,7 +266,7 @@ Four real faults, each now with a test:
 
 At first the test emptied a disk only at full margin. A draining node is given nothing that it missed, so that could wait for ever. It now asks for a margin of one, which is harsher.
 
-Read, and left as they are: an import replaces even a kept step of its number, which is 0 by default. The latest step of a finished run cannot be removed, so it can hold up a drain until a node is added.
+Read, and left as they were: an import replaced even a kept step of its number, which is 0 by default (since 9f7d53d it refuses). The latest step of a finished run cannot be removed, so it can hold up a drain until a node is added.
 `recover --force` calls drains off. A drain does not wait for a save whose first fragment on that node has not been surveyed yet, which may then commit with a margin of one.
 
 **The conductor's change in b739984 is as strict.** It ends launches that a restarted host missed and no rank has joined. Only the lanes' lingering and the wait for the last launch read that mark; the judge does

@@ -12,7 +12,7 @@ The baseline's nodes spent 34 CPU seconds to store 6.4 GB. Twelve threads on 8 M
 | Cold read, 1 MiB | 0.82 | 0.14 |
 
 Fresh pages are dear on a VM, and storage serves each block once, so a cache buys nothing. Nodes now go past it, and that save costs them 7 to 9 s. The
-commit did **not** get shorter (3.6 to 4.6 s), so something else limits it; that is not yet found.
+commit did **not** get shorter (3.6 to 4.6 s), so something else limits it: [the disk](cost-of-a-byte.md#a-commit-at-80-of-plain-writes).
 
 ## 2. Hundreds of transfers on one link
 
@@ -47,7 +47,7 @@ over 300 peers. On the dense restore, 55% of all samples were in the interpreter
 | Tried | Restore, s | Kept |
 |---|---|---|
 | No Python object for each tensor of a page | 39.8 | yes |
-| Small extents handed to the workers in batches (db45525) | 41.0, 38.7 | yes, for its fewer messages; no gain beyond the noise |
+| Small extents handed to the workers in batches (3d7118d) | 41.0, 38.7 | yes, for its fewer messages; no gain beyond the noise |
 | uvloop | 42.0 | no |
 | Lots cut evenly within each segment, for fewer of them (9b695b5) | 39.7, and the busiest server went from 1.5 to 1.73 | no |
 
