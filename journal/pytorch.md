@@ -25,6 +25,10 @@ sharing between agents, which also reads each byte from storage once. So it is a
   successor instead of being fenced. The first version kept it for good. Review showed that a job would then fence itself by following `async_save` in a process
   with a last `dcp.save`, that ranks as threads would deadlock, and that a replaced rank would be refused. Now the ranks report their seats with their plans,
   and the launch goes on only if all are still in it. For a while, other options began a new launch too. A reviewer saw that a fenced job could take the run back that way, so now they only give a warning.
+- **A fenced job stays fenced when it turns to another way of saving.** Such a turn needs a new launch, which fenced the job's own successor. A flag set by a fenced save
+  would miss a job that turns before it has heard, and one launch cannot serve two processes, which number their attempts apart. So before a new launch each rank asks the
+  leader whether the job's last still has the run. That may be the background process's, so its name is kept in a tensor, which `async_save` shares with that process.
+  The question and the join are two steps: a newer job that joins between them still loses. Closing that gap needs a rule in the coordinator.
 - **`StorageReader`'s metadata serves only for planning.** Each rank asks for it alone, so they could see different steps. The step is resolved once, in `read_data`.
 - **`import` speaks to the leader itself.** A worker stages all it saves, which would take the whole checkpoint in memory.
 

@@ -17,7 +17,8 @@ from torch.distributed.tensor import Shard
 from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
 import shardline
-from shardline.torch import Checkpointer, StorageReader, StorageWriter, launches
+from shardline.torch import Checkpointer, StorageReader, StorageWriter
+from shardline.torch.launches import job_of
 
 
 def state_at(step: int) -> Any:
@@ -83,12 +84,33 @@ def test_a_job_that_changes_its_way_of_saving_does_not_fence_itself(healthy: Clu
     assert healthy.steps(run) == [8, 9]
 
 
+def turn_once_fenced(store: str, run: str, before: str, ways: list[str]) -> None:
+    if before == "ours":
+        Checkpointer(store, run).close()
+    else:
+        save_steps(store, run, before, range(1, 2))
+    with shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job") as newer:
+        for way in ways:
+            with pytest.raises((dcp.CheckpointException, shardline.LaunchError), match="fenced"):
+                save_steps(store, run, way, range(2, 3))
+        assert newer.save(3, {}).wait(PATIENCE).status == "committed"
+
+
+@pytest.mark.parametrize(
+    ("before", "ways"),
+    [("plain", ["process", "plain"]), ("process", ["no collectives", "cached plans"]), ("ours", ["plain"])],
+)
+def test_a_fenced_job_stays_fenced_in_every_way_of_saving(healthy: Cluster, before: str, ways: list[str]) -> None:
+    on_ranks(healthy, 2, turn_once_fenced, run := secrets.token_hex(8), before, ways)
+    assert 2 not in healthy.steps(run)
+
+
 def test_ranks_may_be_threads_and_one_may_be_replaced(healthy: Cluster) -> None:
     """Takes DCP's steps by hand, as it would over a process group of threads."""
-    run, host = launches.Run(healthy.store, secrets.token_hex(8)), healthy.host("host-0")
+    run, host = secrets.token_hex(8), healthy.host("host-0")
 
     def save(step: int) -> str:
-        writers = [StorageWriter(*run, step, host=host, timeout=PATIENCE) for _ in range(2)]
+        writers = [StorageWriter(healthy.store, run, step, host=host, timeout=PATIENCE) for _ in range(2)]
         planners = [dcp.DefaultSavePlanner() for _ in writers]
         for rank in range(2):
             planners[rank].set_up_planner({f"w{rank}": torch.ones(3)})
@@ -100,11 +122,11 @@ def test_ranks_may_be_threads_and_one_may_be_replaced(healthy: Cluster) -> None:
 
     try:
         first, second = save(1), save(2)
-        launches._close(run, 1)
+        job_of(healthy.store, run).leave(1)
         assert first == second != save(3)
     finally:
-        launches.end(run)
-    assert healthy.steps(run.name) == [1, 2, 3]
+        job_of(healthy.store, run).leave_all()
+    assert healthy.steps(run) == [1, 2, 3]
 
 
 def load_around_a_commit(store: str, run: str) -> None:
@@ -169,6 +191,6 @@ def test_a_fresh_optimizer_is_refused_where_it_would_get_no_moments(healthy: Clu
     weight.sum().backward()
     old.step()
     dcp.save({"optimizer": old}, storage_writer=StorageWriter(healthy.store, run, 1, host=host))
-    launches.end(launches.Run(healthy.store, run))
+    job_of(healthy.store, run).leave_all()
     with pytest.raises(dcp.CheckpointException, match=r"'optimizer\.state' is empty"):
         dcp.load({"optimizer": new}, storage_reader=StorageReader(healthy.store, run, host=host))

@@ -9,8 +9,8 @@ import torch.distributed as dist
 from torch.utils.hooks import RemovableHandle
 
 from shardline import worker
-from shardline.torch import launches
 from shardline.torch.group import failing_together, identity
+from shardline.torch.launches import job_of
 from shardline.torch.relay import Relay
 from shardline.torch.tensors import Sharder
 from shardline.torch.tree import Outline, Template, Tree
@@ -41,9 +41,12 @@ class Checkpointer(worker.Checkpointer):
             options = identity(process_group) | options
         elif dist.is_initialized():
             options = {"rank": dist.get_rank(process_group), "world_size": dist.get_world_size(process_group)} | options
-        if not options.get("read_only"):
-            launches.end(launches.Run(store, run))
+        job = None if options.get("read_only") else job_of(store, run)
+        if job:
+            job.leave_all()
         super().__init__(store, run, **options)
+        if job:
+            job.latest = options["launch"]
 
     def prepare(self, state: State) -> None:
         """Get the staging memory ready. An optimizer has no state to make room for until its first step."""

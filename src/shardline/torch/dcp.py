@@ -5,7 +5,6 @@ import os
 import secrets
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any, TypeVar
 
@@ -20,9 +19,8 @@ from torch.futures import Future
 from shardline.errors import InvalidInputError, NotSavedError, PinExpiredError
 from shardline.format.records import SaveId, check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
-from shardline.torch import launches
 from shardline.torch.group import identity
-from shardline.torch.launches import Run, Seat
+from shardline.torch.launches import Seat, job_of
 from shardline.torch.tensors import Sharder, data_of, dtype_named
 from shardline.torch.tree import refuse_fresh_optimizer
 from shardline.torch.values import from_plain, to_plain
@@ -51,13 +49,13 @@ class StorageWriter(dcp.StorageWriter):
     def __init__(self, store: str, run: str, step: int, **options: Any) -> None:
         parse_store(store)
         self.step = step
-        self._run = Run(store, check_run_name(run))
+        self._store, self._run = store, check_run_name(run)
         self._options = options
         self._seat: Seat | None = None
         self._has_coordinator = True
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
-        self._seat = launches.current_seat(self._run, kwargs.get("rank", 0))
+        self._seat = job_of(self._store, self._run).seat_of(kwargs.get("rank", 0))
         self._has_coordinator = kwargs.get("use_collectives", True) or not dist.is_initialized()
         if not self._has_coordinator and not self._seat:
             self._seat = Seat(**identity(None))
@@ -78,7 +76,7 @@ class StorageWriter(dcp.StorageWriter):
         return _seated(plans, launch)
 
     def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
-        launch = launches.join(self._run, plan.storage_data, self._options)
+        launch = job_of(self._store, self._run).join(plan.storage_data, self._options)
         with launch.turns:
             try:
                 state = _state_to_save(plan, planner)
@@ -101,15 +99,15 @@ class StorageWriter(dcp.StorageWriter):
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
 
-    def __getstate__(self) -> tuple[dict[str, Any], int]:
-        """`async_save` is sending this to its background process. That and this one must not fence each other."""
-        if launches.ranks_in(self._run):
-            launches.end(self._run)
-        return vars(self), launches.eras[self._run]
+    def __getstate__(self) -> tuple[dict[str, Any], torch.Tensor]:
+        """`async_save` is sending this to its background process. Each must know when the other begins a launch."""
+        job = job_of(self._store, self._run)
+        job.leave_all()
+        return vars(self), job.latest_cell
 
-    def __setstate__(self, state: tuple[dict[str, Any], int]) -> None:
+    def __setstate__(self, state: tuple[dict[str, Any], torch.Tensor]) -> None:
         vars(self).update(state[0])
-        launches.eras[self._run] = state[1]
+        job_of(self._store, self._run).latest_cell = state[1]
 
 
 class StorageReader(dcp.StorageReader):
@@ -124,9 +122,8 @@ class StorageReader(dcp.StorageReader):
     def read_metadata(self) -> dcp.Metadata:
         """Each rank asks alone, so this serves only for planning. `read_data` chooses the step, once for all."""
         seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
-        with ThreadPoolExecutor(1) as thread:  # the caller's may have an event loop
-            asking = thread.submit(operator.converse, self._store, token_from_environment(), self._list, seconds)
-        self._saved = {tensor.name: tensor for tensor in asking.result() if tensor.dtype != PER_RANK}
+        tensors = operator.converse(self._store, token_from_environment(), self._list, seconds)
+        self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
         described = {name: _describe(tensor) for name, tensor in self._saved.items()}
         return dcp.Metadata(described, planner_data={name: (name,) for name in described})
 

@@ -1,7 +1,7 @@
 """The launches that `StorageWriter`s keep between saves, since DCP makes a writer for each and never closes one.
 
-Saves that share a launch reuse its staging memory, and a newer job fences them. A job must not fence itself, though,
-so it ends its launch whenever it goes on to save in another way.
+Saves that share a launch reuse its staging memory, and a newer job fences them. A job that turns to another way of
+saving needs another launch, which would fence that newer job. So it gets one only while its last still has the run.
 """
 
 import logging
@@ -11,16 +11,23 @@ import weakref
 from collections import Counter
 from typing import Any, NamedTuple
 
+import numpy as np
+import torch
 import torch.distributed as dist
 
+from shardline.errors import LaunchError
+from shardline.limits import LAUNCH_CHARACTERS_MAX
+from shardline.wire import operator
+from shardline.wire.client import Leader
+from shardline.wire.config import token_from_environment
+from shardline.wire.coordinator_api import LaunchId, Watch, Watched
 from shardline.worker import Checkpointer
 
 log = logging.getLogger("shardline")
 
-
-class Run(NamedTuple):
-    store: str
-    name: str
+_NAME = np.dtype(f"U{LAUNCH_CHARACTERS_MAX}")
+_CATCH_UP_SECONDS = 0.3
+"""The leader's view of a launch can be a moment behind its catalog."""
 
 
 class Seat(NamedTuple):
@@ -33,54 +40,86 @@ class Seat(NamedTuple):
 
 class Launch(NamedTuple):
     seat: Seat
-    terms: object
+    name: str
     options: dict[str, Any]
     checkpointer: Checkpointer
     turns: threading.Lock
     """`async_save` can have several threads in one Checkpointer."""
 
 
-eras: Counter[Run] = Counter()
-"""How often this job has ended its launch of each run."""
-_kept: dict[tuple[Run, int], Launch] = {}
-"""By rank too, since ranks can be threads."""
-_joins: Counter[tuple[Run, Seat]] = Counter()
-os.register_at_fork(after_in_child=_kept.clear)
+class Job:
+    """This process's part in saving one run. Get it from `job_of`."""
+
+    def __init__(self, store: str, run: str) -> None:
+        self._store, self._run = store, run
+        self.group: object = None
+        self.latest_cell = torch.zeros(_NAME.itemsize, dtype=torch.uint8, device="cpu")
+        """A tensor, since sending one to `async_save`'s background process shares its memory."""
+        self.launches: dict[int, Launch] = {}
+        """By rank, since ranks can be threads."""
+        self._joins: Counter[Seat] = Counter()
+
+    @property
+    def latest(self) -> str:
+        """The launch that the job joined last, in either process. Empty before its first."""
+        return str(self.latest_cell.numpy().view(_NAME)[0])
+
+    @latest.setter
+    def latest(self, name: str) -> None:
+        self.latest_cell.numpy().view(_NAME)[0] = name
+
+    def seat_of(self, rank: int) -> Seat | None:
+        launch = self.launches.get(rank)
+        return launch.seat if launch and launch.name == self.latest else None
+
+    def join(self, seat: Seat, options: dict[str, Any]) -> Launch:
+        rank, world_size, _ = seat
+        if self.seat_of(rank) != seat:
+            self._joins[seat] += 1  # a plan from DCP's cache brings an old seat back
+            name = f"{seat.launch}-{self._joins[seat]}"
+            self.leave(rank)
+            if self.latest:
+                operator.converse(self._store, token_from_environment(), self._require_run, options.get("timeout", 600))
+            checkpointer = Checkpointer(
+                self._store, self._run, rank=rank, world_size=world_size, launch=name, **options
+            )
+            self.launches[rank], self.latest = Launch(seat, name, options, checkpointer, threading.Lock()), name
+        launch = self.launches[rank]
+        if options != launch.options:
+            log.warning("Run %r goes on with the options of its first save, %s.", self._run, launch.options)
+        return launch
+
+    def leave(self, rank: int) -> None:
+        if launch := self.launches.pop(rank, None):
+            launch.checkpointer.close()
+
+    def leave_all(self) -> None:
+        for rank in list(self.launches):
+            self.leave(rank)
+
+    async def _require_run(self, leader: Leader) -> None:
+        launch = LaunchId(self._run, self.latest)
+        view = (await leader.call(Watch(launch, 0, 0, 0, False), Watched)).view
+        assert view is not None
+        watch = Watch(launch, view.session, view.version, _CATCH_UP_SECONDS, False)
+        view = (await leader.call(watch, Watched, _CATCH_UP_SECONDS)).view or view
+        if view.fenced or not view.joining_is_over:  # the store forgets only launches that it has fenced
+            raise LaunchError(f"This job is fenced: a newer launch has taken over run {self._run!r}.")
 
 
-def current_seat(run: Run, rank: int) -> Seat | None:
-    launch = _kept.get((run, rank))
-    return launch.seat if launch and launch.terms == _terms(run) else None
+_jobs: dict[tuple[str, str], Job] = {}
 
 
-def join(run: Run, seat: Seat, options: dict[str, Any]) -> Launch:
-    if current_seat(run, seat.rank) != seat:
-        _close(run, seat.rank)
-        _joins[run, seat] += 1  # a plan from DCP's cache brings an old seat back
-        name = f"{seat.launch}-{_joins[run, seat]}"
-        checkpointer = Checkpointer(*run, rank=seat.rank, world_size=seat.world_size, launch=name, **options)
-        _kept[run, seat.rank] = Launch(seat, _terms(run), options, checkpointer, threading.Lock())
-    launch = _kept[run, seat.rank]
-    if options != launch.options:  # a new launch for them would let a job that is fenced take the run back
-        log.warning("Run %r goes on with the options of its first save, %s.", run.name, launch.options)
-    return launch
+def job_of(store: str, run: str) -> Job:
+    job = _jobs.get((store, run)) or _jobs.setdefault((store, run), Job(store, run))
+    if job.group != (group := dist.group.WORLD and weakref.ref(dist.group.WORLD)):  # a new one is a new start
+        job.group, job.latest = group, ""
+    return job
 
 
-def ranks_in(run: Run) -> list[int]:
-    return [rank for each, rank in list(_kept) if each == run]
+def _let_go_in_child() -> None:
+    for job in _jobs.values():
+        job.launches.clear()
 
 
-def end(run: Run) -> None:
-    eras[run] += 1
-    for rank in ranks_in(run):
-        _close(run, rank)
-
-
-def _close(run: Run, rank: int) -> None:
-    if launch := _kept.pop((run, rank), None):
-        launch.checkpointer.close()
-
-
-def _terms(run: Run) -> object:
-    """A launch lasts while these stay the same. A new process group is a new start."""
-    return eras[run], dist.group.WORLD and weakref.ref(dist.group.WORLD)
+os.register_at_fork(after_in_child=_let_go_in_child)

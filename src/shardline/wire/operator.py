@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from shardline.limits import TRANSFER_SECONDS
@@ -22,6 +23,13 @@ def converse(store: str, token: str, job: Callable[[Leader], Awaitable[T]], time
             silence = min(max(timeout / 4, 1), TRANSFER_SECONDS)
             return await job(Leader(client, store, patience=timeout, silence_seconds=silence))
 
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        pass
+    else:  # a trainer's, as in a notebook
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(asyncio.run, run()).result()
     return asyncio.run(run())
 
 
