@@ -28,6 +28,7 @@ from shardline.errors import (
     NotFoundError,
     ShardlineError,
 )
+from shardline.files import sync_directory
 from shardline.format.records import RUN_KEY_PREFIX, Note, SaveId
 from shardline.format.seals import seal, unseal
 from shardline.format.segments import Blocks, Segment, check
@@ -60,7 +61,7 @@ class Disk:
         shutil.rmtree(root / "incoming", ignore_errors=True)
         # What a killed node had renamed but not yet synced is about to be listed as held.
         for folder, _, _ in os.walk(root):
-            _sync_folder(Path(folder))
+            sync_directory(Path(folder))
         self.notes = {note.key: note for note in self._read_notes()}
         self._notes_lock = threading.Lock()
         self._folders_lock = threading.Lock()
@@ -253,14 +254,14 @@ class Disk:
         except OSError:
             draft.unlink(missing_ok=True)
             raise
-        _sync_folder(path.parent)
+        sync_directory(path.parent)
 
     def _make_folders(self, folder: Path) -> None:
         if not folder.is_dir():
             self._make_folders(folder.parent)
             folder.mkdir(mode=0o700, exist_ok=True)
             try:
-                _sync_folder(folder.parent)
+                sync_directory(folder.parent)
             except OSError:
                 folder.rmdir()
                 raise
@@ -279,14 +280,6 @@ def _entries(folder: Path) -> list[str]:
         return os.listdir(folder)
     except (FileNotFoundError, NotADirectoryError):
         return []
-
-
-def _sync_folder(folder: Path) -> None:
-    fd = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(fd)
-    finally:
-        os.close(fd)
 
 
 @contextlib.contextmanager
