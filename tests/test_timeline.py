@@ -1,5 +1,6 @@
 """Who a save waits for, and what `show` and `report` say of it afterwards."""
 
+import contextlib
 import html
 import re
 import subprocess
@@ -8,19 +9,24 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import pytest
 from commands import argv, shardline, shardline_json
 from harness import PATIENCE, Cluster, State, eventually, in_background, outcome_of, split, tensor_of
 from proxy import GET, PUT, before_nodes, holding
 
 from shardline.coordinator.chronicle import Chronicle, Diary
 from shardline.coordinator.gathering import Gathering
+from shardline.errors import UnavailableError
 from shardline.format import FORMAT_VERSION
 from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
-from shardline.format.records import Attempt
+from shardline.format.records import Attempt, Checkpoint, SaveId
 from shardline.format.timeline import TALLY, Account, Doing, NodeLane, Span, Timeline, pack_timeline, unpack_timeline
 from shardline.report.page import draw_page
 from shardline.report.stragglers import Straggler, headline
+from shardline.wire.client import Leader
 from shardline.wire.coordinator_api import HostSave, LaunchId, Occasion, Report, SlowHost, Upload
+from shardline.wire.manifests import list_tensors, look_at
+from shardline.wire.operator import converse
 
 NOT_FOUND = 5
 ATTEMPT = Attempt(1, 0)
@@ -143,6 +149,25 @@ def drawn(cluster: Cluster, folder: Path, run: str, *options: str) -> tuple[Time
     stragglers = msgspec.convert(result["stragglers"], list[Straggler])
     assert all(html.escape(each.sentence) in (folder / "page.html").read_text() for each in stragglers)
     return msgspec.convert(result["timeline"], Timeline), stragglers
+
+
+@pytest.mark.parametrize("commits", [1, 99])
+def test_a_look_starts_over_if_its_step_is_retired_but_not_for_ever(healthy: Cluster, commits: int) -> None:
+    run = f"looked-at-{commits}"
+
+    async def look(leader: Leader) -> int:
+        async def list_late(checkpoint: Checkpoint, save: SaveId) -> int:
+            if checkpoint.step < commits:
+                job.commit(checkpoint.step + 1)
+            await list_tensors(leader, save)
+            return checkpoint.step
+
+        return await look_at(leader, run, None, list_late)
+
+    with healthy.launch(run, 1, keep_last=1) as job:
+        job.commit(0)
+        with pytest.raises(UnavailableError, match="faster than") if commits > 1 else contextlib.nullcontext():
+            assert converse(healthy.store, healthy.token, look, PATIENCE) == 1
 
 
 def test_a_late_host_is_named_even_by_the_next_leader(cluster: Cluster, tmp_path: Path) -> None:

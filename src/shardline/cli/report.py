@@ -8,13 +8,13 @@ import typer
 from shardline.cli.options import Json, Run, Step, Store, Timeout
 from shardline.cli.output import say
 from shardline.errors import InvalidInputError, NotFoundError
-from shardline.format.records import SaveId
 from shardline.format.timeline import unpack_timeline
 from shardline.report.page import draw_page
 from shardline.report.stragglers import find_stragglers, headline
 from shardline.wire.client import Leader
 from shardline.wire.config import token_from_environment
-from shardline.wire.coordinator_api import Describe, Described, Find, Found, Recall, Recalled
+from shardline.wire.coordinator_api import Describe, Described, Recall, Recalled
+from shardline.wire.manifests import look_at
 from shardline.wire.operator import converse
 
 
@@ -35,10 +35,10 @@ def report(
     async def fetch(leader: Leader) -> bytes:
         if restore or failed:
             return (await leader.call(Recall(run, "restore" if restore else "failed save"), Recalled)).timeline
-        checkpoint = (await leader.call(Find(run, step), Found)).checkpoint
-        if packed := (await leader.call(Describe(SaveId(run, checkpoint.serial)), Described)).timeline:
-            return packed
-        raise NotFoundError(f"Step {checkpoint.step} has no timeline: it was imported, or saved by an older release.")
+        described = await look_at(leader, run, step, lambda _, save: leader.call(Describe(save), Described))
+        if described.timeline:
+            return described.timeline
+        raise NotFoundError("That step has no timeline: it was imported, or saved by an older release.")
 
     timeline = unpack_timeline(converse(store, token_from_environment(), fetch, timeout))
     file = out or Path(f"{run}-{timeline.kind.replace(' ', '-')}-{timeline.step}.html")

@@ -1,5 +1,7 @@
 """`shardline show`"""
 
+from functools import partial
+
 import msgspec
 import typer
 from rich.filesize import decimal
@@ -8,13 +10,14 @@ from rich.table import Table
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches
 from shardline.cli.output import say
 from shardline.errors import NotFoundError
-from shardline.format.records import SaveId
+from shardline.format.records import Checkpoint, SaveId
 from shardline.format.timeline import HostLane, Timeline, unpack_timeline
 from shardline.report.contents import Entry, list_entries
 from shardline.report.stragglers import headline, name_host, name_seconds, ready_at, slowest_hosts, transfer_seconds
 from shardline.wire.client import Leader
 from shardline.wire.config import token_from_environment
-from shardline.wire.coordinator_api import Describe, Described, Find, Found
+from shardline.wire.coordinator_api import Describe, Described
+from shardline.wire.manifests import look_at
 from shardline.wire.operator import converse
 
 _SLOWEST = 3
@@ -51,15 +54,14 @@ def show(
 ) -> None:
     """Describe a checkpoint: its size, how its save went, and how each tensor is cut into chunks."""
 
-    async def look(leader: Leader) -> Shown:
-        checkpoint = (await leader.call(Find(run, step), Found)).checkpoint
-        save = SaveId(run, checkpoint.serial)
+    async def look(leader: Leader, checkpoint: Checkpoint, save: SaveId) -> Shown:
         described = await leader.call(Describe(save), Described)
         entries = await list_entries(leader, save, lambda name: matches(name, match))
         timings = _timings(unpack_timeline(described.timeline)) if described.timeline else None
         return Shown(run, checkpoint.step, checkpoint.size, checkpoint.world_size, described.codes, timings, entries)
 
-    shown = converse(store, token_from_environment(), look, timeout)
+    token = token_from_environment()
+    shown = converse(store, token, lambda leader: look_at(leader, run, step, partial(look, leader)), timeout)
     if match and not shown.tensors:
         raise NotFoundError(f"Nothing in step {shown.step} matches. Omit --match to see all the names.")
     say(json, shown, _summary(shown), "")

@@ -16,8 +16,8 @@ from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
-from shardline.errors import InvalidInputError, NotSavedError, PinExpiredError
-from shardline.format.records import SaveId, check_run_name
+from shardline.errors import InvalidInputError, NotSavedError
+from shardline.format.records import check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.group import identity
 from shardline.torch.launches import Seat, job_of
@@ -27,8 +27,7 @@ from shardline.torch.values import from_plain, to_plain
 from shardline.wire import operator
 from shardline.wire.client import Leader
 from shardline.wire.config import parse_store, token_from_environment
-from shardline.wire.coordinator_api import Find, Found
-from shardline.wire.manifests import list_tensors
+from shardline.wire.manifests import list_tensors, look_at
 from shardline.worker import Checkpointer, Shard
 
 T = TypeVar("T")
@@ -164,12 +163,7 @@ class StorageReader(dcp.StorageReader):
         return False
 
     async def _list(self, leader: Leader) -> list[Tensor]:
-        while True:
-            found = await leader.call(Find(self._run, self._asked_step), Found)
-            try:
-                return await list_tensors(leader, SaveId(self._run, found.checkpoint.serial))
-            except PinExpiredError:  # retired just now
-                continue
+        return await look_at(leader, self._run, self._asked_step, lambda _, save: list_tensors(leader, save))
 
     def _aim(
         self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]

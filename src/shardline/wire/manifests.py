@@ -1,10 +1,28 @@
 """Reads a manifest from the leader, by pages."""
 
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from shardline.errors import PinExpiredError, UnavailableError
 from shardline.format.manifest import Root, read_tensor_pages
-from shardline.format.records import SaveId
+from shardline.format.records import Checkpoint, SaveId
 from shardline.plan.boxes import Tensor
 from shardline.wire.client import Leader
-from shardline.wire.coordinator_api import GetPages, Pages
+from shardline.wire.coordinator_api import Find, Found, GetPages, Pages
+
+T = TypeVar("T")
+
+_LOOKS_MAX = 10
+
+
+async def look_at(leader: Leader, run: str, step: int | None, look: Callable[[Checkpoint, SaveId], Awaitable[T]]) -> T:
+    """Look at a step, by default the latest. Nothing is pinned, so start over if it is retired meanwhile."""
+    for _ in range(_LOOKS_MAX):
+        checkpoint = (await leader.call(Find(run, step), Found)).checkpoint
+        with contextlib.suppress(PinExpiredError):
+            return await look(checkpoint, SaveId(run, checkpoint.serial))
+    raise UnavailableError(f"Run {run!r} retires its checkpoints faster than they can be looked at. Try again.")
 
 
 async def get_root(leader: Leader, save: SaveId) -> Root:
