@@ -13,7 +13,7 @@ from shardline.limits import BLOCK_BYTES
 from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, dot
 from shardline.plan.restore import PieceFinder, Pieces, boxes_within, span_of
-from shardline.wire.agent_api import Fill, Plan
+from shardline.wire.agent_api import Fill, Placed, Plan
 from shardline.wire.local import SharedMemory
 from shardline.worker.foreign import DeviceArray
 from shardline.worker.state import Box, Flat, Slot, State, layout_of, locate
@@ -51,17 +51,17 @@ class Filling:
         if (
             (pieces.offset < 0).any()
             or (pieces.offset + pieces.counts > extents).any()
-            or any(pieces.itemsize != itemsizes)
+            or (pieces.itemsize != itemsizes).any()
         ):
             raise ShardlineError("The agent's plan does not fit the arrays.")
+        self._window, self._devices = window.mapped(), None
         targets = pointers[pieces.box] + dot(pieces.offset, strides)
-        columns = pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides
-        on_device = np.array([isinstance(array, DeviceArray) for array in arrays], np.bool_)[pieces.box]
-        self._copies = Copies.of(*(column[~on_device] for column in columns))
-        self._finder = PieceFinder(pieces[~on_device])
-        self._device_pieces = pieces[on_device]
-        self._device_finder = PieceFinder(self._device_pieces) if on_device.any() else None
-        self._window = window.mapped()
+        if any(are_on_device := [isinstance(array, DeviceArray) for array in arrays]):
+            on_host = ~np.array(are_on_device)[pieces.box]
+            self._devices = _DeviceFilling(pieces[~on_host], arrays, self._window)
+            pieces, targets, strides = pieces[on_host], targets[on_host], strides[on_host]
+        self._copies = Copies.of(pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides)
+        self._finder = PieceFinder(pieces)
 
     def copy(self, fill: Fill) -> None:
         for extent in fill.extents:
@@ -70,22 +70,8 @@ class Filling:
                 copies, memory = self._copies[rows], self._window.pointer + extent.offset
                 for run, position in runs_of(extent.blocks):
                     copies.run_from(*span_of(extent.base, run), memory + position * BLOCK_BYTES)
-            for run, position in runs_of(extent.blocks) if self._device_finder else ():
-                self._copy_to_devices(*span_of(extent.base, run), extent.offset + position * BLOCK_BYTES)
-
-    def _copy_to_devices(self, start: int, stop: int, place: int) -> None:
-        """The addresses [start, stop) are at `place` in the window."""
-        assert self._device_finder
-        pieces = self._device_pieces[self._device_finder.within(start, stop)]
-        for box, offset, counts, address, strides, itemsize in zip(
-            *(c.tolist() for c in pieces.columns()), strict=True
-        ):
-            array = self._arrays[self._box_of_row[box]]
-            axes = slice(len(array.shape))
-            offset, counts, strides = [*offset[axes], 0], [*counts[axes], itemsize], [*strides[axes], 1]
-            for first, sides in boxes_within(address, counts, strides, start, stop):
-                host = np.ndarray(tuple(map(len, sides)), np.uint8, self._window.view, place + first - start, strides)
-                array.write(tuple(slice(at + s.start, at + s.stop) for at, s in zip(offset, sides, strict=True)), host)
+            if self._devices:
+                self._devices.copy(extent)
 
     def finish(self) -> None:
         for slot, boxes in self._value_boxes:
@@ -107,6 +93,29 @@ class Filling:
             )
         ranks = range(saved_world_size) if self._is_resized else [rank]
         return [Box(slot.name, PER_RANK, (saved_world_size,), (each,), (1,), 0) for each in ranks]
+
+
+class _DeviceFilling:
+    """The pieces that our own loop cannot copy. `arrays` are by the pieces' boxes."""
+
+    def __init__(self, pieces: Pieces, arrays: list[DeviceArray], window: SharedMemory) -> None:
+        self._pieces, self._arrays, self._window = pieces, arrays, window
+        self._finder = PieceFinder(pieces)
+
+    def copy(self, extent: Placed) -> None:
+        for run, position in runs_of(extent.blocks):
+            self._copy_range(*span_of(extent.base, run), extent.offset + position * BLOCK_BYTES)
+
+    def _copy_range(self, start: int, stop: int, place: int) -> None:
+        """The addresses [start, stop) are at `place` in the window."""
+        columns = (column.tolist() for column in self._pieces[self._finder.within(start, stop)].columns())
+        for box, offset, counts, address, strides, itemsize in zip(*columns, strict=True):
+            array = self._arrays[box]
+            axes = slice(len(array.shape))
+            offset, counts, strides = [*offset[axes], 0], [*counts[axes], itemsize], [*strides[axes], 1]
+            for first, sides in boxes_within(address, counts, strides, start, stop):
+                host = np.ndarray(tuple(map(len, sides)), np.uint8, self._window.view, place + first - start, strides)
+                array.write(tuple(slice(at + s.start, at + s.stop) for at, s in zip(offset, sides, strict=True)), host)
 
 
 def _settle(old: Any, new: Any) -> Any:
