@@ -1,6 +1,7 @@
 """With `overlap`, the local copy is made while the caller goes on."""
 
 import contextlib
+import math
 import subprocess
 import sys
 import threading
@@ -150,6 +151,25 @@ def test_closing_at_once_still_commits(healthy: Cluster) -> None:
         save = job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
     assert save.wait(0).status == "committed"
     healthy.assert_restores("overlap-closed", 1)
+
+
+def test_a_signal_handler_may_close_in_the_middle_of_a_message_to_the_agent(healthy: Cluster) -> None:
+    (ckpt,) = healthy.launch("closed-in-a-send", 1).ranks
+
+    def be_interrupted() -> None:
+        with ckpt._link._lock:
+            ckpt.close()
+
+    (thread := threading.Thread(target=be_interrupted, daemon=True)).start()
+    thread.join(PATIENCE)
+    assert not thread.is_alive()
+
+
+def test_a_wait_may_be_endless(healthy: Cluster) -> None:
+    with healthy.launch("endless", 2) as job:
+        (first,) = job.begin(1, ranks=[0])
+        threading.Timer(0.5, job.begin, [1], {"ranks": [1]}).start()
+        assert first.wait(math.inf).status == "committed"
 
 
 @pytest.mark.parametrize("when", ENDINGS)

@@ -19,7 +19,7 @@ import msgspec
 
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import Verdict
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.wire import agent_api as api
 from shardline.wire.local import Channel, SharedMemory
 from shardline.wire.messages import Failure, Message
@@ -116,9 +116,9 @@ class AgentLink:
         self._closed.set()
         with self._lock:
             self._hang_up()
-        self._thread.join()
+        self._thread.join(CONTROL_SECONDS)  # it cannot end if this is a signal handler, inside a call that has the lock
         self._staged = None
-        del self._on_verdict  # a cycle with our owner, which would keep both until Python's next full collection
+        self._on_verdict = lambda _: None  # a cycle with our owner would keep both until Python's next full collection
 
     def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
         """Only to the agent that sent the fill. Its successor would take it as leave to overwrite one of its own."""

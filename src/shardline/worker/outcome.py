@@ -34,7 +34,7 @@ class Save:
 
     def wait(self, timeout: float | None = None) -> Outcome:
         """Raise `TimeoutError` while the outcome is unknown. The save may then still commit."""
-        self._is_over.wait(timeout)
+        self._is_over.wait(timeout and min(timeout, threading.TIMEOUT_MAX))
         if self._outcome is None:
             raise TimeoutError(f"The outcome of step {self.step} is not known yet.")
         return self._outcome
