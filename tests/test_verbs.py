@@ -234,6 +234,10 @@ def test_a_dead_node_is_drained_and_its_disk_is_left_alone_if_it_returns(cluster
         assert cluster.fragments("run", "node-4") and "node-4" not in nodes_of(cluster)
 
 
+def test_a_name_that_is_not_text_is_bad_input(healthy: Cluster) -> None:
+    assert "cannot name a run" in shardline(healthy, "show", "\udcff", exits=2)
+
+
 VERBS = [["status"], ["ls"], ["verify", "a"], ["rm", "a", 1], ["keep", "a", 1], ["drain", "a"], ["recover"]]
 
 

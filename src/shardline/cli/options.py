@@ -6,13 +6,15 @@ from typing import Annotated, Any
 
 import typer
 
+from shardline.format.records import check_run_name
+
 STEP_BOUNDS: dict[str, Any] = {"min": -(1 << 63), "max": (1 << 63) - 1, "metavar": "STEP"}
 _UNITS = {"": 1, "KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
 
 Store = Annotated[str, typer.Option(envvar="SHARDLINE_STORE", help="The coordinators: shardline://host:port,...")]
 Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the store.")]
 Json = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
-Run = Annotated[str, typer.Argument(help="The run's name.")]
+Run = Annotated[str, typer.Argument(help="The run's name.", callback=check_run_name)]
 Match = Annotated[list[str] | None, typer.Option(help="Only names like this, such as 'model.*'. Repeats.")]
 Step = Annotated[int | None, typer.Option(help="By default, the latest.", **STEP_BOUNDS)]
 
