@@ -2,11 +2,13 @@
 
 import json
 import math
+import os
 import secrets
 import subprocess
 import sys
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -22,6 +24,7 @@ from torch.distributed.tensor import Shard
 from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
 from shardline import Outcome
+from shardline.cli.export import export
 from shardline.limits import MIB
 from shardline.plan.boxes import Tensor
 from shardline.torch import Checkpointer, PerRank
@@ -100,6 +103,16 @@ def test_exports_load_with_safetensors_and_with_dcp(healthy: Cluster, tmp_path: 
     assert "not empty" in shardline(healthy, "export", run, tmp_path / "dcp", exits=2)
 
 
+def test_an_export_is_on_disk_when_it_returns(healthy: Cluster, tmp_path: Path) -> None:
+    with healthy.launch(run := secrets.token_hex(8), 1) as job:
+        job.commit(1)
+    synced, folder = set[Path](), tmp_path / "out"
+    healthy.host(os.uname().nodename)
+    with mock.patch.object(os, "fsync", lambda fd: synced.add(Path(f"/proc/self/fd/{fd}").readlink())):
+        export(run, folder, healthy.store)
+    assert synced == {tmp_path, folder, *folder.iterdir()}
+
+
 def test_a_dcp_folder_is_imported_only_if_trusted_and_intact(healthy: Cluster, tmp_path: Path) -> None:
     on_ranks(healthy, 3, save_folder, tmp_path)
     run = secrets.token_hex(8)
@@ -116,6 +129,15 @@ def test_a_dcp_folder_is_imported_only_if_trusted_and_intact(healthy: Cluster, t
         healthy, "import", tmp_path, run, "--trust-pickle", exits=2
     )
     assert healthy.steps(run) == [9]
+
+
+@pytest.mark.parametrize("file", [".metadata", "__0_0.distcp"])
+@pytest.mark.parametrize("content", [torch.ones(999), "a value" * 999], ids=["tensor", "value"])
+def test_a_dcp_folder_that_is_cut_short_is_named(healthy: Cluster, tmp_path: Path, file: str, content: object) -> None:
+    dcp.save({"x": content}, checkpoint_id=tmp_path)
+    (tmp_path / file).write_bytes(b"")
+    said = shardline(healthy, "import", tmp_path, secrets.token_hex(8), "--trust-pickle", exits=2)
+    assert f"{file} is damaged" in said
 
 
 def test_safetensors_are_imported_and_retire_nothing(healthy: Cluster, tmp_path: Path) -> None:

@@ -9,6 +9,7 @@ import typer
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches, parse_size
 from shardline.cli.output import progress_bar, say
 from shardline.errors import InvalidInputError, NotFoundError
+from shardline.files import make_durable_directory, sync_directory
 from shardline.transfer import safetensors
 from shardline.transfer.exporting import exporting
 
@@ -43,13 +44,14 @@ def export(
             raise NotFoundError(f"Nothing in step {exporter.step} matches. `shardline show` lists the names.")
         if len(set(names.values())) < len(names):
             raise InvalidInputError(f"Without {strip_prefix!r}, two tensors have the same name. Narrow --match.")
-        folder.mkdir(parents=True, exist_ok=True)
+        make_durable_directory(folder)
         if format is Format.DCP:
             from shardline.torch.folders import write_folder
 
             left_out = write_folder(exporter, chosen, folder)
         else:
             left_out = safetensors.write_files(exporter, names, folder, file_bytes_max)
+    sync_directory(folder)  # whoever exports a step may remove it next
     count = len(chosen) - len(left_out)
     remark = f" {len(left_out)} values such as {left_out[0]!r} do not fit this format." if left_out else ""
     result = {"run": run, "step": exporter.step, "tensors": count, "left_out": left_out}

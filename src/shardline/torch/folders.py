@@ -14,7 +14,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.planner import TensorWriteData, WriteItemType
 
-from shardline.errors import InvalidInputError, NotFoundError
+from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.tensors import bytes_of, dtype_named, name_of
 from shardline.torch.values import from_plain, to_plain
@@ -25,12 +25,13 @@ from shardline.worker.state import Box
 
 def read_folder(folder: Path) -> list[Incoming]:
     """Runs whatever the folder's pickles say."""
-    metadata = pickle.loads((folder / ".metadata").read_bytes())
+    with _naming_damage(str(folder / ".metadata")), (folder / ".metadata").open("rb") as file:
+        metadata = pickle.load(file)
     found = []
     for name, saved in metadata.state_dict_metadata.items():
         if isinstance(saved, dcp.BytesStorageMetadata):
-            with _open(folder, metadata.storage_data[dcp.metadata.MetadataIndex(name)]) as file:
-                found.append(incoming_value(name, to_plain(name, torch.load(file, "cpu", weights_only=False))))
+            with _open(folder, metadata.storage_data[dcp.metadata.MetadataIndex(name)], name) as part:
+                found.append(incoming_value(name, to_plain(name, torch.load(part, "cpu", weights_only=False))))
             continue
         dtype, shape = saved.properties.dtype, tuple(saved.size)
         for chunk in saved.chunks:
@@ -61,29 +62,36 @@ class _Window(io.RawIOBase):
 
 
 @contextlib.contextmanager
-def _open(folder: Path, place: Any) -> Iterator[Any]:
+def _naming_damage(what: str) -> Iterator[None]:
+    try:
+        yield
+    except ShardlineError:
+        raise
+    except Exception as error:  # a pickle can raise anything
+        raise InvalidInputError(f"{what} is damaged, or cannot be read here: {error!r}") from error
+
+
+@contextlib.contextmanager
+def _open(folder: Path, place: Any, name: str) -> Iterator[Any]:
     if place.transform_descriptors:
         raise InvalidInputError(f"{folder} was written with {place.transform_descriptors}, which cannot be imported.")
-    with (folder / place.relative_path).open("rb") as file:
+    with (folder / place.relative_path).open("rb") as file, _naming_damage(f"{name!r} in {place.relative_path}"):
         yield _Window(file.fileno(), place.offset, place.length)
 
 
 def _read_chunk(folder: Path, place: Any, box: Box) -> Iterator[bytes]:
     """A chunk is a zip archive. Reading its member as one checks the CRC, and needs no room for all of it."""
-    with _open(folder, place) as file:
-        try:
-            outline = torch.load(file, "meta", weights_only=True)
-            if (name_of(outline.dtype), outline.shape) != (box.dtype, box.shape):
-                raise ValueError("it is not what the metadata says")
-            file.seek(0)
-            if not outline.is_contiguous() or outline.untyped_storage().nbytes() != outline.nbytes:
-                yield bytes_of(torch.load(file, "cpu", weights_only=True)).numpy().tobytes()
-                return
-            archive = zipfile.ZipFile(file)
-            with archive.open(next(name for name in archive.namelist() if name.endswith("/data/0"))) as member:
-                yield from iter(partial(member.read, READ_BYTES), b"")
-        except (RuntimeError, ValueError, zipfile.BadZipFile, pickle.UnpicklingError) as error:
-            raise InvalidInputError(f"{box.name!r} in {place.relative_path} is damaged: {error}") from error
+    with _open(folder, place, box.name) as file:
+        outline = torch.load(file, "meta", weights_only=True)
+        if (name_of(outline.dtype), outline.shape) != (box.dtype, box.shape):
+            raise ValueError("it is not what the metadata says")
+        file.seek(0)
+        if not outline.is_contiguous() or outline.untyped_storage().nbytes() != outline.nbytes:
+            yield bytes_of(torch.load(file, "cpu", weights_only=True)).numpy().tobytes()
+            return
+        archive = zipfile.ZipFile(file)
+        with archive.open(next(name for name in archive.namelist() if name.endswith("/data/0"))) as member:
+            yield from iter(partial(member.read, READ_BYTES), b"")
 
 
 def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) -> list[str]:

@@ -3,6 +3,7 @@
 The library of that name holds a whole file's tensors in memory to write it, so it is used only to test this.
 """
 
+import contextlib
 import json
 import math
 import os
@@ -10,6 +11,7 @@ import struct
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -112,16 +114,23 @@ def write_files(exporter: Exporter, names: Mapping[Tensor, str], folder: Path, f
     files: dict[str, str] = {}
     for number, (group, batches) in enumerate(zip(groups, plans, strict=True), 1):
         path = folder / f"model-{number:05}-of-{len(groups):05}.safetensors"
-        with path.open("wb") as file:
+        with _durable_file(path) as file:
             file.write(_header_of(group, names))
             for batch in batches:
                 file.writelines(data.data for data in exporter.read(batch))
-            file.flush()
-            os.fsync(file.fileno())
         files |= {names[tensor]: path.name for tensor in group}
     index = {"metadata": {"total_size": sum(map(_size_of, arrays))}, "weight_map": files}
-    (folder / INDEX_NAME).write_text(json.dumps(index, indent=2) + "\n")
+    with _durable_file(folder / INDEX_NAME) as file:
+        file.write(f"{json.dumps(index, indent=2)}\n".encode())
     return [tensor.name for tensor in names if not tensor.is_array]
+
+
+@contextlib.contextmanager
+def _durable_file(path: Path) -> Iterator[BinaryIO]:
+    with path.open("wb") as file:
+        yield file
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def _header_of(tensors: Sequence[Tensor], names: Mapping[Tensor, str]) -> bytes:
