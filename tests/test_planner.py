@@ -51,8 +51,8 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
 
 
 def look_up(index: Index, readers: Sequence[Layout]) -> tuple[list[Pieces], list[int]]:
-    lookup = Lookup(index.root, readers)
-    pages = lookup.chunk_pages({number: index.pages[number] for number in lookup.tensor_pages()})
+    lookup = Lookup(index.root.outline(), readers)
+    pages = index.root.pages_of_keys(lookup.keys({number: index.pages[number] for number in lookup.tensor_pages()}))
     found = lookup.pieces([index.pages[number] for number in pages])
     assert not any(isinstance(each, ShardlineError) for each in found), found
     return [each for each in found if isinstance(each, Pieces)], pages

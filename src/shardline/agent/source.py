@@ -17,7 +17,7 @@ from shardline.limits import SEGMENT_BYTES
 from shardline.plan.restore import PieceFinder, Pieces, span_of
 from shardline.plan.sharing import NO_LOT, Lots, Trip, demand_of, no_lots, plan_trips, wants_of
 from shardline.wire import coordinator_api as api
-from shardline.wire.manifests import get_pages, get_root
+from shardline.wire.manifests import get_listings, get_outline, get_pages
 from shardline.wire.peer_api import GetBlocks
 from shardline.wire.tasks import in_thread
 
@@ -27,9 +27,9 @@ _RELOCATE_SECONDS = 0.25
 
 
 async def look_up(services: Services, save: SaveId, layouts: list[bytes]) -> list[Pieces | ShardlineError]:
-    lookup = Lookup(await get_root(services.leader, save), [unpack_layout(layout) for layout in layouts])
-    numbers = await in_thread(lookup.chunk_pages, await get_pages(services.leader, save, lookup.tensor_pages()))
-    return await in_thread(lookup.pieces, list((await get_pages(services.leader, save, numbers)).values()))
+    lookup = Lookup(await get_outline(services.leader, save), [unpack_layout(layout) for layout in layouts])
+    keys = await in_thread(lookup.keys, await get_pages(services.leader, save, lookup.tensor_pages()))
+    return await in_thread(lookup.pieces, await get_listings(services.leader, save, keys))
 
 
 class Source:

@@ -6,6 +6,8 @@ import time
 from collections import Counter
 from typing import TypeVar
 
+import numpy as np
+
 from shardline.coordinator import rules
 from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.drain import set_draining
@@ -26,7 +28,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _OfLaunch = api.Tell | api.Watch | api.GetShare | api.Want | api.Recount
-_OfManifest = api.GetPages | api.Locate | api.Describe
+_OfManifest = api.GetOutline | api.GetPages | api.GetListings | api.Locate | api.Describe
 _Listing = api.ListSteps | api.Find | api.Recall | api.ListCheckpoints
 _OfOperator = (
     operator_api.GetStatus | operator_api.LocateAll | operator_api.Remove | operator_api.Keep | operator_api.Drain
@@ -79,9 +81,14 @@ class Desk:
         save, keepers = request.save, self._services.keepers
         manifest = await self._library.manifest(save)
         match request:
-            case api.GetPages(numbers=numbers):
+            case api.GetOutline():
                 keepers.begin_asking(save, manifest.keepers)
-                return api.Pages(_pick(manifest.index.pages, numbers), None if numbers else manifest.index.root)
+                return api.Outlined(manifest.index.root.outline())
+            case api.GetPages(numbers=numbers):
+                return api.Pages(_pick(manifest.index.pages, numbers))
+            case api.GetListings(keys=keys):
+                numbers = manifest.index.root.pages_of_keys(np.frombuffer(keys, "<i8", len(keys) // 8))
+                return api.Pages(_pick(manifest.index.pages, numbers))
             case api.Locate(segment_numbers=numbers):
                 keepers.begin_asking(save, manifest.keepers)
                 pairs = zip(_pick(manifest.segments, numbers), await keepers.of(save, numbers), strict=True)

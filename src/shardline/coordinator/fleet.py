@@ -71,6 +71,8 @@ class Fleet:
         self._background = background
         self.notes: dict[str, Note] = {}
         self._dismissed: set[str] = set()
+        self._is_uploading: dict[SaveId, bool] = {}
+        """For each open save, until it comes to be confirmed."""
 
     def add(self, name: str, address: str) -> None:
         if name in self.nodes:
@@ -83,6 +85,11 @@ class Fleet:
         self._dismissed.add(name)
         for task in self.nodes.pop(name).tasks if name in self.nodes else ():
             task.cancel()
+
+    def set_open_saves(self, run: str, serials: Iterable[int]) -> None:
+        others = {save: each for save, each in self._is_uploading.items() if save.run != run}
+        saves = (SaveId(run, serial) for serial in serials)
+        self._is_uploading = others | {save: self._is_uploading.get(save, True) for save in saves}
 
     def up(self) -> list[NodeState]:
         return [node for _, node in sorted(self.nodes.items()) if node.up]
@@ -127,6 +134,7 @@ class Fleet:
 
     async def confirm(self, save: SaveId, segments: Collection[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of them."""
+        self._is_uploading[save] = False
         surveys = {self._background.spawn(self.survey(node)): node for node in self.nodes.values()}
         pending = set(surveys)
         while pending:
@@ -138,7 +146,8 @@ class Fleet:
 
     async def survey(self, node: NodeState) -> None:
         async with node.surveying:
-            request = Survey([holding.stamp for holding in node.holdings.values()])
+            uploading = [save for save, is_uploading in self._is_uploading.items() if is_uploading]
+            request = Survey([holding.stamp for holding in node.holdings.values()], uploading)
             try:
                 inventory = await self._client.call(node.address, request, Inventory)
                 if inventory.name != node.name:

@@ -72,6 +72,9 @@ class Gathering:
     def is_staged(self) -> bool:
         return len(self._host_of) == self._world_size
 
+    def has_layouts_among(self, digests: Set[bytes]) -> bool:
+        return self._hosts.keys() <= digests
+
     def layout_digests(self) -> list[bytes]:
         return sorted(self._hosts, key=lambda digest: min(self._hosts[digest]))
 

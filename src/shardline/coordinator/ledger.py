@@ -178,3 +178,4 @@ class Ledger:
         else:
             run = msgspec.msgpack.decode(note.body, type=Run)
             self.runs[run.name] = run
+            self._fleet.set_open_saves(run.name, rules.open_serials(run))

@@ -120,9 +120,9 @@ class Saves:
         return gathering.why_hopeless(time.monotonic(), self._roster.departed)
 
     async def _open(self, gathering: Gathering) -> None:
-        digests, plan_digest = gathering.layout_digests(), gathering.plan_digest()
-        if not self._layouts.keys() >= set(digests):
+        if not gathering.has_layouts_among(self._layouts.keys()):
             return
+        digests, plan_digest = gathering.layout_digests(), gathering.plan_digest()
         if self._prepared is None or self._prepared.digest != plan_digest:
             self._layouts = {digest: self._layouts[digest] for digest in digests}
             self._prepared = await in_thread(prepare, plan_digest, dict(self._layouts))

@@ -6,8 +6,8 @@ from dataclasses import replace
 import numpy as np
 
 from shardline.errors import NotFoundError, ShardlineError
-from shardline.format.manifest import Root, read_tensor_pages
-from shardline.plan.boxes import Boxes
+from shardline.format.manifest import Outline, read_tensor_pages
+from shardline.plan.boxes import Boxes, Ints
 from shardline.plan.index import Bucketing, bucket_keys
 from shardline.plan.layout import Layout
 from shardline.plan.restore import Pieces, find_pieces, match_tensors, unfilled_boxes
@@ -16,15 +16,15 @@ from shardline.plan.restore import Pieces, find_pieces, match_tensors, unfilled_
 class Lookup:
     """One reader's mistake is its own: it gets an error in place of pieces, and the others go on."""
 
-    def __init__(self, root: Root, readers: Sequence[Layout]) -> None:
-        self._root = root
+    def __init__(self, outline: Outline, readers: Sequence[Layout]) -> None:
+        self._outline = outline
         self._readers = readers
         self._errors: dict[int, ShardlineError] = {}
 
     def tensor_pages(self) -> list[int]:
-        return self._root.pages_of_names({tensor.name for reader in self._readers for tensor in reader.tensors})
+        return self._outline.pages_of_names({tensor.name for reader in self._readers for tensor in reader.tensors})
 
-    def chunk_pages(self, tensor_pages: Mapping[int, bytes]) -> list[int]:
+    def keys(self, tensor_pages: Mapping[int, bytes]) -> Ints:
         saved = read_tensor_pages(tensor_pages)
         positions = {tensor.name: position for position, tensor in enumerate(saved.tensors)}
         self._rows, wanted, bucketings = [], [], []
@@ -36,15 +36,15 @@ class Lookup:
                 self._errors[number], rows = error, np.zeros(0, np.int64)
             boxes = reader.boxes[rows]
             position = np.array(found, np.int64)[boxes.tensor]
-            lo, hi = boxes.lo[:, : self._root.dimensions], boxes.hi[:, : self._root.dimensions]
+            lo, hi = boxes.lo[:, : self._outline.dimensions], boxes.hi[:, : self._outline.dimensions]
             self._rows.append(rows)
-            wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._root.dimensions))
+            wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._outline.dimensions))
             bucketings.append(saved.bucketing[position])
         self._wanted, self._bucketing = Boxes.concatenate(wanted), Bucketing.concatenate(bucketings)
-        return self._root.pages_of_keys(bucket_keys(self._wanted, self._bucketing)[1])
+        return np.unique(bucket_keys(self._wanted, self._bucketing)[1])
 
     def pieces(self, chunk_pages: Sequence[bytes]) -> list[Pieces | ShardlineError]:
-        pieces = find_pieces(self._wanted, self._bucketing, self._root.read_chunk_pages(chunk_pages))
+        pieces = find_pieces(self._wanted, self._bucketing, self._outline.read_chunk_pages(chunk_pages))
         reader_of = np.repeat(np.arange(len(self._rows)), [len(rows) for rows in self._rows])
         row_of = np.concatenate(self._rows)
         for box in unfilled_boxes(self._wanted, pieces):

@@ -5,6 +5,7 @@ Tensor pages come first and are in order of name. Chunk pages follow, in the ord
 
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -16,7 +17,7 @@ from shardline.format.parsing import parse, require
 from shardline.format.segments import Segment
 from shardline.format.tables import pack_table, pack_with_tensors, unpack_table, unpack_with_tensors
 from shardline.limits import DIMENSIONS_MAX
-from shardline.plan.boxes import Ints, Tensor, expand, shapes_of
+from shardline.plan.boxes import Ints, Tensor, expand, run_starts, shapes_of
 from shardline.plan.index import Bucketing, Listings, choose_bucketing, list_chunks
 from shardline.plan.save import Chunks
 
@@ -32,11 +33,11 @@ class SavedTensors(NamedTuple):
     bucketing: Bucketing
 
 
-class Root(msgspec.Struct, array_like=True):
+class Outline(msgspec.Struct, array_like=True):
+    """What every reader needs of the root. It does not grow with the job."""
+
     dimensions: Annotated[int, msgspec.Meta(ge=1, le=DIMENSIONS_MAX)]
     first_names: list[str]
-    first_keys: list[int]
-    last_keys: list[int]
 
     def pages_of_names(self, names: Iterable[str]) -> list[int]:
         return sorted({bisect_right(self.first_names, name) - 1 for name in names} - {-1})
@@ -45,17 +46,34 @@ class Root(msgspec.Struct, array_like=True):
         first = max(bisect_right(self.first_names, prefix) - 1, 0)
         return list(range(first, bisect_right(self.first_names, prefix, key=lambda name: name[: len(prefix)])))
 
-    def pages_of_keys(self, keys: Ints) -> list[int]:
-        first = np.searchsorted(self.last_keys, keys)
-        _, pages = expand(first, np.searchsorted(self.first_keys, keys, "right") - first)
-        return [len(self.first_names) + int(page) for page in np.unique(pages)]
-
     def read_chunk_pages(self, pages: Sequence[bytes]) -> Listings:
         none, corners = np.zeros(0, np.int64), np.zeros((0, self.dimensions), np.int64)
         empty = Listings(none, corners, corners, none, none, none)
         tables = [unpack_table(Listings, page) for page in pages]
         require(all(table.dimensions == self.dimensions for table in tables), "a page does not fit its manifest")
         return Listings.concatenate([empty, *tables])
+
+
+class Root(Outline, dict=True):
+    """The keys grow with the job. Sent to every host they would cost its size squared, so the leader looks them up."""
+
+    first_keys: list[int]
+    last_keys: list[int]
+
+    def outline(self) -> Outline:
+        return Outline(self.dimensions, self.first_names)
+
+    def pages_of_keys(self, keys: Ints) -> list[int]:
+        require((keys[1:] > keys[:-1]).all(), "the keys are not in order")
+        first_keys, last_keys = self._key_ranges
+        first, stop = np.searchsorted(last_keys, keys), np.searchsorted(first_keys, keys, "right")
+        is_new = run_starts(first, stop)
+        _, pages = expand(first[is_new], (stop - first)[is_new])
+        return [len(self.first_names) + page for page in sorted(set(pages.tolist()))]
+
+    @cached_property
+    def _key_ranges(self) -> Ints:
+        return np.array([self.first_keys, self.last_keys], np.int64)
 
 
 class Index(msgspec.Struct, array_like=True):
@@ -80,14 +98,12 @@ _MANIFEST = msgspec.msgpack.Decoder(Manifest)
 
 def build_index(tensors: list[Tensor], chunks: Chunks) -> Index:
     bucketing = choose_bucketing(chunks, shapes_of(tensors, chunks.dimensions))
-    listings = list_chunks(chunks, bucketing)
     index = Index(Root(chunks.dimensions, [], [], []), [])
     for start in range(0, len(tensors), _TENSORS_PER_PAGE):
         rows = slice(start, start + _TENSORS_PER_PAGE)
         index.root.first_names.append(tensors[start].name)
         index.pages.append(pack_with_tensors(tensors[rows], bucketing[rows]))
-    for start in range(0, len(listings), _CHUNKS_PER_PAGE):
-        page = listings[start : start + _CHUNKS_PER_PAGE]
+    for page in list_chunks(chunks, bucketing, _CHUNKS_PER_PAGE):
         index.root.first_keys.append(int(page.key[0]))
         index.root.last_keys.append(int(page.key[-1]))
         index.pages.append(pack_table(page))

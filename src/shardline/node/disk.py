@@ -150,10 +150,13 @@ class Disk:
     def all_fragments(self) -> list[Fragment]:
         return [fragment for save in self._saves() for fragment in self._fragments(save)]
 
-    def shelves(self, known_stamps: Collection[str]) -> list[Shelf]:
+    def shelves(self, known_stamps: Collection[str], uploading: Collection[SaveId] = ()) -> list[Shelf]:
         """List what is really on the disk, which need not be what was put there."""
         shelves = []
         for save in self._saves():
+            if save in uploading:
+                shelves.append(Shelf(save, "", [], []))
+                continue
             with contextlib.suppress(FileNotFoundError):
                 changed = self._folder(save).stat().st_mtime_ns
                 stamp = f"{save.run}/{save.serial}/{self._changes.get(save, self._boot)}/{changed}"

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.format.records import SaveId
 from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode, spans_of
 from shardline.limits import MIB, SEGMENT_BYTES
 from shardline.node.direct import round_up
@@ -86,8 +87,8 @@ class Node:
                 self._has_trash.set()
             case api.GetNotes():
                 return api.Notes(list(self._disk.notes.values()))
-            case api.Survey(known_stamps):
-                return await in_thread(self._inventory, set(known_stamps))
+            case api.Survey(known_stamps, uploading):
+                return await in_thread(self._inventory, set(known_stamps), set(uploading))
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
@@ -139,9 +140,9 @@ class Node:
                     rate = _SCRUB_BYTES_PER_SECOND_BUSY if is_busy else _SCRUB_BYTES_PER_SECOND_IDLE
                     await asyncio.sleep(fragment.segment.fragment_size / rate)
 
-    def _inventory(self, known_stamps: set[str]) -> api.Inventory:
+    def _inventory(self, known_stamps: set[str], uploading: set[SaveId]) -> api.Inventory:
         disk = self._disk
-        versions, shelves, usage = disk.note_versions(), disk.shelves(known_stamps), disk.usage()
+        versions, shelves, usage = disk.note_versions(), disk.shelves(known_stamps, uploading), disk.usage()
         return api.Inventory(self._name, disk.store_id, versions, shelves, self._traffic, usage.free, usage.total)
 
     async def _announce(self, coordinator: str, address: str) -> None:

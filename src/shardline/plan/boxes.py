@@ -1,7 +1,7 @@
 """Tensors, and tables of boxes in their global coordinates."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, fields, replace
+from dataclasses import dataclass, replace
 from typing import Annotated, ClassVar, Self, TypeVar
 
 import msgspec
@@ -45,7 +45,7 @@ class Table:
     """The columns with a number for each axis."""
 
     def columns(self) -> list[Ints]:
-        return [getattr(self, field.name) for field in fields(self)]
+        return list(vars(self).values())
 
     def __len__(self) -> int:
         return len(self.columns()[0])
@@ -59,7 +59,12 @@ class Table:
 
     @classmethod
     def concatenate(cls, tables: Sequence[Self]) -> Self:
-        return cls(*map(np.concatenate, zip(*(table.columns() for table in tables), strict=True)))
+        by_column = zip(*(table.columns() for table in tables), strict=True)
+        return cls(*(np.concatenate(parts, dtype=np.int64) for parts in by_column))
+
+    def narrowed(self) -> Self:
+        """Takes a fraction of the memory until `concatenate`, which is all that it is good for. Nothing is negative."""
+        return type(self)(*(each.astype(np.min_scalar_type(-1 - each.max(initial=0))) for each in self.columns()))
 
 
 @dataclass(frozen=True)

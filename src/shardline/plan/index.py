@@ -5,12 +5,13 @@ equal buckets along one axis, and chunks are sorted by bucket first and by tenso
 a host must read then stay as few when the job grows. A chunk is listed in every bucket that it touches.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
 from shardline.plan.boxes import Boxes, Ints, Table, expand
-from shardline.plan.save import Chunks
+from shardline.plan.save import BOXES_AT_ONCE, Chunks
 
 _CHUNKS_PER_BUCKET = 8
 
@@ -34,7 +35,9 @@ class Listings(Chunks):
 def choose_bucketing(chunks: Chunks, shapes: Ints) -> Bucketing:
     tensors = np.arange(len(shapes))
     counts = np.bincount(chunks.tensor, minlength=len(shapes))
-    extents = [np.bincount(chunks.tensor, extent, len(shapes)) for extent in (chunks.hi - chunks.lo).T]
+    extents = [
+        np.bincount(chunks.tensor, hi - lo, len(shapes)) for lo, hi in zip(chunks.lo.T, chunks.hi.T, strict=True)
+    ]
     fineness = shapes * counts[:, None] / np.maximum(np.column_stack(extents), 1)
     axis = fineness.argmax(axis=1)
     # No narrower than the mean chunk, which bounds the listings at about twice the chunks.
@@ -57,8 +60,17 @@ def key_of(tensor: Ints, buckets: Ints, bucket: Ints) -> Ints:
     return (buckets + bucket) << 32 | tensor
 
 
-def list_chunks(chunks: Chunks, bucketing: Bucketing) -> Listings:
-    row, key = bucket_keys(chunks, bucketing[chunks.tensor])
+def list_chunks(chunks: Chunks, bucketing: Bucketing, per_page: int) -> Iterator[Listings]:
+    rows, keys = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
+    for start in range(0, len(chunks), BOXES_AT_ONCE):
+        some = chunks[start : start + BOXES_AT_ONCE]
+        row, key = bucket_keys(some, bucketing[some.tensor])
+        rows.append(start + row)
+        keys.append(key)
+    row, key = np.concatenate(rows), np.concatenate(keys)
+    del rows, keys
     order = np.argsort(key, kind="stable")
-    listed = chunks[row[order]]
-    return Listings(listed.tensor, listed.lo, listed.hi, listed.itemsize, listed.address, key[order])
+    for start in range(0, len(order), per_page):
+        page = order[start : start + per_page]
+        listed = chunks[row[page]]
+        yield Listings(listed.tensor, listed.lo, listed.hi, listed.itemsize, listed.address, key[page])

@@ -36,7 +36,7 @@ def combine(layouts: Iterable[Layout]) -> Layout:
     tables = []
     for layout in layouts:
         renumbered = np.fromiter(map(numbers.__getitem__, layout.tensors), np.int64, len(layout.tensors))
-        tables.append(replace(layout.boxes, tensor=renumbered[layout.boxes.tensor]))
+        tables.append(replace(layout.boxes, tensor=renumbered[layout.boxes.tensor]).narrowed())
     return Layout(list(numbers), Holdings.concatenate(tables))
 
 

@@ -20,7 +20,8 @@ from shardline.plan.ranks import name_ranks
 from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
 
 _WARNINGS_MAX = 8
-_BOXES_AT_ONCE = 1 << 15
+BOXES_AT_ONCE = 1 << 15
+"""So many stay in the cache, and need no fresh memory, however large the job."""
 
 
 @dataclass(frozen=True)
@@ -81,8 +82,9 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     uploads = np.zeros(len(owned), np.bool_)
     uploads[chosen] = sizes[chosen] > 0
     addresses, shares = _assign_addresses(sizes * uploads, rows_by_host)
-    chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)[uploads]
-    return SavePlan(layout.tensors, chunks, shares, _pair_twins(layout.boxes, rows, new_box))
+    chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)
+    twins = _pair_twins(layout.boxes, rows, new_box)
+    return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], shares, twins)
 
 
 def compare_copies(tensors: Sequence[Tensor], twins: Twins, samples: NDArray[np.uint64]) -> list[str]:
@@ -180,9 +182,9 @@ def _check_tiling(layout: Layout, shapes: Ints, distinct_rows: Ints) -> None:
     # Not every rank needs to have a PerRank value, so those may have gaps.
     must_tile = np.array([tensor.dtype != PER_RANK for tensor in layout.tensors], np.bool_)
     rows = distinct_rows[must_tile[layout.boxes.tensor[distinct_rows]]]
-    # The rows are in order of tensor. A few tensors at a time stay in the cache, however large the job.
+    # The rows are in order of tensor, and a tensor is checked whole.
     tensor_of_row, tiled_shapes = layout.boxes.tensor[rows], shapes * must_tile[:, None]
-    for first, stop in pairwise(np.unique([0, *tensor_of_row[::_BOXES_AT_ONCE], len(shapes)])):
+    for first, stop in pairwise(np.unique([0, *tensor_of_row[::BOXES_AT_ONCE], len(shapes)])):
         boxes = layout.boxes[rows[slice(*np.searchsorted(tensor_of_row, [first, stop]))]]
         if flaw := find_flaw(replace(boxes, tensor=boxes.tensor - first), tiled_shapes[first:stop]):
             _raise_flaw(layout, boxes, Flaw(flaw.tensor + first, flaw.position))

@@ -10,9 +10,9 @@ from shardline.format.records import SaveId
 from shardline.plan.boxes import expand
 from shardline.plan.index import key_of
 from shardline.wire.client import Leader
-from shardline.wire.manifests import get_pages, get_root
+from shardline.wire.manifests import get_listings, get_outline, get_pages
 
-_PAGES_AT_ONCE = 64
+_BUCKETS_AT_ONCE = 256
 
 
 class Entry(msgspec.Struct):
@@ -34,18 +34,19 @@ class Entry(msgspec.Struct):
 
 
 async def list_entries(leader: Leader, save: SaveId, is_wanted: Callable[[str], bool]) -> list[Entry]:
-    root = await get_root(leader, save)
-    tensors, _, bucketing = read_tensor_pages(await get_pages(leader, save, list(range(len(root.first_names)))))
+    outline = await get_outline(leader, save)
+    tensors, _, bucketing = read_tensor_pages(await get_pages(leader, save, list(range(len(outline.first_names)))))
     wanted = np.flatnonzero([is_wanted(tensor.name) for tensor in tensors])
     row, bucket = expand(np.zeros_like(wanted), bucketing.buckets[wanted])
-    pages = root.pages_of_keys(key_of(wanted[row], bucketing.buckets[wanted[row]], bucket))
+    keys = np.sort(key_of(wanted[row], bucketing.buckets[wanted[row]], bucket))
 
     counts, sizes = np.zeros((2, len(tensors)), np.int64)
-    largest = np.zeros((len(tensors), root.dimensions), np.int64)
+    largest = np.zeros((len(tensors), outline.dimensions), np.int64)
     smallest = np.full_like(largest, np.iinfo(np.int64).max)
-    for start in range(0, len(pages), _PAGES_AT_ONCE):
-        some = await get_pages(leader, save, pages[start : start + _PAGES_AT_ONCE])
-        listed = root.read_chunk_pages(list(some.values()))
+    for start in range(0, len(keys), _BUCKETS_AT_ONCE):
+        some = keys[start : start + _BUCKETS_AT_ONCE]
+        listed = outline.read_chunk_pages(await get_listings(leader, save, some))
+        listed = listed[np.isin(listed.key, some)]
         # A chunk is listed in every bucket that it touches, and counts in the first.
         cut = bucketing[listed.tensor]
         first_bucket = listed.lo[np.arange(len(listed)), cut.axis] // cut.width

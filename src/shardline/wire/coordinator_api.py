@@ -8,7 +8,7 @@ from typing import Annotated
 
 import msgspec
 
-from shardline.format.manifest import Root
+from shardline.format.manifest import Outline
 from shardline.format.records import Attempt, Checkpoint, Natural, Pin, SaveId, Step, Verdict
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, Account, Kind
@@ -162,16 +162,31 @@ class HostShare(Message):
     first_segment: int
 
 
-class GetPages(Message):
-    """Of a manifest. Asking for none gives its root."""
+class GetOutline(Message):
+    """Of a manifest."""
 
+    save: SaveId
+
+
+class Outlined(Message):
+    outline: Outline
+
+
+class GetPages(Message):
     save: SaveId
     numbers: list[Natural]
 
 
+class GetListings(Message):
+    """Answered by the `Pages` that list the chunks of these buckets."""
+
+    save: SaveId
+    keys: bytes
+    """Rising, as little-endian int64."""
+
+
 class Pages(Message):
     pages: list[bytes]
-    root: Root | None = None
 
 
 class Locate(Message):

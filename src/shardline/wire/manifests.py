@@ -5,11 +5,11 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from shardline.errors import PinExpiredError, UnavailableError
-from shardline.format.manifest import Root, read_tensor_pages
+from shardline.format.manifest import Outline, read_tensor_pages
 from shardline.format.records import Checkpoint, SaveId
-from shardline.plan.boxes import Tensor
+from shardline.plan.boxes import Ints, Tensor
 from shardline.wire.client import Leader
-from shardline.wire.coordinator_api import Find, Found, GetPages, Pages
+from shardline.wire.coordinator_api import Find, Found, GetListings, GetOutline, GetPages, Outlined, Pages
 
 T = TypeVar("T")
 
@@ -25,16 +25,18 @@ async def look_at(leader: Leader, run: str, step: int | None, look: Callable[[Ch
     raise UnavailableError(f"Run {run!r} retires its checkpoints faster than they can be looked at. Try again.")
 
 
-async def get_root(leader: Leader, save: SaveId) -> Root:
-    root = (await leader.call(GetPages(save, []), Pages)).root
-    assert root is not None
-    return root
+async def get_outline(leader: Leader, save: SaveId) -> Outline:
+    return (await leader.call(GetOutline(save), Outlined)).outline
 
 
 async def get_pages(leader: Leader, save: SaveId, numbers: list[int]) -> dict[int, bytes]:
     return dict(zip(numbers, (await leader.call(GetPages(save, numbers), Pages)).pages, strict=True))
 
 
+async def get_listings(leader: Leader, save: SaveId, keys: Ints) -> list[bytes]:
+    return (await leader.call(GetListings(save, keys.astype("<i8").tobytes()), Pages)).pages
+
+
 async def list_tensors(leader: Leader, save: SaveId, prefix: str = "") -> list[Tensor]:
-    pages = await get_pages(leader, save, (await get_root(leader, save)).pages_of_prefix(prefix))
+    pages = await get_pages(leader, save, (await get_outline(leader, save)).pages_of_prefix(prefix))
     return [tensor for tensor in read_tensor_pages(pages).tensors if tensor.name.startswith(prefix)]

@@ -65,6 +65,8 @@ class Notes(Message):
 class Survey(Message):
     known_stamps: list[str]
     """Of the shelves whose contents the caller has already."""
+    uploading: list[SaveId] = []
+    """These are reported as empty shelves. Listing a save each time it has grown would cost its size squared."""
 
 
 class Shelf(msgspec.Struct, array_like=True):
