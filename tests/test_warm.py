@@ -10,6 +10,7 @@ from unittest import mock
 import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
+from proxy import PUT, before_nodes, holding
 from trainer import Trainer
 
 from shardline.agent import keeper as keeper_module
@@ -34,13 +35,18 @@ def arenas_of(agent: int) -> list[Path]:
     return [path for path in Path(f"/proc/{agent}/fd").iterdir() if "shardline-arena" in str(path.resolve())]
 
 
+def zero_storage(cluster: Cluster) -> None:
+    for path in cluster.fragments("run"):
+        if path.parent.name == "1":
+            path.write_bytes(bytes(path.stat().st_size))
+
+
 def test_agents_whose_trainers_died_serve_a_launch_on_other_hosts_with_no_help_from_storage(cluster: Cluster) -> None:
     trainers = [Trainer(cluster, "run", rank, 2, f"host-{rank}") for rank in range(2)]
     for trainer in trainers:
         trainer.save_and_die(1)
     eventually(lambda: cluster.steps("run") == [1])
-    for path in cluster.fragments("run"):
-        path.write_bytes(bytes(path.stat().st_size))
+    zero_storage(cluster)
     cluster.assert_restores("run", 1)
 
 
@@ -66,6 +72,27 @@ def test_memory_that_a_failed_save_has_overwritten_is_not_served(cluster: Cluste
         cluster.assert_restores("run", 1, WHOLE)
         job.ranks[1].close()
         assert outcome_of(partial).status == "failed"
+
+
+def test_a_launch_that_is_fenced_leaves_its_last_commit_in_memory_for_its_successor(cluster: Cluster) -> None:
+    with cluster.launch("run", 2) as old:
+        old.commit(1)
+        with cluster.launch("run", 2, site="elsewhere") as new:
+            eventually(lambda: all(ckpt._link.fenced for ckpt in old.ranks))
+            assert "fenced" in old.save_tensor(2).reason
+            zero_storage(cluster)
+            assert np.array_equal(new.restore_tensor(tensor_of(1))[1], tensor_of(1))
+
+
+def test_a_commit_stays_in_memory_until_the_next_launch_has_committed(cluster: Cluster) -> None:
+    nodes = before_nodes(cluster)
+    with cluster.launch("run", 1) as job:
+        job.commit(1)
+    zero_storage(cluster)
+    with cluster.launch("run", 1) as job, holding(nodes, PUT, let_pass=1) as manifest:
+        job.begin(2)
+        manifest.wait(len(nodes))
+        cluster.assert_restores("run", 1, named=True)
 
 
 @pytest.mark.parametrize("site", ["host", "elsewhere"])

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.format.records import SaveId
+from shardline.format.records import SaveId, Verdict
 from shardline.format.segments import Blocks, Segment, gather
 from shardline.memory import available_bytes
 from shardline.plan.boxes import Ints
@@ -26,7 +26,6 @@ class StagedSegment(NamedTuple):
 @dataclass
 class _Kept:
     launch: LaunchId
-    save: SaveId
     generations: dict[Arena, int]
     segments: Mapping[Segment, StagedSegment]
     orphaned_at: float | None = None
@@ -37,36 +36,42 @@ class _Kept:
 
 
 class Keeper:
-    """A save is kept from its upload on. Nobody asks for it unless it commits."""
+    """A save is kept from its upload on. Nobody asks for it unless it commits, so until then the last one stays."""
 
     def __init__(self) -> None:
-        self._kept: dict[str, _Kept] = {}
+        self._kept: dict[SaveId, _Kept] = {}
 
     def keep(
         self, launch: LaunchId, save: SaveId, arenas: Sequence[Arena], segments: Mapping[Segment, StagedSegment]
     ) -> None:
-        self._kept[save.run] = _Kept(launch, save, {arena: arena.generation for arena in arenas}, segments)
+        self._kept[save] = _Kept(launch, {arena: arena.generation for arena in arenas}, segments)
+
+    def settle(self, save: SaveId, verdict: Verdict) -> None:
+        older = [each for each in self._kept if each.run == save.run and each.serial < save.serial]
+        for useless in older if verdict.status == "committed" else [save]:
+            self._kept.pop(useless, None)
 
     def has(self, save: SaveId, segment: Segment | None = None) -> bool:
-        kept = self._kept.get(save.run)
-        return bool(kept and kept.save == save and (segment is None or segment in kept.segments) and kept.is_unchanged)
+        kept = self._kept.get(save)
+        return bool(kept and (segment is None or segment in kept.segments) and kept.is_unchanged)
 
     async def read(self, save: SaveId, segment: Segment, blocks: Blocks, out: memoryview) -> bytes | None:
         """Fill `out` with the blocks and return their checksums, if they are still here."""
         if not self.has(save, segment):
             return None
-        kept = self._kept[save.run]
+        kept = self._kept[save]
         await maybe_in_thread(len(out), gather, segment, kept.segments[segment].spans, blocks, out)
         # A worker does not ask before it begins its next save.
         return kept.segments[segment].checksums[list(blocks)].tobytes() if kept.is_unchanged else None
 
     def orphan(self, launch: LaunchId) -> None:
         """While its workers lived, a save cost no memory. From now on it must not be what another launch lacks."""
-        if (kept := self._kept.get(launch.run)) and kept.launch == launch:
-            kept.orphaned_at = time.monotonic()
+        for kept in self._kept.values():
+            if kept.launch == launch:
+                kept.orphaned_at = time.monotonic()
 
     def forget_orphans(self) -> None:
-        self._kept = {run: kept for run, kept in self._kept.items() if kept.orphaned_at is None}
+        self._kept = {save: kept for save, kept in self._kept.items() if kept.orphaned_at is None}
 
     def forget_spent(self, orphan_seconds: float) -> None:
         def is_spent(kept: _Kept) -> bool:
@@ -75,4 +80,4 @@ class Keeper:
             size = sum(arena.capacity for arena in kept.generations)
             return time.monotonic() - kept.orphaned_at > orphan_seconds or available_bytes() < 2 * size
 
-        self._kept = {run: kept for run, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}
+        self._kept = {save: kept for save, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}

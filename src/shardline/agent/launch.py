@@ -10,11 +10,11 @@ from shardline.agent.packing import Packing
 from shardline.agent.services import Services
 from shardline.agent.upload import PendingSave, Staging, Uploader
 from shardline.errors import ShardlineError
-from shardline.format.records import Attempt, Verdict
+from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.timeline import NAME_LENGTH_MAX, Account
 from shardline.limits import RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
-from shardline.wire.agent_api import Decided
+from shardline.wire.agent_api import Decided, Fenced
 from shardline.wire.coordinator_api import (
     LaunchId,
     Member,
@@ -46,6 +46,8 @@ class Worker:
     member: Member
     link: Link
     refusal: Failure | None = None
+    fenced: str = ""
+    """What it has been told of that."""
     restore: tuple[int, int | None] | None = None
     """The number and step of the restore that it waits to have resolved."""
     last_resolved: int = -1
@@ -213,6 +215,10 @@ class HostLaunch:
         view = self.view
         if view is None:
             return
+        for worker in self.present():
+            if worker.fenced != view.fenced:
+                worker.fenced = view.fenced
+                worker.link.send(Fenced(view.fenced))
         verdicts = {verdict.attempt: verdict for verdict in reversed(view.verdicts)}
         for attempt, save in list(self._saves.items()):
             if attempt in verdicts or view.fenced:
@@ -250,6 +256,8 @@ class HostLaunch:
     def _conclude(self, save: PendingSave, verdict: Verdict) -> None:
         async def hand_arenas_back() -> None:
             await cancel_all(save.tasks)
+            if save.report:
+                self._services.keeper.settle(SaveId(self.id.run, save.report.upload.serial), verdict)
             for staging in save.stagings.values():
                 staging.link.send(Decided(verdict))
             if verdict.status == "failed" and (account := self._account(save)):

@@ -94,6 +94,12 @@ class Decided(Message):
     verdict: Verdict
 
 
+class Fenced(Message):
+    """Why no save of this launch can commit any more."""
+
+    reason: str
+
+
 class Resolved(Message):
     pin: Pin
 
@@ -153,4 +159,4 @@ class AgentTraffic(Message):
 
 Question = Join | Resolve | Read | AskSteps | AskContents | LetGo
 FromWorker = GetTraffic | Hello | Staged | Refused | Alive | Question | Copied | RestoreDone
-FromAgent = Answer | Decided
+FromAgent = Answer | Decided | Fenced

@@ -258,6 +258,9 @@ class Checkpointer:
         if not flight.copier.acquire(blocking=False):
             return
         try:
+            if reason := self._link.fenced:  # the arena has the last commit, which the newer launch is about to want
+                self._give_up(flight, reason)
+                return
             if (samples := copy.make(copy_deadline)) is None:
                 raise TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
             flight.is_handed_over = True

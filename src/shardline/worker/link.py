@@ -42,6 +42,8 @@ class AgentLink:
     def __init__(
         self, store: str, host: str, token: str, hello: api.Hello, on_verdict: Callable[[Verdict], None]
     ) -> None:
+        self.fenced = ""
+        """Why the launch is fenced, as far as its present agent has said."""
         self._agent = store, host, token
         self._hello = hello
         self._on_verdict = on_verdict
@@ -147,7 +149,7 @@ class AgentLink:
 
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
         with self._lock:
-            self._channel = channel
+            self._channel, self.fenced = channel, ""
             self._repeat_everything()
         poller = select.poll()
         last_heartbeat = time.monotonic()
@@ -172,13 +174,16 @@ class AgentLink:
             self.send(self._ask)
 
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
-        if isinstance(message, api.Answer):
-            self._answers.put(_Received(message, memory, self._channel))
-            return
-        with self._lock:
-            if self._staged and self._staged[0].attempt == message.verdict.attempt:
-                self._staged = None
-        self._on_verdict(message.verdict)
+        match message:
+            case api.Answer():
+                self._answers.put(_Received(message, memory, self._channel))
+            case api.Fenced(reason):
+                self.fenced = reason
+            case api.Decided(verdict):
+                with self._lock:
+                    if self._staged and self._staged[0].attempt == verdict.attempt:
+                        self._staged = None
+                self._on_verdict(verdict)
 
 
 _links: weakref.WeakSet[AgentLink] = weakref.WeakSet()
