@@ -1,6 +1,7 @@
 """Disks that are emptied, old, rotten or full, and nodes that stay away."""
 
 import contextlib
+import errno
 import os
 import shutil
 import subprocess
@@ -56,12 +57,34 @@ def test_every_disk_can_be_emptied_in_turn(cluster: Cluster) -> None:
     assert_needs_no_more_than(cluster, "node-0", "node-1")
 
 
+def empty_under_its_node(folder: Path) -> None:
+    """Every file goes. A folder may stay, since the node can begin to refill it before we are done."""
+
+    def bear_with_the_node(_: object, __: object, failure: tuple[object, BaseException, object]) -> None:
+        if getattr(failure[1], "errno", None) not in (errno.ENOTEMPTY, errno.ENOENT):
+            raise failure[1]
+
+    shutil.rmtree(folder, onerror=bear_with_the_node)
+
+
 def test_a_disk_emptied_under_a_running_node_is_refilled(cluster: Cluster) -> None:
     save_whole(cluster)
-    shutil.rmtree(cluster.folder("node-2"))
+    empty_under_its_node(cluster.folder("node-2"))
     eventually(lambda: len(cluster.fragments("run", "node-2")) == 3)
     eventually(lambda: (cluster.folder("node-2") / "notes/store").exists())
     assert_needs_no_more_than(cluster, "node-0", "node-1")
+
+
+def test_an_emptied_node_gets_what_is_lost_and_not_what_a_silent_node_still_has(cluster: Cluster) -> None:
+    save_whole(cluster)
+    names = {node: {path.name for path in cluster.fragments("run", node)} for node in ("node-2", "node-3")}
+    # The one with the higher indexes is emptied, or repair would pick its fragments merely for coming first.
+    silent, emptied = sorted(names, key=lambda node: min(names[node])[-1])
+    with cluster.frozen(silent):
+        eventually(lambda: tolerates(cluster) == [1])
+        empty_under_its_node(cluster.folder(emptied))
+        eventually(lambda: len(cluster.fragments("run", emptied)) == 3)
+        assert {path.name for path in cluster.fragments("run", emptied)} == names[emptied]
 
 
 def test_an_emptied_node_is_not_counted(cluster: Cluster) -> None:

@@ -51,16 +51,18 @@ def assign(
     damaged: Mapping[int, str],
     nodes: Sequence[str],
     readable: Container[int] = (),
+    away: Container[int] = (),
 ) -> dict[int, str]:
     """Find a node for each fragment that is not `held`: where a damaged copy is, else any that has none.
 
     If nodes are short, those that are still `readable` on a draining node wait: a second copy adds no margin.
+    Nor would it once a node is back, so those that are only `away` come after those that are lost.
     """
     first = segment.id % max(len(nodes), 1)
     free = [node for node in (*nodes[first:], *nodes[:first]) if node not in held.values()]
     assigned = {}
     lacking = set(range(segment.width)) - held.keys()
-    for index in sorted(lacking, key=lambda index: (index in readable, index not in damaged, index)):
+    for index in sorted(lacking, key=lambda index: (index in readable, index in away, index not in damaged, index)):
         if free:
             assigned[index] = damaged[index] if damaged.get(index) in free else free[0]
             free.remove(assigned[index])
@@ -101,7 +103,8 @@ class Repair:
 
     async def _find_jobs(self) -> dict[str, list[Job]]:
         now, up = time.monotonic(), self._fleet.up()
-        expected = [*up, *(each for each in self._fleet.nodes.values() if not each.up and _may_return(each, now))]
+        down = [each for each in self._fleet.nodes.values() if not each.up]
+        expected = [*up, *(each for each in down if _may_return(each, now))]
         self._retry_at = {key: when for key, when in self._retry_at.items() if when > now}
         jobs: dict[str, list[Job]] = defaultdict(list)
         settled = {}
@@ -115,7 +118,7 @@ class Repair:
                 settled[save] = self._settled.get(save)
                 continue
             segments, is_all = await self._segments_of(save, checkpoint)
-            needs = list(_needs(save, segments, up, expected))
+            needs = list(_needs(save, segments, up, expected, down))
             self.health[save] = _health(save, segments, up) if is_all else Health(-1, 1, 1)
             settled[save] = looks if is_all and not needs else None
             for node, job in needs:
@@ -169,13 +172,17 @@ def _health(save: SaveId, segments: Sequence[Segment], up: Sequence[NodeState]) 
 
 
 def _needs(
-    save: SaveId, segments: Sequence[Segment], up: Sequence[NodeState], expected: Sequence[NodeState]
+    save: SaveId,
+    segments: Sequence[Segment],
+    up: Sequence[NodeState],
+    expected: Sequence[NodeState],
+    down: Sequence[NodeState],
 ) -> Iterator[tuple[str, Job]]:
     """What a draining node holds can be read, but does not count as being in place."""
     reachable = intact_holders(up, save, segments)
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
     in_place, hoped_for = intact_holders(staying, save, segments), intact_holders(awaited, save, segments)
-    addresses = [node.address for node in staying]
+    addresses, away = [node.address for node in staying], intact_holders(down, save, segments)
     for segment in segments:
         margin = len(reachable[segment.id]) - segment.k
         held = (hoped_for if margin > 0 else in_place)[segment.id]
@@ -188,6 +195,7 @@ def _needs(
         if len(reachable[segment.id].keys() | damaged.keys()) >= segment.k:
             # At full width, what is damaged is a spare. Readers would still be sent to it.
             is_full = len(held) >= segment.width
-            targets = damaged if is_full else assign(segment, held, damaged, addresses, reachable[segment.id])
+            copies = reachable[segment.id], away[segment.id]
+            targets = damaged if is_full else assign(segment, held, damaged, addresses, *copies)
             for index, node in targets.items():
                 yield node, Job(margin, Fragment(save, segment, index))
