@@ -216,9 +216,9 @@ class HostLaunch:
         if view is None:
             return
         for worker in self.present():
-            if worker.fenced != view.fenced:
-                worker.fenced = view.fenced
-                worker.link.send(Fenced(view.fenced))
+            if worker.fenced != view.superseded:
+                worker.fenced = view.superseded
+                worker.link.send(Fenced(view.superseded))
         verdicts = {verdict.attempt: verdict for verdict in reversed(view.verdicts)}
         for attempt, save in list(self._saves.items()):
             if attempt in verdicts or view.fenced:

@@ -45,6 +45,7 @@ class Session:
         self._asked_steps: dict[int, int | None] = {}
         self._agents_heard = self._workers_heard = time.monotonic()
         self._is_known_to_hosts = False
+        self._superseded = ""
         self._absent_ranks, self._absent_until = "", 0.0
         self._has_news = asyncio.Event()
         self._changed = Pulse()
@@ -128,10 +129,14 @@ class Session:
         may_save = launch is not None and not launch.read_only and not self._why_fenced()
         return len(self._roster.members) - len(self._roster.departed) if may_save else 0
 
-    async def let_last_save_finish(self) -> None:
+    async def let_last_save_finish(self, successor: Launch) -> None:
         gatherings = self.saves.gatherings
         await self._changed.until(lambda: not gatherings or self.saves.upload(), _LAST_RANKS_SECONDS)
-        launch = self._launch
+        if launch := self._launch:
+            # Told only of the commit, its workers would overwrite the very memory that the successor restores from.
+            taken_over = msgspec.structs.replace(self._ledger.run(self._id.run), writer_epoch=successor.epoch)
+            self._superseded = self._superseded or rules.why_fenced(taken_over, launch)
+            self._has_news.set()
         if any(each.is_staged for each in gatherings.values()) or (launch and launch.open):
             await self._changed.until(lambda: not gatherings, _LAST_SAVE_SECONDS)
 
@@ -142,7 +147,7 @@ class Session:
         if not launch.read_only:
             for other, session in list(self._sessions.items()):
                 if other.run == self._id.run and session is not self:
-                    await session.let_last_save_finish()
+                    await session.let_last_save_finish(launch)
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
             await self._ledger.update(self._id.run, lambda run: rules.complete_launch(run, launch.token, roster))
 
@@ -185,6 +190,7 @@ class Session:
             version,
             joining_is_over=launch.roster is not None or bool(self._roster.broken or fenced),
             fenced=fenced,
+            superseded=fenced or self._superseded,
             upload=self.saves.upload(),
             nodes=self._library.nodes(),
             verdicts=self.saves.verdicts(launch),

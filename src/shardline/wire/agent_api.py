@@ -95,7 +95,7 @@ class Decided(Message):
 
 
 class Fenced(Message):
-    """Why no save of this launch can commit any more."""
+    """Why the worker should begin no more saves."""
 
     reason: str
 
