@@ -32,7 +32,8 @@ class Peers:
     def __init__(self, services: Services, timeout: float) -> None:
         self._services = services
         # However sure a home is of itself, there must be time left for its stand-ins and for storage.
-        self._queued_seconds_max = timeout / 4
+        self._stalled_seconds_max = timeout / 4
+        self._last_fetched = time.monotonic()
         self._shunned: set[str] = set()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
@@ -59,6 +60,7 @@ class Peers:
                 else:
                     checksums = await self._ask(home, request, out)
                     await maybe_in_thread(len(out), verify, request, checksums, out)
+                self._last_fetched = time.monotonic()
                 return True
             except ShardlineError as error:
                 if home == self._services.peer_address:
@@ -86,7 +88,9 @@ class Peers:
                 # Slow is relative: where all peers take seconds, the network or this host is to blame.
                 now, usual = time.monotonic(), _TIMES_TYPICAL * statistics.median(self._durations)
                 is_silent = now - last_heard > max(_SILENT_SECONDS_MIN, usual)
-                if is_silent or now - started > self._queued_seconds_max or home in self._shunned:
+                # Storage may take longer than any fixed time. While other homes deliver, this one's turn will come.
+                is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
+                if is_silent or is_stalled or home in self._shunned:
                     raise UnavailableError(f"no blocks after {now - started:.1f} s")
         finally:
             await cancel_all([call])

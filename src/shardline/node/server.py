@@ -98,7 +98,7 @@ class Node:
         self._traffic.data_requests += 1
         async with self._inbound.enter(connection) as (buffer, end_turn):
             await connection.fetch_payload(buffer[:size])
-            end_turn()
+            end_turn(size)
             self._traffic.bytes_in += size
             await in_thread(self._disk.put if connection.is_operator else self._disk.add, fragment, buffer[:size])
 
@@ -109,9 +109,9 @@ class Node:
         async with self._outbound.enter(connection) as (buffer, end_turn):
             records = await in_thread(self._disk.read_records, fragment, blocks, buffer)
             await connection.send(Done(), *records)
-            self._traffic.bytes_out += sum(map(len, records))
-            await connection.until_delivered(lambda: self._outbound.has_queue)
-            end_turn()
+            self._traffic.bytes_out += (size := sum(map(len, records)))
+            await connection.until_delivered(lambda: self._outbound.is_link_scarce)
+            end_turn(size)
 
     async def _inspect(self, fragment: api.Fragment) -> bool:
         async with self._buffers.borrow() as buffer:

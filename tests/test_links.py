@@ -1,0 +1,122 @@
+"""Telling a busy node or peer from a bad one. The clock is the tests' own, so load changes nothing."""
+
+import asyncio
+import selectors
+import time
+from collections.abc import Callable, Coroutine, Iterator
+from types import SimpleNamespace
+from typing import Any, cast
+
+import numpy as np
+import pytest
+
+from shardline.agent.peers import Peers
+from shardline.agent.services import Services
+from shardline.format.records import SaveId
+from shardline.format.segments import Segment, checksums_in, encode, spans_of
+from shardline.format.strips import Strips
+from shardline.limits import MIB
+from shardline.node.turnstile import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
+from shardline.storage.buffers import Buffers
+from shardline.wire.agent_api import AgentTraffic
+from shardline.wire.connection import Connection
+from shardline.wire.coordinator_api import Placement
+from shardline.wire.messages import Message, Queued
+from shardline.wire.peer_api import GetBlocks, Served
+
+Run = Callable[[Coroutine[Any, Any, Any]], Any]
+
+
+class Clock(selectors.DefaultSelector):
+    """Jumps to the next timer, where a real selector would wait for it."""
+
+    now = 0.0
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        self.now += timeout or 0
+        return super().select(None if timeout is None else 0)
+
+
+@pytest.fixture
+def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
+    clock = Clock()
+
+    def run(job: Coroutine[Any, Any, Any]) -> Any:
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "monotonic", lambda: clock.now)
+            return runner.run(job)
+
+    with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(clock)) as runner:
+        yield run
+
+
+class Waiter:
+    async def send(self, _: Message) -> None:
+        pass
+
+    def is_stale(self) -> bool:
+        return False
+
+
+class Link:
+    """The transfers that the turnstile lets in share the link equally."""
+
+    def __init__(self, bytes_per_second: float) -> None:
+        self.bytes_per_second = bytes_per_second
+        self._turnstile = Turnstile(Buffers(64, 4 * MIB))
+        self._under_way = 0
+
+    async def crowds(self, pauses: list[float]) -> list[int]:
+        """For each client, how many were under way when it was let in. Each first pauses for that long."""
+        return await asyncio.gather(*map(self._transfer, pauses))
+
+    async def _transfer(self, pause: float) -> int:
+        async with self._turnstile.enter(cast(Connection, Waiter())) as (_, end_turn):
+            crowd = self._under_way = self._under_way + 1
+            await asyncio.sleep(pause)
+            for _step in range(16):
+                await asyncio.sleep(MIB / 8 * self._under_way / self.bytes_per_second)
+            self._under_way -= 1
+            end_turn(2 * MIB)
+        return crowd
+
+
+def test_as_many_transfers_are_let_in_as_the_link_can_carry(run: Run) -> None:
+    link = Link(3 * MIB)
+    assert max(run(link.crowds([0] * 50))) == AT_ONCE_MIN
+    link.bytes_per_second = 1000 * MIB
+    assert set(run(link.crowds([0] * 50))[25:]) == {AT_ONCE_MAX}
+    link.bytes_per_second = 3 * MIB
+    assert set(run(link.crowds([0] * 150))[-25:]) == {AT_ONCE_MIN}
+
+
+def test_a_few_slow_clients_do_not_narrow_a_fast_link(run: Run) -> None:
+    crowds = run(Link(100 * MIB).crowds([1.5, 0, 0, 0, 0] * 60))
+    assert min(crowds[50:]) >= AT_ONCE_MAX - 3
+
+
+def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool]:
+    """Ask a home for each time. Until then, it says that it waits for storage."""
+    segment, data = Segment(1, 1000, 1, 1), bytes(1000)
+    fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(2)]
+    encode(segment, spans_of(data), fragments)
+    strips = Strips(np.array([0]), np.array([1]), np.array([[len(data)]]), np.array([[1]]))
+
+    async def call(home: str, *_: object, on_heard: Callable[[Message], None], **__: object) -> Served:
+        while time.monotonic() < float(home):
+            on_heard(Queued())
+            await asyncio.sleep(0.5)
+        return Served(checksums_in(segment, fragments[0]).tobytes())
+
+    async def fetch_all() -> list[bool]:
+        services = SimpleNamespace(peer_address="own", client=SimpleNamespace(call=call), traffic=AgentTraffic())
+        peers = Peers(cast(Services, services), timeout)
+        request = GetBlocks(SaveId("run", 1), Placement(segment, []), (0,), 2, 0, (0,))
+        out = memoryview(bytearray(data))
+        return await asyncio.gather(*(peers.fetch([str(when)], request, strips, out) for when in ready_at))
+
+    return cast(list[bool], run(fetch_all()))
+
+
+def test_a_home_that_waits_for_storage_is_believed_while_others_deliver(run: Run) -> None:
+    assert believed_homes(run, [20, 40, 60, 80, 100, 120, 150], timeout=100) == [True] * 6 + [False]
