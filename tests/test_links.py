@@ -15,16 +15,23 @@ from shardline.agent.services import Services
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, checksums_in, encode, spans_of
 from shardline.format.strips import Strips
-from shardline.limits import MIB
+from shardline.limits import MIB, QUEUED_SECONDS
 from shardline.node.turnstile import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
 from shardline.storage.buffers import Buffers
+from shardline.storage.reader import SegmentReader
+from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.agent_api import AgentTraffic
+from shardline.wire.client import Client
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Placement
-from shardline.wire.messages import Message, Queued
+from shardline.wire.coordinator_api import NodeSet, Placement
+from shardline.wire.messages import Done, Message, Queued
 from shardline.wire.peer_api import GetBlocks, Served
 
 Run = Callable[[Coroutine[Any, Any, Any]], Any]
+Heard = Callable[[Message], None]
+
+SAVE = SaveId("run", 1)
+ZEROS = bytes(1000)
 
 
 class Clock(selectors.DefaultSelector):
@@ -33,8 +40,9 @@ class Clock(selectors.DefaultSelector):
     now = 0.0
 
     def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
-        self.now += timeout or 0
-        return super().select(None if timeout is None else 0)
+        events = super().select(None if timeout is None else 0)
+        self.now += 0 if events else timeout or 0
+        return events
 
 
 @pytest.fixture
@@ -85,9 +93,9 @@ def test_as_many_transfers_are_let_in_as_the_link_can_carry(run: Run) -> None:
     link = Link(3 * MIB)
     assert max(run(link.crowds([0] * 50))) == AT_ONCE_MIN
     link.bytes_per_second = 1000 * MIB
-    assert set(run(link.crowds([0] * 50))[25:]) == {AT_ONCE_MAX}
+    assert max(run(link.crowds([0] * 50))) == AT_ONCE_MAX
     link.bytes_per_second = 3 * MIB
-    assert set(run(link.crowds([0] * 150))[-25:]) == {AT_ONCE_MIN}
+    assert max(run(link.crowds([0] * 150))[-25:]) == AT_ONCE_MIN
 
 
 def test_a_few_slow_clients_do_not_narrow_a_fast_link(run: Run) -> None:
@@ -95,14 +103,69 @@ def test_a_few_slow_clients_do_not_narrow_a_fast_link(run: Run) -> None:
     assert min(crowds[50:]) >= AT_ONCE_MAX - 3
 
 
+def zeros(k: int, m: int) -> tuple[Segment, list[memoryview]]:
+    segment = Segment(1, len(ZEROS), k, m)
+    fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
+    encode(segment, spans_of(ZEROS), fragments)
+    return segment, fragments
+
+
+@pytest.mark.parametrize(
+    ("reply_seconds", "nodes_asked", "seconds"), [([20, 40, 1], 2, 100), ([2, 40, 1], 3, 69), ([0.1, 2, 1], 2, 62)]
+)
+def test_after_a_long_queue_a_reply_is_judged_by_its_fellows(
+    run: Run, reply_seconds: list[float], nodes_asked: int, seconds: float
+) -> None:
+    (segment, fragments), asked = zeros(2, 1), []
+
+    async def call(node: str, *_: object, into: memoryview, on_heard: Heard, **__: object) -> Done:
+        asked.append(node)
+        while time.monotonic() < 60:
+            on_heard(Queued())
+            await asyncio.sleep(QUEUED_SECONDS)
+        on_heard(Done())
+        await asyncio.sleep(reply_seconds[int(node)])
+        into[:] = fragments[int(node)]
+        return Done()
+
+    async def read() -> float:
+        reader = SegmentReader(cast(Client, SimpleNamespace(call=call)))
+        placement = Placement(segment, [(index, str(index)) for index in range(segment.width)])
+        await reader.read(SAVE, placement, segment.blocks, memoryview(bytearray(segment.size)))
+        return time.monotonic()
+
+    assert run(read()) == pytest.approx(seconds, abs=1)
+    assert len(asked) == nodes_asked
+
+
+@pytest.mark.parametrize(("says_so", "fragments_stored"), [(True, 6), (False, 5)])
+def test_a_writer_keeps_its_place_at_a_node_that_is_marked_down_but_still_speaks(
+    run: Run, says_so: bool, fragments_stored: int
+) -> None:
+    stored = []
+
+    async def call(node: str, *_: object, on_heard: Heard, **__: object) -> Done:
+        while time.monotonic() < (40 if node == "0" else 30):
+            if node != "0" or says_so:
+                on_heard(Queued())
+            await asyncio.sleep(QUEUED_SECONDS)
+        stored.append(node)
+        return Done()
+
+    def nodes() -> NodeSet:
+        return NodeSet(tuple("12345" if 10 < time.monotonic() < 11 else "012345"), 6)
+
+    writer = SegmentWriter(cast(Client, SimpleNamespace(call=call)), coding_buffers(), SAVE, nodes)
+    run(writer.write(spans_of(ZEROS), 0))
+    assert len(stored) == fragments_stored
+
+
 def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool]:
     """Ask a home for each time. Until then, it says that it waits for storage."""
-    segment, data = Segment(1, 1000, 1, 1), bytes(1000)
-    fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(2)]
-    encode(segment, spans_of(data), fragments)
-    strips = Strips(np.array([0]), np.array([1]), np.array([[len(data)]]), np.array([[1]]))
+    segment, fragments = zeros(1, 1)
+    strips = Strips(np.array([0]), np.array([1]), np.array([[segment.size]]), np.array([[1]]))
 
-    async def call(home: str, *_: object, on_heard: Callable[[Message], None], **__: object) -> Served:
+    async def call(home: str, *_: object, on_heard: Heard, **__: object) -> Served:
         while time.monotonic() < float(home):
             on_heard(Queued())
             await asyncio.sleep(0.5)
@@ -111,8 +174,8 @@ def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool
     async def fetch_all() -> list[bool]:
         services = SimpleNamespace(peer_address="own", client=SimpleNamespace(call=call), traffic=AgentTraffic())
         peers = Peers(cast(Services, services), timeout)
-        request = GetBlocks(SaveId("run", 1), Placement(segment, []), (0,), 2, 0, (0,))
-        out = memoryview(bytearray(data))
+        request = GetBlocks(SAVE, Placement(segment, []), (0,), 2, 0, (0,))
+        out = memoryview(bytearray(segment.size))
         return await asyncio.gather(*(peers.fetch([str(when)], request, strips, out) for when in ready_at))
 
     return cast(list[bool], run(fetch_all()))

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import statistics
 import time
 from collections.abc import Iterator
 
@@ -16,13 +18,15 @@ from shardline.storage.buffers import IDLE_SECONDS, Buffers, carve
 from shardline.storage.tally import Tally
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Placement
-from shardline.wire.messages import Done
+from shardline.wire.messages import Done, Message
 from shardline.wire.node_api import Fragment, GetRecords, Inspect, Inspected
 from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
 
 EXTENTS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 0.5
+_LOOK_SECONDS = 0.25
 _SILENT_SECONDS = 3.0
+_TIMES_FELLOWS = 4
 _QUEUED_SECONDS_MAX = 10.0
 _SHUN_SECONDS = 10.0
 
@@ -108,7 +112,9 @@ class _Fetch:
         self._reader = reader
         self._client = client
         self._tally = tally
-        self._unheard: set[int] = set()
+        self._last_heard: dict[int, float] = {}
+        self._replying: set[int] = set()
+        self._reply_seconds: list[float] = []
         self._untried = holders
         self._room = carve(buffer, segment.width, segment.records_size(blocks))
         self._pending: dict[int, asyncio.Task[None]] = {}
@@ -119,7 +125,8 @@ class _Fetch:
 
     async def gather(self, enough: int) -> bool:
         """Get records from `enough` fragments, asking a further one whenever one fails or lags."""
-        started, spares, patience = time.monotonic(), 0, None
+        started = last_change = time.monotonic()
+        spares, patience = 0, None
         while len(self.records) < enough:
             while len(self.records) + len(self._pending) < enough + spares and self._ask_another():
                 pass
@@ -127,18 +134,22 @@ class _Fetch:
                 return False
             arrived = len(self.records)
             done, _ = await asyncio.wait(
-                self._pending.values(), timeout=patience or _SILENT_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                self._pending.values(), timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
-            # Until half have come there is nothing to call slow against, and only silence or a long queue counts.
-            if len(self.records) > arrived and 2 * len(self.records) >= enough:
-                patience = max(_STRAGGLER_SECONDS_MIN, 2 * (time.monotonic() - started))
-            elif not done:
-                # If the spares cannot replace all who keep us waiting, it is the store that is busy.
-                is_stuck = time.monotonic() - started > _QUEUED_SECONDS_MAX and len(self._pending) <= len(self._untried)
-                is_overdue = patience or is_stuck
-                if laggards := self._pending.keys() if is_overdue else self._pending.keys() & self._unheard:
-                    spares += 1
-                    self._laggards.update(self.sources[index] for index in laggards)
+            now = time.monotonic()
+            if done:
+                last_change = now
+                # Until half have come there is nothing to call slow against, and only silence or a long queue counts.
+                if len(self.records) > arrived and 2 * len(self.records) >= enough:
+                    patience = max(_STRAGGLER_SECONDS_MIN, 2 * (now - started))
+                continue
+            # If the spares cannot replace all who keep us waiting, it is the store that is busy.
+            is_stuck = now - started > _QUEUED_SECONDS_MAX and len(self._pending) <= len(self._untried)
+            is_overdue = (patience or is_stuck) and now - last_change >= (patience or _SILENT_SECONDS)
+            stalled = [index for index in self._pending if self._has_stalled(index)]
+            if is_overdue or len(stalled) > spares:
+                spares, last_change = spares + 1, now
+                self._laggards.update(self.sources[index] for index in (self._pending if is_overdue else stalled))
         return True
 
     async def close(self) -> set[str]:
@@ -148,11 +159,18 @@ class _Fetch:
         await cancel_all(self._pending.values())
         return outrun
 
+    def _has_stalled(self, index: int) -> bool:
+        """After a long queue, patience is long too. A reply that has begun is judged by its fellows, of equal size."""
+        seconds = time.monotonic() - self._last_heard[index]
+        if index in self._replying and seconds < _TIMES_FELLOWS * statistics.median(self._reply_seconds or [math.inf]):
+            return False
+        return seconds >= _SILENT_SECONDS
+
     def _ask_another(self) -> bool:
         for index, node in self._untried:
             if index not in self.records and index not in self._pending:
                 self._untried.remove((index, node))
-                self.sources[index] = node
+                self.sources[index], self._last_heard[index] = node, time.monotonic()
                 self._pending[index] = asyncio.create_task(self._get(index, node))
                 return True
         return False
@@ -161,18 +179,20 @@ class _Fetch:
         request = GetRecords(Fragment(self.save, self.segment, index), tuple(self.blocks))
         room = self._room[index]
 
-        def heard(_: object) -> None:
-            self._unheard.discard(index)
-            self._reader.last_heard = time.monotonic()
+        def heard(message: Message) -> None:
+            self._last_heard[index] = self._reader.last_heard = time.monotonic()
+            if isinstance(message, Done):
+                self._replying.add(index)
 
-        self._unheard.add(index)
         try:
             with self._tally.request(node, len(room)):
                 await self._client.call(
                     node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard
                 )
+            self._reply_seconds.append(time.monotonic() - self._last_heard[index])
             self.records[index] = room
         except ShardlineError as error:
             self.errors.append(error)
         finally:
+            self._replying.discard(index)
             del self._pending[index]

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Segment, checksums_in, encode
-from shardline.limits import TRANSFER_SECONDS
+from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
 from shardline.plan.boxes import Ints
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.placement import choose_code
@@ -118,7 +118,7 @@ class SegmentWriter:
         started, half_at, enough_at, pending = time.monotonic(), None, None, set(puts)
         while pending:
             _, pending = await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
-            pending = {put for put in pending if puts[put] in self._nodes().up}
+            pending = {put for put in pending if self._is_alive(puts[put])}
             now = time.monotonic()
             durable = durable_before + sum(put.done() and put.result() is not None for put in puts)
             if durable > segment.k:
@@ -133,6 +133,10 @@ class SegmentWriter:
                 if now - since > max(_CRAWLER_SECONDS_MIN, 4 * (half_at - started)):
                     self._failed.update({puts[put]: f"{puts[put]} is too slow" for put in pending})
                     return
+
+    def _is_alive(self, node: str) -> bool:
+        """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
+        return node in self._nodes().up or time.monotonic() - self._last_queued.get(node, 0) < CONTROL_SECONDS
 
     async def _put(self, node: str, fragment: Fragment, data: memoryview) -> int | None:
         def heard(message: Message) -> None:
