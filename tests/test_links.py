@@ -1,7 +1,8 @@
-"""Telling a busy node or peer from a bad one. The clock is the tests' own, so load changes nothing."""
+"""Telling a busy node or peer from a bad one. Under `run` the clock is the test's own, so load changes nothing."""
 
 import asyncio
 import selectors
+import socket
 import time
 from collections.abc import Callable, Coroutine, Iterator
 from types import SimpleNamespace
@@ -9,6 +10,7 @@ from typing import Any, cast
 
 import numpy as np
 import pytest
+from harness import PATIENCE
 
 from shardline.agent.peers import Peers
 from shardline.agent.services import Services
@@ -19,7 +21,7 @@ from shardline.limits import MIB, QUEUED_SECONDS
 from shardline.node.turnstile import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
 from shardline.storage.buffers import Buffers
 from shardline.storage.reader import SegmentReader
-from shardline.storage.writer import SegmentWriter, coding_buffers
+from shardline.storage.writer import SEGMENTS_AT_ONCE, SegmentWriter, coding_buffers
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
@@ -59,11 +61,16 @@ def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
 
 
 class Waiter:
+    let_in_at = moves_from = 0.0
+
     async def send(self, _: Message) -> None:
         pass
 
     def is_stale(self) -> bool:
         return False
+
+    def idle_seconds(self) -> float:
+        return 0 if time.monotonic() > self.moves_from else time.monotonic() - self.let_in_at
 
 
 class Link:
@@ -73,13 +80,17 @@ class Link:
         self.bytes_per_second = bytes_per_second
         self._turnstile = Turnstile(Buffers(64, 4 * MIB))
         self._under_way = 0
+        self.last_let_in_at = 0.0
 
     async def crowds(self, pauses: list[float]) -> list[int]:
         """For each client, how many were under way when it was let in. Each first pauses for that long."""
         return await asyncio.gather(*map(self._transfer, pauses))
 
     async def _transfer(self, pause: float) -> int:
-        async with self._turnstile.enter(cast(Connection, Waiter())) as (_, end_turn):
+        waiter = Waiter()
+        async with self._turnstile.enter(cast(Connection, waiter)) as (_, end_turn):
+            waiter.let_in_at, waiter.moves_from = time.monotonic(), time.monotonic() + pause
+            self.last_let_in_at = time.monotonic()
             crowd = self._under_way = self._under_way + 1
             await asyncio.sleep(pause)
             for _step in range(16):
@@ -101,6 +112,37 @@ def test_as_many_transfers_are_let_in_as_the_link_can_carry(run: Run) -> None:
 def test_a_few_slow_clients_do_not_narrow_a_fast_link(run: Run) -> None:
     crowds = run(Link(100 * MIB).crowds([1.5, 0, 0, 0, 0] * 60))
     assert min(crowds[50:]) >= AT_ONCE_MAX - 3
+
+
+def test_a_frozen_host_s_turns_do_not_lengthen_the_next_ones(run: Run) -> None:
+    link = Link(100 * MIB)
+    run(link.crowds([1000.0] * SEGMENTS_AT_ONCE + [0]))
+    assert link.last_let_in_at <= SEGMENTS_AT_ONCE + 0.1
+
+
+def test_turns_grow_on_a_link_too_slow_for_them(run: Run) -> None:
+    crowds = run(Link(MIB / 4).crowds([0] * 50))
+    assert max(crowds) < AT_ONCE_MAX
+    assert max(crowds[-25:]) == AT_ONCE_MIN
+
+
+def test_a_connection_is_idle_only_while_no_data_moves() -> None:
+    async def check(ours: socket.socket, theirs: socket.socket) -> None:
+        connection = Connection(ours, PATIENCE)
+        for sender, receiver in ((ours, theirs), (theirs, ours)):
+            await asyncio.sleep(0.3)
+            assert connection.idle_seconds() > 0.2
+            before = time.monotonic()
+            sender.send(b"x")
+            receiver.recv(1, socket.MSG_PEEK)
+            assert connection.idle_seconds() < time.monotonic() - before + 0.1
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as theirs,
+        listener.accept()[0] as ours,
+    ):
+        asyncio.run(check(ours, theirs))
 
 
 def zeros(k: int, m: int) -> tuple[Segment, list[memoryview]]:

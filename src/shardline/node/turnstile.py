@@ -46,7 +46,7 @@ class Turnstile:
             must_wait = self._turns.locked() or self._buffers.are_all_lent
             async with reassuring(connection) if must_wait else contextlib.nullcontext():
                 await self._turns.acquire()
-                turn = _Turn(self._pass_on, self._durations)
+                turn = _Turn(connection, self._pass_on, self._durations)
                 stack.callback(turn.release)
                 buffer = await stack.enter_async_context(self._buffers.borrow())
             if must_wait and connection.is_stale():
@@ -71,18 +71,23 @@ class Turnstile:
 
 
 class _Turn:
-    def __init__(self, pass_on: Callable[[], None], durations: deque[float]) -> None:
+    def __init__(self, connection: Connection, pass_on: Callable[[], None], durations: deque[float]) -> None:
         self._began = time.monotonic()
         self._pass_on = pass_on
         self._durations = durations
         seconds = max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(durations))
-        self._expiry = asyncio.get_running_loop().call_later(seconds, self.end)
+        self._expiry = asyncio.get_running_loop().call_later(seconds, self._run_out, connection, seconds)
 
     def end(self) -> float:
-        """A turn that runs out counts as a duration too. If all do, it is the link that is slow, and turns grow."""
         self._durations.append(seconds := time.monotonic() - self._began)
         self.release()
         return seconds
+
+    def _run_out(self, connection: Connection, seconds: float) -> None:
+        """If turns run out while their bytes move, it is the link that is slow, and they grow."""
+        self.release()
+        if connection.idle_seconds() < seconds / 2:
+            self._durations.append(seconds)
 
     def release(self) -> None:
         if not self._expiry.cancelled():

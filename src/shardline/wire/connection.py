@@ -28,6 +28,7 @@ from shardline.wire.tasks import in_thread
 M = TypeVar("M")
 
 _HEADER = struct.Struct("<IIQ")  # the message's size and CRC-32, the payload's size
+_LAST_DATA = struct.Struct("44xI4xI")  # in tcp_info: the milliseconds since data was sent, and since it was received
 _READ_AHEAD_BYTES = 16 * KIB
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(Payload)
@@ -133,6 +134,11 @@ class Connection:
     def is_stale(self) -> bool:
         """An idle connection has something to read only if the peer has hung up."""
         return bool(self._ahead or self._stream.pending) or self._is_ready(select.POLLIN)
+
+    def idle_seconds(self) -> float:
+        """Since the kernel last sent or received any data."""
+        info = self._stream.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
+        return float(min(_LAST_DATA.unpack(info))) / 1000
 
     def close(self) -> None:
         self._stop_listening()
