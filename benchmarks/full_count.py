@@ -21,7 +21,13 @@ from shardline.bench.workload import Layout, Model, Workload
 from shardline.plan.layout import owned_parts, sizes_of
 from shardline.worker.state import Box, layout_of
 
-WRITERS, READERS = 2048, {"1536": "1,536", "3072": "3,072", "8:weights": "8, weights only"}
+WRITERS = 2048
+READERS = {
+    "1536": "1,536",
+    "3072": "3,072",
+    "8:weights": "8, weights only",
+    "1536:transposed": "1,536, rows as columns",
+}
 REAL_BYTES = 5 * 10**12
 HERE = Path(__file__).parent
 

@@ -35,7 +35,7 @@ from shardline.format.tables import pack_layout
 from shardline.local import LocalStore
 from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
-from shardline.plan.restore import Pieces
+from shardline.plan.sharing import Wants
 from shardline.wire import agent_api as api
 from shardline.wire import operator
 from shardline.wire.client import Client
@@ -110,11 +110,11 @@ class Host:
         source = Source(self.services, self.saved, await self.look_up(), PATIENCE)
         assert len(await source.plan(RestoreId(self.launch.id, 0, self.world_size), self.ranks, lambda: None))
 
-    async def look_up(self) -> list[Pieces]:
+    async def look_up(self) -> Wants:
         """The lookup itself checks that the pieces fill every box."""
-        plans = await look_up(self.services, self.saved, self.layouts)
-        assert all(isinstance(plan, Pieces) for plan in plans), plans
-        return cast(list[Pieces], plans)
+        lookup, overlaps = await look_up(self.services, self.saved, self.layouts)
+        assert not lookup.errors, lookup.errors
+        return overlaps.wants
 
     async def leave(self) -> None:
         for worker in self.workers:

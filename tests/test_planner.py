@@ -3,8 +3,10 @@
 import ctypes
 import math
 import time
+import tracemalloc
 from collections.abc import Sequence
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,17 +14,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from layouts import Case, cases, tiling
 
-from shardline import ShardlineError
 from shardline.agent.packing import Packing
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.tables import pack_table, unpack_layout
 from shardline.limits import BLOCK_BYTES, MIB, SEGMENT_BYTES
+from shardline.plan import overlaps
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
-from shardline.plan.restore import Pieces
+from shardline.plan.overlaps import Overlaps
 from shardline.plan.save import compare_copies, plan_save
-from shardline.plan.sharing import demand_of, no_lots, plan_trips, wants_of
+from shardline.plan.sharing import no_lots, plan_trips
 from shardline.plan.tiling import find_flaw
 from shardline.wire.agent_api import Fill, Placed, Plan
 from shardline.wire.local import SharedMemory
@@ -50,32 +52,52 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     return build_index(plan.tensors, plan.chunks), segments
 
 
-def look_up(index: Index, readers: Sequence[Layout]) -> tuple[list[Pieces], list[int]]:
+def look_up(index: Index, readers: Sequence[Layout]) -> tuple[Lookup, Overlaps, list[int]]:
     lookup = Lookup(index.root.outline(), readers)
     pages = index.root.pages_of_keys(lookup.keys({number: index.pages[number] for number in lookup.tensor_pages()}))
-    found = lookup.pieces([index.pages[number] for number in pages])
-    assert not any(isinstance(each, ShardlineError) for each in found), found
-    return [each for each in found if isinstance(each, Pieces)], pages
+    found = lookup.overlaps([index.pages[number] for number in pages])
+    assert not lookup.errors
+    return lookup, found, pages
 
 
-@settings(max_examples=400)
-@given(cases())
-def test_any_layout_restores_any_other(case: Case) -> None:
-    index, segments = save_in_memory(case.writers)
-    assert sum(map(len, segments.values())) == sum(whole.nbytes for whole in case.tensors.values())
-
-    fillings = [Filling(state, rank, len(case.readers), 1) for rank, state in enumerate(case.readers)]
-    plans, _ = look_up(index, [filling.layout for filling in fillings])
+def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence[Any]) -> int:
+    """All readers are on one host. Return the number of rounds."""
+    fillings = [Filling(state, rank, len(states), 1) for rank, state in enumerate(states)]
+    lookup, found, _ = look_up(index, [filling.layout for filling in fillings])
     window = SharedMemory.create("test", SEGMENT_BYTES)
-    for filling, pieces in zip(fillings, plans, strict=True):
-        filling.begin(Plan(pack_table(pieces)), window)
-        for trip in plan_trips(wants_of([demand_of(pieces)]), no_lots(), np.random.default_rng(0)):
+    rounds = list(found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0))))
+    for trips in rounds:
+        for filling, pieces in zip(fillings, lookup.by_reader(found.pieces(trips)), strict=True):
+            filling.begin(Plan(pack_table(pieces)), window)
+        for trip in trips:
             data = b"".join(
                 memoryview(segments[trip.segment])[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in trip.wanted
             )
             window.view[: len(data)] = data
-            filling.copy(Fill([Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), 0)]))
+            for filling in fillings:
+                filling.copy(Fill([Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), 0)]))
+    for filling in fillings:
+        filling.finish()
+    return len(rounds)
+
+
+@settings(max_examples=400)
+@given(cases(), st.sampled_from([1, 5, overlaps.PIECES_AT_ONCE]))
+def test_any_layout_restores_any_other(case: Case, pieces_at_once: int) -> None:
+    index, segments = save_in_memory(case.writers)
+    assert sum(map(len, segments.values())) == sum(whole.nbytes for whole in case.tensors.values())
+    with mock.patch.object(overlaps, "PIECES_AT_ONCE", pieces_at_once):
+        restore_in_memory(index, segments, case.readers)
     case.assert_readers_are_filled()
+
+
+def test_a_value_and_an_array_are_filled_over_several_rounds(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(overlaps, "PIECES_AT_ONCE", 1)
+    array = np.arange(MIB, dtype=np.int64)
+    state: dict[str, Any] = {"array": np.zeros_like(array), "value": b""}
+    assert restore_in_memory(*save_in_memory([{"array": array, "value": array.tobytes()}]), [state]) >= 4
+    assert np.array_equal(state["array"], array)
+    assert state["value"] == array.tobytes()
 
 
 @settings(max_examples=1500)
@@ -113,10 +135,33 @@ def test_a_host_reads_no_more_pages_when_the_job_grows() -> None:
         plan = plan_save([rows_of(rank, writers, 12 * writers, 100) for rank in range(writers)])
         index = build_index(plan.tensors, plan.chunks)
         readers = [rows_of(rank, writers * 3 // 2, 12 * writers, 100) for rank in range(40, 48)]
-        return len(look_up(index, readers)[1]), len(index.pages)
+        return len(look_up(index, readers)[2]), len(index.pages)
 
     (few, _), (many, pages) = pages_read(128), pages_read(1024)
     assert many <= few + 1 < pages / 8
+
+
+def test_planning_columns_from_rows_takes_no_more_memory_for_more_pieces() -> None:
+    writers, tensors = 512, 100
+    plan = plan_save([rows_of(rank, writers, 12 * writers, tensors) for rank in range(writers)])
+    index = build_index(plan.tensors, plan.chunks)
+
+    def peak_bytes(workers: int) -> int:
+        rows = 12 * writers
+        readers = [
+            layout_of([Box(f"t{n}", "float32", (rows, 64), (0, rank), (rows, 1), 4) for n in range(tensors)], rank)[0]
+            for rank in range(workers)
+        ]
+        tracemalloc.start()
+        try:
+            _, found, _ = look_up(index, readers)
+            rounds = found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0)))
+            assert sum(len(found.pieces(trips)) for trips in rounds) >= workers * writers * tensors
+            return tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+
+    assert peak_bytes(32) < 1.5 * peak_bytes(4)  # 1.6 million pieces, and an eighth of that
 
 
 @pytest.mark.parametrize("shape", [(4096, 4096), (3, 1 << 23), (1 << 24,), (7, 5, 3, 1 << 18)])

@@ -23,7 +23,7 @@ from shardline.wire.agent_api import Fill, Filled, Placed, Plan
 from shardline.wire.coordinator_api import RestoreId
 from shardline.wire.local import SharedMemory
 from shardline.wire.messages import Failure
-from shardline.wire.tasks import Pulse, run_all
+from shardline.wire.tasks import Pulse, in_thread, run_all
 
 T = TypeVar("T")
 
@@ -101,22 +101,38 @@ class Delivery:
                 reader.finish()
 
     async def _deliver(self) -> None:
-        window = SharedMemory.create("window", EXTENTS_AT_ONCE * EXTENT_BYTES)
-        ranks, wanted = [reader.rank for reader in self._readers], await self._send_plans(window)
-        if not wanted:
+        readers = list(self._readers)
+        layouts = [reader.layout for reader in readers]
+        lookup, overlaps = await self._persist(lambda: look_up(self._services, self._save, layouts))
+        for number, error in lookup.errors.items():
+            readers[number].call.answer(Failure.of(error))
+            readers[number].finish()
+        if len(lookup.errors) == len(readers):
             return
-        source = Source(self._services, self._save, wanted, min(reader.timeout for reader in self._readers))
+        source = Source(self._services, self._save, overlaps.wants, min(reader.timeout for reader in readers))
+        ranks = [reader.rank for reader in readers]
         trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
         self._stopwatch.begin("fetching")
-        free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
+        window = SharedMemory.create("window", EXTENTS_AT_ONCE * EXTENT_BYTES)
+        for some_trips in overlaps.rounds(trips):
+            if all(reader.is_finished for reader in self._readers):
+                break
+            pieces = await in_thread(overlaps.pieces, some_trips)
+            self._send_plans(dict(zip(readers, lookup.by_reader(pieces), strict=True)), window)
+            await self._deliver_round(source, some_trips, pieces, window)
+
+    async def _deliver_round(self, source: Source, trips: list[Trip], pieces: Pieces, window: SharedMemory) -> None:
+        finder, free_offsets = PieceFinder(pieces), deque(range(0, len(window.view), EXTENT_BYTES))
 
         async def deliver(batch: list[Trip]) -> None:
             slot = offset = free_offsets.popleft()
             fill = Fill([])
             for trip in batch:
                 if not all(reader.is_finished for reader in self._readers):
-                    await self._persist(partial(source.fetch, trip, window.view[offset:]))
-                    fill.extents.append(Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), offset))
+                    placed = Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), offset)
+                    within = pieces[finder.within(*span_of(placed.base, placed.blocks))]
+                    await self._persist(partial(source.fetch, trip, within, window.view[offset:]))
+                    fill.extents.append(placed)
                     offset += len(trip.wanted) * BLOCK_BYTES
                     self._stopwatch.size += source.size_of(trip)
                     self._tell_progress()
@@ -125,18 +141,12 @@ class Delivery:
 
         await run_all(map(deliver, _batches(trips)), EXTENTS_AT_ONCE)
 
-    async def _send_plans(self, window: SharedMemory) -> list[Pieces]:
-        layouts, wanted = [reader.layout for reader in self._readers], []
-        plans = await self._persist(lambda: look_up(self._services, self._save, layouts))
-        for reader, pieces in zip(self._readers, plans, strict=True):
-            if isinstance(pieces, ShardlineError):
-                reader.call.answer(Failure.of(pieces))
-                reader.finish()
-            else:
-                reader.call.answer(Plan(pack_table(pieces)), window)
-                self._finders[reader] = PieceFinder(pieces)
-                wanted.append(pieces)
-        return wanted
+    def _send_plans(self, plans: dict[Reader, Pieces], window: SharedMemory) -> None:
+        """A plan replaces the one before, whose fills have all been copied by now."""
+        for reader in self._readers:
+            self._finders[reader] = PieceFinder(plans[reader])
+            if len(plans[reader]) and not reader.is_finished:
+                reader.call.answer(Plan(pack_table(plans[reader])), window)
 
     async def _hand_over(self, fill: Fill) -> None:
         readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, fill)]

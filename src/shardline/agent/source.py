@@ -14,8 +14,9 @@ from shardline.format.records import SaveId
 from shardline.format.strips import Strips
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
 from shardline.limits import SEGMENT_BYTES
-from shardline.plan.restore import PieceFinder, Pieces, span_of
-from shardline.plan.sharing import NO_LOT, Lots, Trip, demand_of, no_lots, plan_trips, wants_of
+from shardline.plan.overlaps import Overlaps
+from shardline.plan.restore import Pieces
+from shardline.plan.sharing import NO_LOT, Lots, Trip, Wants, no_lots, plan_trips
 from shardline.wire import coordinator_api as api
 from shardline.wire.manifests import get_listings, get_outline, get_pages
 from shardline.wire.peer_api import GetBlocks
@@ -26,20 +27,17 @@ _KEEPER_READERS_MAX = 3
 _RELOCATE_SECONDS = 0.25
 
 
-async def look_up(services: Services, save: SaveId, layouts: list[bytes]) -> list[Pieces | ShardlineError]:
+async def look_up(services: Services, save: SaveId, layouts: list[bytes]) -> tuple[Lookup, Overlaps]:
     lookup = Lookup(await get_outline(services.leader, save), [unpack_layout(layout) for layout in layouts])
     keys = await in_thread(lookup.keys, await get_pages(services.leader, save, lookup.tensor_pages()))
-    return await in_thread(lookup.pieces, await get_listings(services.leader, save, keys))
+    return lookup, await in_thread(lookup.overlaps, await get_listings(services.leader, save, keys))
 
 
 class Source:
-    def __init__(self, services: Services, save: SaveId, wanted: list[Pieces], timeout: float) -> None:
+    def __init__(self, services: Services, save: SaveId, wants: Wants, timeout: float) -> None:
         self._services = services
         self._save = save
-        pieces = Pieces.concatenate(wanted)
-        self._pieces = pieces[np.argsort(pieces.address, kind="stable")]
-        self._finder = PieceFinder(self._pieces)
-        self._wants = wants_of([demand_of(self._pieces[self._pieces.itemsize > 0])])
+        self._wants = wants
         self._peers = Peers(services, timeout)
         self._nonce = secrets.randbits(63)
         self._homes = api.Homes(is_ready=False)
@@ -62,8 +60,8 @@ class Source:
     def size_of(self, trip: Trip) -> int:
         return self._placements[trip.segment].segment.plain_size(trip.wanted.tolist())
 
-    async def fetch(self, trip: Trip, out: memoryview) -> None:
-        """Put the trip's blocks in `out`, checked: at least the bytes of them that are wanted."""
+    async def fetch(self, trip: Trip, pieces: Pieces, out: memoryview) -> None:
+        """Put the trip's blocks in `out`, checked: at least the bytes of them that the pieces cover."""
         placement, blocks = self._placements[trip.segment], tuple(trip.wanted.tolist())
         homes, readers = list[str](), 1
         if trip.lot != NO_LOT:
@@ -75,9 +73,9 @@ class Source:
         if homes and self._services.peer_address:
             extent = tuple(trip.extent.tolist())
             request = GetBlocks(self._save, placement, extent, readers, self._homes.share_bytes, blocks)
-            base = trip.segment * SEGMENT_BYTES
-            pieces = self._pieces[self._finder.within(*span_of(base, blocks))]
-            strips = Strips(pieces.address - base, pieces.itemsize, pieces.counts, pieces.strides)
+            strips = Strips(
+                pieces.address - trip.segment * SEGMENT_BYTES, pieces.itemsize, pieces.counts, pieces.strides
+            )
             if await self._peers.fetch(homes, request, strips, out):
                 return
         try:

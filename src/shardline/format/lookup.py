@@ -8,18 +8,21 @@ import numpy as np
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.manifest import Outline, read_tensor_pages
 from shardline.plan.boxes import Boxes, Ints
-from shardline.plan.index import Bucketing, bucket_keys
+from shardline.plan.index import Bucketing
 from shardline.plan.layout import Layout
-from shardline.plan.restore import Pieces, find_pieces, match_tensors, unfilled_boxes
+from shardline.plan.overlaps import Overlaps
+from shardline.plan.restore import Pieces, WantedBoxes, match_tensors
+
+_PAGES_AT_ONCE = 16
 
 
 class Lookup:
-    """One reader's mistake is its own: it gets an error in place of pieces, and the others go on."""
+    """One reader's mistake is its own: it is noted in `errors`, and the others go on."""
 
     def __init__(self, outline: Outline, readers: Sequence[Layout]) -> None:
         self._outline = outline
         self._readers = readers
-        self._errors: dict[int, ShardlineError] = {}
+        self.errors: dict[int, ShardlineError] = {}
 
     def tensor_pages(self) -> list[int]:
         return self._outline.pages_of_names({tensor.name for reader in self._readers for tensor in reader.tensors})
@@ -27,29 +30,36 @@ class Lookup:
     def keys(self, tensor_pages: Mapping[int, bytes]) -> Ints:
         saved = read_tensor_pages(tensor_pages)
         positions = {tensor.name: position for position, tensor in enumerate(saved.tensors)}
-        self._rows, wanted, bucketings = [], [], []
+        rows_by_reader, wanted, bucketings = [], [], []
         for number, reader in enumerate(self._readers):
             found = [positions.get(tensor.name, -1) for tensor in reader.tensors]
             try:
                 rows = match_tensors(reader, [saved.tensors[each] if each >= 0 else None for each in found])
             except ShardlineError as error:
-                self._errors[number], rows = error, np.zeros(0, np.int64)
+                self.errors[number], rows = error, np.zeros(0, np.int64)
             boxes = reader.boxes[rows]
             position = np.array(found, np.int64)[boxes.tensor]
             lo, hi = boxes.lo[:, : self._outline.dimensions], boxes.hi[:, : self._outline.dimensions]
-            self._rows.append(rows)
+            rows_by_reader.append(rows)
             wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._outline.dimensions))
             bucketings.append(saved.bucketing[position])
-        self._wanted, self._bucketing = Boxes.concatenate(wanted), Bucketing.concatenate(bucketings)
-        return np.unique(bucket_keys(self._wanted, self._bucketing)[1])
+        self._wanted = WantedBoxes(Boxes.concatenate(wanted), Bucketing.concatenate(bucketings))
+        self._reader_of = np.repeat(np.arange(len(rows_by_reader)), [len(rows) for rows in rows_by_reader])
+        self._row_of = np.concatenate(rows_by_reader)
+        return np.unique(self._wanted.keys)
 
-    def pieces(self, chunk_pages: Sequence[bytes]) -> list[Pieces | ShardlineError]:
-        pieces = find_pieces(self._wanted, self._bucketing, self._outline.read_chunk_pages(chunk_pages))
-        reader_of = np.repeat(np.arange(len(self._rows)), [len(rows) for rows in self._rows])
-        row_of = np.concatenate(self._rows)
-        for box in unfilled_boxes(self._wanted, pieces):
-            layout, row = self._readers[reader_of[box]], row_of[box]
+    def overlaps(self, chunk_pages: Sequence[bytes]) -> Overlaps:
+        firsts = range(0, max(len(chunk_pages), 1), _PAGES_AT_ONCE)
+        tables = (self._outline.read_chunk_pages(chunk_pages[first : first + _PAGES_AT_ONCE]) for first in firsts)
+        overlaps = Overlaps(self._wanted, tables)
+        for box in overlaps.unfilled_boxes:
+            reader, row = int(self._reader_of[box]), self._row_of[box]
+            layout = self._readers[reader]
             name, rank = layout.tensors[layout.boxes.tensor[row]].name, layout.boxes.rank[row]
-            self._errors[reader_of[box]] = NotFoundError(f"The checkpoint lacks rank {rank}'s part of {name!r}.")
-        readers, pieces = reader_of[pieces.box], replace(pieces, box=row_of[pieces.box])
-        return [self._errors.get(number) or pieces[readers == number] for number in range(len(self._readers))]
+            self.errors[reader] = NotFoundError(f"The checkpoint lacks rank {rank}'s part of {name!r}.")
+        return overlaps
+
+    def by_reader(self, pieces: Pieces) -> list[Pieces]:
+        """Each reader's pieces, with their boxes numbered as in its layout."""
+        readers, pieces = self._reader_of[pieces.box], replace(pieces, box=self._row_of[pieces.box])
+        return [pieces[readers == number] for number in range(len(self._readers))]

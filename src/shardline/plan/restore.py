@@ -8,14 +8,27 @@ import numpy as np
 
 from shardline.errors import InvalidInputError, NotFoundError
 from shardline.limits import BLOCK_BYTES
-from shardline.plan.boxes import EMPTY_LIST, VALUE, Boxes, Ints, Table, Tensor, c_strides, dot, expand, product
+from shardline.plan.boxes import (
+    EMPTY_LIST,
+    VALUE,
+    Boxes,
+    Ints,
+    Table,
+    Tensor,
+    c_strides,
+    dot,
+    expand,
+    product,
+    run_starts,
+    starts_of,
+)
 from shardline.plan.index import Bucketing, Listings, bucket_keys, key_of
 from shardline.plan.layout import Layout
 
 
 @dataclass(frozen=True)
 class Pieces(Table):
-    """Overlaps of one chunk with one wanted box, in order of address."""
+    """Overlaps of one chunk with one wanted box."""
 
     BY_AXIS = ("offset", "counts", "strides")
 
@@ -51,30 +64,45 @@ def match_tensors(wanted: Layout, saved: Sequence[Tensor | None]) -> Ints:
     return np.flatnonzero(is_read[wanted.boxes.tensor])
 
 
-def find_pieces(wanted: Boxes, bucketing: Bucketing, listings: Listings) -> Pieces:
-    """`bucketing` is by wanted box, and `listings` include every bucket that those touch."""
-    box, key = bucket_keys(wanted, bucketing)
-    first = np.searchsorted(listings.key, key)
-    lookup, row = expand(first, np.searchsorted(listings.key, key, "right") - first)
-    box = box[lookup]
-    lo = np.maximum(wanted.lo.take(box, axis=0), listings.lo.take(row, axis=0))
-    counts = np.maximum(np.minimum(wanted.hi.take(box, axis=0), listings.hi.take(row, axis=0)) - lo, 0)
-    # An overlap that spans buckets is found in each. It counts in the one where it begins.
-    bucket = lo[np.arange(len(box)), bucketing.axis[box]] // bucketing.width[box]
-    begins_here = key_of(wanted.tensor[box], bucketing.buckets[box], bucket) == key[lookup]
-    hits = np.flatnonzero(begins_here & (product(counts) > 0))
+class WantedBoxes:
+    """Boxes, found by the buckets that they touch. `bucketing` is by box."""
 
-    box, lo, chunks = box[hits], lo[hits], listings[row[hits]]
-    strides = c_strides(chunks.hi - chunks.lo, chunks.itemsize)
-    address = chunks.address + dot(lo - chunks.lo, strides)
-    pieces = Pieces(box, lo - wanted.lo[box], counts[hits], address, strides, chunks.itemsize)
-    return pieces[np.argsort(address)]
+    def __init__(self, boxes: Boxes, bucketing: Bucketing) -> None:
+        self.boxes = boxes
+        self._bucketing = bucketing
+        box, key = bucket_keys(boxes, bucketing)
+        order = np.argsort(key, kind="stable")
+        self.keys, self._box_of_key = key[order], box[order]
 
+    def select(self, listings: Listings, most: int) -> list[Listings]:
+        """Return the listings that share a bucket with a box, in one part or more of about `most` such pairs."""
+        pairs = self._neighbours(listings)[1]
+        rows = np.flatnonzero(pairs)
+        firsts = np.flatnonzero(run_starts(starts_of(pairs[rows]) // most))
+        return [listings[part] for part in np.split(rows, firsts[1:])]
 
-def unfilled_boxes(wanted: Boxes, pieces: Pieces) -> Ints:
-    filled = np.zeros(len(wanted), np.int64)
-    np.add.at(filled, pieces.box, product(pieces.counts))
-    return np.flatnonzero(filled != wanted.volumes())
+    def find_pieces(self, listings: Listings) -> tuple[Pieces, Ints]:
+        """Return the pieces, in the order of the listings, and the row of each one's listing."""
+        wanted, bucketing = self.boxes, self._bucketing
+        row, position = expand(*self._neighbours(listings))
+        box = self._box_of_key[position]
+        lo = np.maximum(wanted.lo.take(box, axis=0), listings.lo.take(row, axis=0))
+        counts = np.maximum(np.minimum(wanted.hi.take(box, axis=0), listings.hi.take(row, axis=0)) - lo, 0)
+        # An overlap that spans buckets is found in each. It counts in the one where it begins.
+        bucket = lo[np.arange(len(box)), bucketing.axis[box]] // bucketing.width[box]
+        begins_here = key_of(wanted.tensor[box], bucketing.buckets[box], bucket) == listings.key[row]
+        hits = np.flatnonzero(begins_here & (product(counts) > 0))
+
+        box, row, lo, counts = (each.take(hits, axis=0) for each in (box, row, lo, counts))
+        chunks = listings[row]
+        strides = c_strides(chunks.hi - chunks.lo, chunks.itemsize)
+        address = chunks.address + dot(lo - chunks.lo, strides)
+        return Pieces(box, lo - wanted.lo.take(box, axis=0), counts, address, strides, chunks.itemsize), row
+
+    def _neighbours(self, listings: Listings) -> tuple[Ints, Ints]:
+        """For each listing, where its key first occurs in `keys`, and how often."""
+        first = np.searchsorted(self.keys, listings.key)
+        return first, np.searchsorted(self.keys, listings.key, "right") - first
 
 
 def span_of(base: int, blocks: Sequence[int]) -> tuple[int, int]:
@@ -102,7 +130,7 @@ def boxes_within(
 
 
 class PieceFinder:
-    """Narrows pieces down to those that may have bytes in a range of addresses."""
+    """Narrows pieces down to those that may have bytes in a range of addresses. They are in order of address."""
 
     def __init__(self, pieces: Pieces) -> None:
         # NumPy's own search lets go of the GIL, and a busy agent then waits far longer than the search takes.

@@ -55,7 +55,7 @@ class Resolve(Ask):
 
 
 class Read(Ask):
-    """Answered by `Plan`, any number of `Fill`s and `Filled`. A new `Plan` starts it all over."""
+    """Answered by any number of `Plan`s, each followed by the `Fill`s that it is for, and then by `Filled`."""
 
     number: int
     serial: int

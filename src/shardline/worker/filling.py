@@ -38,10 +38,12 @@ class Filling:
         self.layout, self._box_of_row = layout_of(flat.boxes, rank)
 
     def begin(self, plan: Plan, window: SharedMemory) -> None:
+        """A large restore has many plans, one after the other."""
         pieces = unpack_table(Pieces, plan.pieces)
         boxes = np.array(self._box_of_row, np.int64)[pieces.box]
         for piece in np.flatnonzero(boxes >= self._first_value):
-            self._arrays[boxes[piece]] = np.empty((), f"V{pieces.itemsize[piece]}")
+            if self._arrays[boxes[piece]].itemsize != pieces.itemsize[piece]:  # or an earlier plan has filled a part
+                self._arrays[boxes[piece]] = np.empty((), f"V{pieces.itemsize[piece]}")
         arrays = [self._arrays[box] for box in self._box_of_row]
         wanted = self.layout.boxes.widened(max(self.layout.boxes.dimensions, pieces.counts.shape[1]))
         pointers, strides = locate(arrays, wanted.dimensions)
