@@ -2,12 +2,15 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import ssl
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
@@ -21,7 +24,7 @@ from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import Gateway, encode
 from shardline.errors import UnavailableError
 from shardline.local.etcd_gate import STRANGERS_MAX
-from shardline.local.etcd_member import find_etcd, is_serving
+from shardline.local.etcd_member import HANDOVER_SECONDS, find_etcd, is_serving
 from shardline.local.etcd_peers import PeerTls
 from shardline.local.etcd_rules import Verdict
 from shardline.local.ports import HOST, Ports
@@ -115,6 +118,7 @@ def test_grpc_junk_and_idle_strangers_get_nowhere(shared: EtcdCluster) -> None:
     for junk in (
         bytes(1 << 20),
         lengthy % b"-1",
+        b'GET /version HTTP/1.0\r\nContent-Type: multipart/slow; a="' + b";" * 60_000 + b"\r\n\r\n",
         lengthy % b"\xff",
         b"GET / HTTP/1.1\r\n" + b"a: b\r\n" * 999 + b"\r\n",
     ):
@@ -124,6 +128,18 @@ def test_grpc_junk_and_idle_strangers_get_nowhere(shared: EtcdCluster) -> None:
         assert idle[0].recv(1) == b""
         assert value(shared.catalog()) == b"secret"
     assert "Traceback" not in shared.log(A)
+
+
+def test_a_flood_from_one_host_pushes_out_nobody_else(shared: EtcdCluster) -> None:
+    address = (HOST, shared.ports[A])
+    with ExitStack() as stack:
+        early = stack.enter_context(socket.create_connection(address, 20))
+        flood = [
+            stack.enter_context(socket.create_connection(address, 20, ("127.0.0.2", 0))) for _ in range(STRANGERS_MAX)
+        ]
+        assert flood[0].recv(1) == b""
+        early.sendall(b"GET /version HTTP/1.1\r\n\r\n")
+        assert early.recv(12) == b"HTTP/1.1 200"
 
 
 def test_what_is_overheard_opens_nothing(shared: EtcdCluster, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -161,17 +177,73 @@ def test_the_token_is_changed_by_starting_all_with_the_new_one(tmp_path: Path) -
         assert not any(is_serving(url, TOKEN) for url in cluster.urls.values())
 
 
-def test_a_member_and_its_gate_end_together(tmp_path: Path) -> None:
+def folder_of(cluster: EtcdCluster) -> Path:
+    return Path(f"/proc/{cluster.members[A].pid}/cwd").readlink()
+
+
+def test_a_member_and_its_gate_end_together_and_leave_nothing(tmp_path: Path) -> None:
     with etcd_cluster(tmp_path, 1) as cluster:
-        folder = Path(f"/proc/{cluster.members[A].pid}/cwd").readlink()
+        member = cluster.members[A]
+        folder, (gate,) = folder_of(cluster), children(member.pid)
+        os.kill(gate, signal.SIGSTOP)
         cluster.kill(A)
         wait_for(lambda: not folder.exists())
 
+        member.argv.insert(0, "setsid")
         cluster.start(A)
         cluster.await_serving(A)
-        (gate,) = children(cluster.members[A].pid)
+        folder = folder_of(cluster)
+        os.killpg(member.pid, signal.SIGKILL)
+        wait_for(lambda: A in cluster.children.reap() and not folder.exists())
+
+        cluster.start(A)
+        cluster.await_serving(A)
+        folder, (gate,) = folder_of(cluster), children(member.pid)
         os.kill(gate, signal.SIGKILL)
         wait_for(lambda: A in cluster.children.reap())
+        cluster.start(A)
+        wait_for(lambda: not folder.exists())
+
+
+@pytest.mark.parametrize("port", [A, f"{A}-peer"])
+def test_a_member_waits_for_its_last_life_to_let_go_of_a_port(tmp_path: Path, port: str) -> None:
+    with etcd_cluster(tmp_path, 1) as cluster:
+        cluster.kill(A)
+        wait_for(lambda: not listens(cluster.ports[A]))
+        with socket.create_server((HOST, cluster.ports[port])):
+            cluster.start(A)
+            time.sleep(HANDOVER_SECONDS / 2)
+        cluster.await_serving(A)
+
+
+def listens(port: int) -> bool:
+    with socket.socket() as sock:
+        return sock.connect_ex((HOST, port)) == 0
+
+
+def test_a_member_outlives_its_temporary_folder(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 1) as cluster:
+        patiently(lambda: cluster.catalog().transact({}, {"key": b"kept"}))
+        shutil.rmtree(folder_of(cluster))
+        assert value(cluster.catalog()) == b"kept"
+
+
+def test_members_founded_without_tls_say_what_to_do(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 3) as cluster:
+        cluster.kill(*EVERYONE)
+        wait_for(lambda: not any(listens(cluster.ports[name]) for name in EVERYONE))
+        peer_urls = {name: f"http://{HOST}:{cluster.ports[f'{name}-peer']}" for name in EVERYONE}
+        for name, member in cluster.members.items():
+            shutil.rmtree(member.dir)
+            argv = [str(find_etcd()), f"--name={name}", f"--data-dir={member.dir}"]
+            argv += [f"--{kind}-client-urls={cluster.urls[name]}" for kind in ("listen", "advertise")]
+            argv += [f"--{kind}-peer-urls={peer_urls[name]}" for kind in ("listen", "initial-advertise")]
+            argv += ["--initial-cluster=" + ",".join(map("=".join, peer_urls.items()))]
+            cluster.children.start(replace(member, argv=argv))
+        cluster.await_serving(*EVERYONE)
+        cluster.kill(*EVERYONE)
+        cluster.start(*EVERYONE)
+        wait_for(lambda: any("shardline recover" in cluster.log(name) for name in cluster.children.reap()))
 
 
 def test_an_etcd_with_no_gate_serves_as_a_catalog(tmp_path: Path) -> None:

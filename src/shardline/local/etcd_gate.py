@@ -7,18 +7,19 @@ serves its clients on a private Unix socket, and no byte from a stranger ever re
 import asyncio
 import fcntl
 import hmac
-import io
 import json
 import os
 import re
 import secrets
+import shutil
 import signal
 import socket
 import ssl
 import tempfile
+import traceback
+from collections import Counter
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing, suppress
-from http.client import HTTPException, parse_headers
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
 
 from shardline.catalog.gateway import CHALLENGE_HEADER, PROOF_HEADER, prove, split_url
@@ -31,7 +32,11 @@ ETCD_SOCKET = "client:0"
 
 STRANGERS_MAX = 256
 STRANGER_SECONDS = 30.0
+HEAD_BYTES_MAX = 4096
 CHUNK_BYTES = 1 << 16
+
+ACCEPTS_AT_ONCE = 8
+"""Few, so that under a flood a coordinator gets its turns of the loop before it is the oldest stranger."""
 
 _PROBE = re.compile(rb"(GET /(?:health|version|metrics)(?:\?[\w=&]*)?|POST /v3/maintenance/status) ")
 _REFUSED = b"401 Unauthorized", "This takes the operator's token, the one that the member has in SHARDLINE_TOKEN."
@@ -48,31 +53,46 @@ def start_gate(client_url: str, token: str) -> Path:
         raise UnavailableError(f"Cannot listen on {client_url}: {error}. Is the member still running?") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    folder = Path(tempfile.mkdtemp(prefix="shardline-etcd-"))  # tools that copy a data directory trip over sockets
+    folder = _make_folder()
     ours, theirs = socket.socketpair()
     if os.fork() == 0:
         try:
             ours.close()
-            for number in (signal.SIGINT, signal.SIGTERM):  # one sent to the whole group is for etcd to act on
-                signal.signal(number, signal.SIG_IGN)
+            # A signal for the member's whole group or service is for etcd. We follow it, and clean up.
+            os.setsid()
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            _signal_when_closed(theirs.fileno(), signal.SIGCONT)  # paused, we would hold the port for ever
             os.chdir(folder)
-            fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_SH)  # or systemd would sweep it up with old files
             asyncio.run(_Gate(token, tls).serve(listener, lifeline=theirs))
-            Path(ETCD_SOCKET).unlink(missing_ok=True)
-            folder.rmdir()
+        except Exception:
+            traceback.print_exc()
         finally:
+            shutil.rmtree(folder, ignore_errors=True)
             os._exit(0)
     listener.close()
     theirs.close()
-    _die_when_closed(ours.detach())
+    _signal_when_closed(ours.detach(), signal.SIGKILL)
     return folder
 
 
-def _die_when_closed(lifeline: int) -> None:
-    """Have the kernel kill us once the other end is gone, even if we have become etcd by then."""
+def _make_folder() -> Path:
+    """Return a private folder for etcd's socket, which in the data directory would trip up tools that copy it."""
+    draft = Path(tempfile.mkdtemp(prefix="shardline-etcd-"))
+    # Held for as long as the gate lives, this keeps off systemd's sweep of old files, and ours.
+    fcntl.flock(os.open(draft, os.O_RDONLY), fcntl.LOCK_SH)
+    for left in draft.parent.glob("shardline-etcd-*.gate"):  # by gates that were killed
+        with suppress(OSError), ExitStack() as stack:
+            stack.callback(os.close, descriptor := os.open(left, os.O_DIRECTORY))
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            shutil.rmtree(left)
+    return draft.rename(draft.with_suffix(".gate"))
+
+
+def _signal_when_closed(lifeline: int, number: signal.Signals) -> None:
+    """Have the kernel signal us once the other end is gone, even if we have become etcd by then."""
     os.set_inheritable(lifeline, True)
     fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
-    fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(lifeline, fcntl.F_SETSIG, number)
     fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
 
 
@@ -80,36 +100,41 @@ class _Gate:
     def __init__(self, token: str, tls: ssl.SSLContext | None) -> None:
         self._token = token
         self._tls = tls
-        self._strangers: list[asyncio.Timeout] = []
-        """Oldest first."""
+        self._strangers: dict[asyncio.Timeout, str] = {}
+        """The host of each, oldest first."""
+        self._etcd = _Etcd()
 
     async def serve(self, listener: socket.socket, lifeline: socket.socket) -> None:
         lifeline.setblocking(False)
-        with closing(await asyncio.start_server(self._attend, sock=listener, limit=CHUNK_BYTES)):
+        with closing(await asyncio.start_server(self._attend, sock=listener, backlog=ACCEPTS_AT_ONCE)):
+            listener.listen(socket.SOMAXCONN)  # asyncio has one number for both
             await asyncio.get_running_loop().sock_recv(lifeline, 1)
 
     async def _attend(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:
-            async with self._as_stranger() as patience:
+            async with self._as_stranger(writer.get_extra_info("peername")[0]) as patience:
                 head = await self._admit(reader, writer, patience)
             if head:
-                await _splice(head, reader, writer)
+                await self._etcd.splice(head, reader, writer)
             writer.close()
-        except (OSError, EOFError, ValueError, HTTPException, asyncio.LimitOverrunError, asyncio.CancelledError):
+        except (OSError, EOFError, ValueError, asyncio.LimitOverrunError, asyncio.CancelledError):
             writer.transport.abort()
 
     @asynccontextmanager
-    async def _as_stranger(self) -> AsyncIterator[asyncio.Timeout]:
-        """Time out after a while, or when too many have come after us."""
+    async def _as_stranger(self, host: str) -> AsyncIterator[asyncio.Timeout]:
+        """Time out after a while, or when room is needed and we are the oldest from the host that has the most."""
         async with asyncio.timeout(STRANGER_SECONDS) as patience:
-            if len(self._strangers) == STRANGERS_MAX and not (oldest := self._strangers.pop(0)).expired():
-                oldest.reschedule(0)
-            self._strangers.append(patience)
+            if len(self._strangers) == STRANGERS_MAX:
+                [(busiest, _)] = Counter(self._strangers.values()).most_common(1)
+                oldest = next(each for each, its_host in self._strangers.items() if its_host == busiest)
+                del self._strangers[oldest]
+                if not oldest.expired():
+                    oldest.reschedule(0)
+            self._strangers[patience] = host
             try:
                 yield patience
             finally:
-                with suppress(ValueError):
-                    self._strangers.remove(patience)
+                self._strangers.pop(patience, None)
 
     async def _admit(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, patience: asyncio.Timeout
@@ -123,41 +148,58 @@ class _Gate:
         while patience in self._strangers:
             patience.reschedule(asyncio.get_running_loop().time() + STRANGER_SECONDS)
             head = await reader.readuntil(b"\r\n\r\n")
-            request_line, _, fields = head.partition(b"\r\n")
-            headers = parse_headers(io.BytesIO(fields))
-            if hmac.compare_digest(str(headers[PROOF_HEADER]).encode(), proof):
+            request_line, headers = _parse(head)
+            if hmac.compare_digest(headers.get(PROOF_HEADER.lower().encode(), b""), proof):
                 return head
-            await reader.readexactly(min(int(str(headers["Content-Length"] or 0)), CHUNK_BYTES))
+            await reader.readexactly(min(int(headers.get(b"content-length", 0)), CHUNK_BYTES))
             probe = _PROBE.match(request_line)
-            status, body = await _ask_etcd(probe[1]) if probe else _error(*_REFUSED)
+            status, body = await self._etcd.ask(probe[1]) if probe else _error(*_REFUSED)
             ours = f"Content-Length: {len(body)}\r\n{CHALLENGE_HEADER}: {challenge}\r\n\r\n"
             writer.write(b"HTTP/1.1 " + status + b"\r\n" + ours.encode() + body)
             await writer.drain()
-            if not probe or request_line.endswith(b"1.0") or str(headers["Connection"]).lower() == "close":
+            if not probe or request_line.endswith(b"1.0") or headers.get(b"connection") == b"close":
                 break
         return None
 
 
-async def _ask_etcd(probe: bytes) -> tuple[bytes, bytes]:
-    """Return the status with etcd's own headers, and the body."""
-    try:
-        reader, writer = await asyncio.open_unix_connection(ETCD_SOCKET)
-    except OSError:
-        return _error(*_NOT_RUNNING)
-    with closing(writer):
-        writer.write(probe + b" HTTP/1.0\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{}")
-        head, body = (await reader.read()).split(b"\r\n\r\n", 1)
-    return re.sub(rb"^\S+ |\r\nContent-Length: \d+", b"", head), body
+class _Etcd:
+    def __init__(self) -> None:
+        self._socket = os.open(".", os.O_PATH)
+        """etcd's socket as we last found it. This reaches it even after somebody has emptied /tmp."""
+
+    async def ask(self, probe: bytes) -> tuple[bytes, bytes]:
+        """Return the status with etcd's own headers, and the body."""
+        try:
+            reader, writer = await self._connect()
+        except OSError:
+            return _error(*_NOT_RUNNING)
+        with closing(writer):
+            writer.write(probe + b" HTTP/1.0\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{}")
+            head, body = (await reader.read()).split(b"\r\n\r\n", 1)
+        return re.sub(rb"^\S+ |\r\nContent-Length: \d+", b"", head), body
+
+    async def splice(self, head: bytes, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        from_etcd, to_etcd = await self._connect()
+        to_etcd.write(head)
+        await asyncio.gather(_copy(reader, to_etcd), _copy(from_etcd, writer))
+
+    async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        with suppress(FileNotFoundError):
+            os.dup2(found := os.open(ETCD_SOCKET, os.O_PATH), self._socket)
+            os.close(found)
+        return await asyncio.open_unix_connection(f"/proc/self/fd/{self._socket}")
+
+
+def _parse(head: bytes) -> tuple[bytes, dict[bytes, bytes]]:
+    """Return the request line, and the headers in lower case. Python's own parser takes seconds over some."""
+    if len(head) > HEAD_BYTES_MAX:
+        raise ValueError("too long")
+    request_line, *lines = head.split(b"\r\n")
+    return request_line, {name: value.strip() for name, _, value in (line.lower().partition(b":") for line in lines)}
 
 
 def _error(status: bytes, message: str) -> tuple[bytes, bytes]:
     return status, json.dumps({"message": message}).encode()
-
-
-async def _splice(head: bytes, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    from_etcd, to_etcd = await asyncio.open_unix_connection(ETCD_SOCKET)
-    to_etcd.write(head)
-    await asyncio.gather(_copy(reader, to_etcd), _copy(from_etcd, writer))
 
 
 async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

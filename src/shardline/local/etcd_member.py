@@ -22,11 +22,16 @@ from shardline.local.etcd_gate import ETCD_SOCKET, start_gate
 from shardline.local.etcd_peers import PeerTls
 from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
 from shardline.local.etcd_wal import Position, read_position
+from shardline.local.ports import await_free
+from shardline.wire.config import parse_address
 from shardline.wire.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
 
 POLL_SECONDS = 0.05
 CATCH_UP_SECONDS = 300.0
 PR_SET_PDEATHSIG = 1
+
+HANDOVER_SECONDS = 10.0
+"""For the gate and the learner of a member that was just killed to let go of its ports."""
 
 STATUS_SECONDS = 0.25
 """Short, because an etcd that has had no quorum since it started never answers clients."""
@@ -110,6 +115,7 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Mem
         raise InvalidInputError(f"The members must have distinct names, and {name!r} must be one of them.")
     me = next(member for member in members if member.name == name)
 
+    await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
     workdir = start_gate(me.client_url, token)
     keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -166,6 +172,11 @@ def _sight(member: Member, keys: _Keys) -> Sighting:
         return None
     if isinstance(reply, dict):
         return Position(**reply)
+    if any(url.startswith("http:") for entry in reply or () for url in entry["peerURLs"]):
+        raise InvalidInputError(
+            "This etcd was founded without TLS between its members, who can no longer reach each other. "
+            "Stop them all, empty their directories, start them, and run `shardline recover`."
+        )
     status = _status(member, keys.token)
     return Running(
         # A member publishes its client URLs through Raft before it opens to clients.

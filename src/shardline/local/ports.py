@@ -4,19 +4,19 @@ They lie below the ephemeral range, so no outgoing connection takes one. Between
 whoever holds the abstract Unix socket named after it, which the kernel frees when its holder exits.
 """
 
+import errno
 import socket
 import time
 from collections.abc import Iterable
-from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 
 from shardline.errors import UnavailableError
+from shardline.wire.config import family_of
 
 HOST = "127.0.0.1"
 LOWEST_PORT = 10_000
 PORTS_A_SECOND = 100
-CLOSE_SECONDS = 2.0
 
 
 class Ports:
@@ -49,14 +49,20 @@ class Ports:
             self._claims.pop().close()
 
 
-def await_closed(ports: Iterable[int]) -> None:
-    """Give whatever listens on them a little time to end."""
-    deadline = time.monotonic() + CLOSE_SECONDS
-    for port in ports:
-        with suppress(OSError):
-            while time.monotonic() < deadline:
-                socket.create_connection((HOST, port), CLOSE_SECONDS).close()
-                time.sleep(0.01)
+def await_free(addresses: Iterable[tuple[str, int]], seconds: float) -> None:
+    """Give whatever listens on them some time to end."""
+    deadline = time.monotonic() + seconds
+    for host, port in addresses:
+        while _is_in_use(host, port) and time.monotonic() < deadline:
+            time.sleep(0.01)
+
+
+def _is_in_use(host: str, port: int) -> bool:
+    try:
+        socket.create_server((host, port), family=family_of(host)).close()
+    except OSError as error:
+        return error.errno == errno.EADDRINUSE
+    return False
 
 
 def _candidates() -> range:

@@ -14,13 +14,14 @@ from shardline.errors import CatalogLostError, InvalidInputError, UnavailableErr
 from shardline.files import sync_directory
 from shardline.local.etcd_member import find_etcd, is_serving, member_scheme
 from shardline.local.layout import Layout
-from shardline.local.ports import Ports, await_closed
+from shardline.local.ports import HOST, Ports, await_free
 from shardline.local.processes import Children, Process
 from shardline.wire import operator
 from shardline.wire.tls import tls_environment
 from shardline.wire.tokens import job_token
 
 STATUS_SECONDS = 1.0
+GATE_END_SECONDS = 2.0
 
 
 class LocalStore:
@@ -74,7 +75,8 @@ class LocalStore:
             ]
             self._children = Children(self.dir / "logs", self.env)
             # A member's gate ends a moment after the member.
-            undo.callback(await_closed, [process.port for process in self.processes if process.role == "etcd"])
+            gates = [(HOST, process.port) for process in self.processes if process.role == "etcd"]
+            undo.callback(await_free, gates, GATE_END_SECONDS)
             undo.callback(self._children.stop)
             undo.callback(self.cluster_file.unlink, missing_ok=True)
             for process in reversed(self.processes):
