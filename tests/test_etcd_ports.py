@@ -228,6 +228,15 @@ def test_a_member_outlives_its_temporary_folder(tmp_path: Path) -> None:
         assert value(cluster.catalog()) == b"kept"
 
 
+def test_a_proxy_in_the_environment_is_not_asked_for_the_socket(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name, setting in {"HTTPS_PROXY": f"http://{HOST}:1", "NO_PROXY": "example.org"}.items():
+        monkeypatch.setenv(name, setting)
+    with etcd_cluster(tmp_path, 1) as cluster:
+        assert value(cluster.catalog()) is None
+
+
 def test_members_founded_without_tls_say_what_to_do(tmp_path: Path) -> None:
     with etcd_cluster(tmp_path, 3) as cluster:
         cluster.kill(*EVERYONE)

@@ -125,7 +125,12 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Mem
         argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND) + keys.peers.etcd_options
         if verdict is not Verdict.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
             os.chdir(workdir)
-            os.execve(binary, [*argv, f"--data-dir={data_dir}"], ETCD_ENVIRONMENT | dict(os.environ))
+            os.execve(binary, [*argv, f"--data-dir={data_dir}"], _etcd_environment())
+
+
+def _etcd_environment() -> dict[str, str]:
+    # etcd calls itself on its socket, and would ask any HTTPS_PROXY for that.
+    return ETCD_ENVIRONMENT | {key: value for key, value in os.environ.items() if key.upper() != "HTTPS_PROXY"}
 
 
 def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding: bool) -> list[str]:
@@ -253,9 +258,7 @@ def _child(argv: Sequence[str], workdir: Path) -> Iterator[subprocess.Popen[byte
         if os.getppid() != parent:
             os._exit(1)
 
-    with subprocess.Popen(
-        argv, cwd=workdir, env=ETCD_ENVIRONMENT | dict(os.environ), preexec_fn=die_with_parent
-    ) as child:
+    with subprocess.Popen(argv, cwd=workdir, env=_etcd_environment(), preexec_fn=die_with_parent) as child:
         try:
             yield child
         finally:
