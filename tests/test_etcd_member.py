@@ -99,6 +99,18 @@ def test_a_member_rejoins_under_a_new_id_and_then_votes(cluster: EtcdCluster, di
     assert write(cluster, b"needs the vote of B").revision > latest.revision
 
 
+def test_each_member_in_turn_rejoins_from_a_snapshot(cluster: EtcdCluster) -> None:
+    for _ in range(150):  # enough for the log to be trimmed
+        write(cluster, b"filler")
+    for name in EVERYONE:
+        cluster.kill(name)
+        latest = write(cluster, name.encode())
+        cluster.start(name)
+        cluster.await_serving(name)
+        assert read(cluster, name) == latest
+    assert any("applied snapshot" in cluster.log(name) for name in EVERYONE)
+
+
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_bare_etcd_loses_the_write_that_only_a_dead_member_holds(cluster: EtcdCluster, disk: Disk) -> None:
     """The control for the next test: the same faults, with etcd restarted directly."""

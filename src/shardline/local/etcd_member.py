@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn, Self
@@ -228,15 +228,9 @@ def _earn_vote(
 ) -> bool:
     """Catch up as a learner and get promoted. Until both are done, our directory counts as empty."""
     scratch = data_dir / "learner"
-    with _child([*argv, f"--data-dir={scratch}"], workdir) as learner:
-        deadline = time.monotonic() + CATCH_UP_SECONDS
-        # etcd answers clients only once it has applied the log up to its own arrival.
-        while not (status := _status(me, token)):
-            # Without a quorum we must step aside, or the others would count on a vote that we do not have.
-            has_quorum = any(is_serving(other.client_url, token) for other in others)
-            if not has_quorum or learner.poll() is not None or time.monotonic() > deadline:
-                return False
-            time.sleep(POLL_SECONDS)
+    status = _catch_up([*argv, f"--data-dir={scratch}"], workdir, scratch, me, others, token)
+    if not status:
+        return False
     for other in others:
         with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
             gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
@@ -246,6 +240,29 @@ def _earn_vote(
             log.info("%s has caught up, and now votes", me.name)
             return True
     return False
+
+
+def _catch_up(
+    argv: Sequence[str], workdir: Path, scratch: Path, me: Member, others: Sequence[Member], token: str
+) -> Any | None:
+    """Run a learner until it serves, and return its status."""
+    deadline = time.monotonic() + CATCH_UP_SECONDS
+    has_snapshot = was_restarted = False
+    with ExitStack() as running:
+        learner = running.enter_context(_child(argv, workdir))
+        # etcd answers clients only once it has applied the log up to its own arrival.
+        while not (status := _status(me, token)):
+            # Without a quorum we must step aside, or the others would count on a vote that we do not have.
+            has_quorum = any(is_serving(other.client_url, token) for other in others)
+            if not has_quorum or learner.poll() is not None or time.monotonic() > deadline:
+                return None
+            # If its arrival came inside a snapshot, etcd overlooks it, and announces it again only after 7 s.
+            if has_snapshot and not was_restarted:
+                running.close()
+                learner, was_restarted = running.enter_context(_child(argv, workdir)), True
+            has_snapshot = any(scratch.glob("member/snap/*.snap"))
+            time.sleep(POLL_SECONDS)
+    return status
 
 
 @contextmanager
