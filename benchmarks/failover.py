@@ -17,6 +17,7 @@ import numpy as np
 from shardline import Checkpointer
 from shardline.catalog.gateway import Gateway
 from shardline.local import LocalStore
+from shardline.local.etcd_member import is_serving
 from shardline.wire import operator
 from shardline.wire.local import stop_agent
 
@@ -37,6 +38,16 @@ def etcd_leader(local: LocalStore) -> str:
     return next(each.name for each in local.processes if each.role == "etcd" and leads(each.port))
 
 
+def await_members(local: LocalStore) -> None:
+    """On a busy machine a rejoin can outlast the rest, and the next fault would leave etcd no majority."""
+    urls = [f"http://127.0.0.1:{each.port}" for each in local.processes if each.role == "etcd"]
+    deadline = time.monotonic() + PATIENCE
+    while not all(is_serving(url, local.env["SHARDLINE_TOKEN"]) for url in urls):
+        if time.monotonic() > deadline:
+            raise SystemExit("An etcd member did not come back.")
+        time.sleep(0.1)
+
+
 def time_without(local: LocalStore, name: str, fate: str, action: Callable[[], None]) -> float:
     local.kill(name) if fate == "killed" else local.signal(name, signal.SIGSTOP)
     started = time.monotonic()
@@ -44,6 +55,7 @@ def time_without(local: LocalStore, name: str, fate: str, action: Callable[[], N
     seconds = time.monotonic() - started
     local.start(name) if fate == "killed" else local.signal(name, signal.SIGCONT)
     time.sleep(REST_SECONDS)
+    await_members(local)
     return seconds
 
 

@@ -38,6 +38,16 @@ membership changes, and B was doing that at the time. Now no rule reads who vote
 learner runs only while the others have a quorum. The same run on the same six seeds and two more (186 rounds,
 587 kills) recovered every time, and each member had all 13,839 acknowledged writes of its cluster at their revisions.
 
+**A rejoin took 8 s now and then.** `benchmarks/failover.py` showed it: it killed the leader 3 s after a restart, found that member still a learner, and so left
+no majority. Once the log has been trimmed, a learner is sent a snapshot. Our reading is that etcd's announcement of itself is often inside it, so that it never sees it applied,
+and repeats it only after 7 s. Now a learner that has a snapshot and does not serve is restarted, once. Rejoins after 150 writes, at a load average of about 100:
+
+| | Rejoins | About 8 s | The rest |
+|---|---|---|---|
+| Open ports | 29 | 5 | 0.7 to 1.3 s |
+| Closed ports | 18 | 8 | 1.0 to 1.4 s |
+| With the restart | 57 | 0 | 0.6 to 2.4 s |
+
 ## Times
 
 etcd 3.4.23, three members on loopback, 500 keys of 1 KiB, on 32 cores shared with other work (load up to 16). From

@@ -319,3 +319,17 @@ In the poorest of the twelve stores the swift warm run now served 55 MB from mem
 
 No server or agent logged a traceback. The hosts' logs hold the errors that ranks raised and the record has, and the test's own hosts failing to reach the conductor. In the long runs
 only etcd members ended by themselves, 11 times, each on a full disk. On ten machines such exits are not counted, but no server's log shows a crash.
+
+## The fault tests' changes for etcd's closed ports, reviewed
+
+By somebody who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `etcd_cluster.py`, `test_catalog.py` and `history/faults.py` pass the token. | As strict: no assertion, limit or timing changed. With a wrong token `faults.py` would silently spare the disks of stores with etcd, but it has the members' own. |
+| The control with bare etcd gets a client port and the peers' certificate. | As strict. The faults are the same, and it must still read the old value. |
+| A second copy of a member gets the token. | As strict. It must still fail on the port, and not for want of a token. |
+| `test_tls.py`: no certificate of the operator's opens the peer port, and a job's token does not open the client port. | The second is new. The first **could not fail**: the test's own client refused the member's certificate. Now it accepts any, so that only the member can refuse. |
+
+One short run on 7463137, at a load average of 150 to 290: 162 faults, 11 of them against etcd, 768 cold commits and 644 restores. No promise was broken, and no server logged a traceback.
+It **fails *works***: in one store of six, the swift warm run served nothing from memory during a fault.

@@ -77,4 +77,21 @@ Five runs each, taking turns, at a load average of 90 to 100; the calls are medi
 | Open | 2.6 (2.0 to 3.4) | 3.3 (2.4 to 4.6) | 4.4 (3.6 to 6.3) |
 | Closed | 2.8 (2.0 to 3.7) | 4.8 (3.2 to 7.4) | 7.3 (4.5 to 8.8) |
 
-Each gate takes 37 MB. Only etcd 3.4.23 was run behind one. If a gate is killed with SIGKILL, its temporary folder stays, with a dead socket in it.
+Each gate takes 37 MB. Only etcd 3.4.23 was run behind one. If a gate is killed with SIGKILL, its temporary folder stays until the next member starts.
+
+### What a review of the gate found
+
+Transactions in 5 s beside one flooding process, on one member, at a load average of 80 to 150:
+
+| Flood | Before | After | The change |
+|---|---|---|---|
+| None | 647, the slowest 0.05 s | 652, 0.04 s | |
+| One connection at a time, with a `Content-Type` of 65,000 semicolons | 413, 2.4 s | 759, 0.07 s | Python's header parser is quadratic in those. We split the lines ourselves, and take 4 KiB. |
+| 1,000 idle connections, each opened again when pushed out | 79 and **3 failed**, 2.2 s | 92, 0.15 s | Eight accepts to a turn of the loop, and a long queue in the kernel. The busiest host is pushed out first. |
+| 200 connections that ask `/version` without pause | 13, 0.5 s | 24, 0.3 s | None meant for it. The gate grows to 110 MB. |
+
+Found by trying: with `HTTPS_PROXY` set, a member never served, since etcd asks the proxy for its own socket. Naming the socket `localhost:0` did not help, so the variable is kept from etcd.
+
+Found by reading, and each now has a test. A gate that was paused when etcd died kept the port for ever. A member started again before its old gate had ended failed on the port.
+SIGKILL to the whole group left the folder. Removing the folder cut the gate off from etcd. Members founded without TLS waited for ever, and now say what to do.
+No way was found to get a stranger's bytes to etcd.

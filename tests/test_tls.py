@@ -177,10 +177,12 @@ def test_missing_certificates_fail_a_worker_at_once(tmp_path: Path, monkeypatch:
 def test_etcd_hears_only_those_with_its_certificates(tmp_path: Path, folders: dict[str, str]) -> None:
     env = {"SHARDLINE_TLS": folders["server"], "SHARDLINE_ETCD_TLS": folders["foreign"]}
 
-    def answers(port: int, certificate: str) -> bool:
+    def answers(port: int, certificate: str, trusting: bool = False) -> bool:
         context = ssl.create_default_context(cafile=Path(folders["foreign"], "ca.pem"))
         if certificate:
             context.load_cert_chain(Path(folders[certificate], "cert.pem"), Path(folders[certificate], "key.pem"))
+        if trusting:  # so that only the member can refuse
+            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         with contextlib.closing(HTTPSConnection("127.0.0.1", port, timeout=PATIENCE, context=context)) as connection:
             try:
                 connection.request("GET", "/version")
@@ -193,7 +195,7 @@ def test_etcd_hears_only_those_with_its_certificates(tmp_path: Path, folders: di
         ports = json.loads((tmp_path / "identity.json").read_text())["ports"]
         port, certificates = ports["etcd-0"], ("foreign", "server", "")
         assert [answers(port, certificate) for certificate in certificates] == [True, False, False]
-        assert not any(answers(ports["etcd-0-peer"], certificate) for certificate in certificates)
+        assert not any(answers(ports["etcd-0-peer"], certificate, trusting=True) for certificate in certificates)
         assert not is_serving(f"http://127.0.0.1:{port}", cluster.token)
         assert not is_serving(f"https://127.0.0.1:{port}", job_token(cluster.token))
         misnamed = Gateway(f"https://localhost:{port}", cluster.token, PATIENCE)
