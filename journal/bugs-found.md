@@ -27,3 +27,16 @@ use the evidence that there is: when a try has such a rank, copies that differ f
 That left out a fully sharded state with no plain values. But there is one real way for a step to get a second state within a launch: a
 rollback, and a rollback is a `restore`. So each rank now says how many restores it had made when it staged, and such a try fails if the counts
 differ. `test_a_late_rank_s_state_is_not_mixed_with_one_that_the_others_reached_after_a_rollback` commits the blend without that.
+
+## A test that failed once at a load of 170
+
+The error of `test_a_disk_emptied_under_a_running_node_is_refilled` was not kept, and 29 runs on eight overloaded cores all passed. Reading
+gave two ways for load to fail it. Each did so twice in two tries when forced, so which of them it was that day is not known.
+
+- **Repair rebuilt the wrong fragment.** With one more node silent for a few seconds, no margin is left, and that node's fragments count as lacking
+  too. The only free node got the lower index, often the silent node's. Once that was back, two nodes had the same fragment, and the loss of two
+  others lost the checkpoint until repair had caught up. What no node is known to have now goes first.
+- **The test raced the refill.** If `rmtree` is held up for a tenth of a second at each folder, the node writes into them again, and `rmtree` raises
+  "Directory not empty". The test now bears with that, and with a file that has been renamed under it. Every file that was there still goes, and its assertions are the same.
+
+The node itself was not at fault: emptied 79 times under load, with pauses of up to 0.7 s between the files, it got the same bytes back each time.

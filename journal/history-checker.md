@@ -333,3 +333,25 @@ By somebody who wrote none of them.
 
 One short run on 7463137, at a load average of 150 to 290: 162 faults, 11 of them against etcd, 768 cold commits and 644 restores. No promise was broken, and no server logged a traceback.
 It **fails *works***: in one store of six, the swift warm run served nothing from memory during a fault.
+
+## Why eight cores missed the floor on bytes from memory
+
+On eight cores, 0ba9a5e with seed 3 missed it again: 5.3 MB in one store. Its agents and leaders were made to log what they kept, and why they said no.
+
+**It was not the leader's quarter of a second.** That ran out for 54 of 1,596 answers to readers. Nor did any agent let go of a save for its age or for want of memory.
+Asked for a save, agents had it 90 times. They had a newer one 111 times, an overwritten one 37 times, and none 288 times, mostly since an overwritten one is dropped within a second.
+
+**The last commit of a launch was nearly always overwritten by a save that then failed:** in 119 of 134 launches, 63 of them by one that was fenced. A small save
+took 2.8 s there, so one was nearly always in flight when the next launch came. That launch waits for it to commit, and only then fences. So the old
+workers heard "committed" first, saved again, and overwrote the very step that their successor was about to restore. A real job that is replaced after a false alarm could do the same.
+
+- The old launch is now told as soon as its successor begins to wait, and its workers copy nothing more.
+- An agent dropped a commit once a later launch had uploaded a save. It now waits until that one has committed.
+
+| Eight cores | Swift run from memory | During faults | In the poorest store (floor 17) | Violations |
+|---|---|---|---|---|
+| before, seed 3 | 684 MB | 288 MB | 5.3 MB | 1 of *works* |
+| after, seed 3 | 2,726 MB | 1,154 MB | 93.8 MB | 0 |
+
+Other tests shared those cores for part of each run. One more run, of a first fix that told workers only of the fence itself, was stopped early: most such saves began before it. The checker is unchanged. Its count of held-up copies now includes
+some that a fenced worker never began. A save that fails for another reason still costs the warm copy, as there is one arena.
