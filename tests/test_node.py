@@ -5,6 +5,7 @@ import random
 import socket
 from pathlib import Path
 
+import numpy as np
 import pytest
 from harness import PATIENCE, Cluster
 
@@ -15,6 +16,7 @@ from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES, SEGMENT_BYTES
 from shardline.node.disk import Disk
 from shardline.storage.buffers import Buffers
+from shardline.storage.holding import DAMAGED, Holding
 from shardline.storage.reader import SegmentReader
 from shardline.wire import handshake, operator
 from shardline.wire.client import Client
@@ -34,7 +36,10 @@ def fragment_of(serial: int) -> tuple[Fragment, memoryview]:
 
 
 def held(disk: Disk) -> set[int]:
-    return {shelf.save.serial for shelf in disk.shelves([]) if shelf.intact}
+    """The serials of the saves of which some fragment is listed as intact."""
+    ids = np.array([fragment.segment.id for fragment in disk.all_fragments()], np.int64)
+    bits = {shelf.save.serial: Holding("", shelf.holding or b"").of(ids) for shelf in disk.shelves([])}
+    return {serial for serial, each in bits.items() if (each % (1 << DAMAGED)).any()}
 
 
 def test_a_put_syncs_the_file_before_it_has_its_name_and_then_every_new_folder(

@@ -91,8 +91,11 @@ class Desk:
                 return api.Pages(_pick(manifest.index.pages, numbers))
             case api.Locate(segment_numbers=numbers):
                 keepers.begin_asking(save, manifest.keepers)
-                pairs = zip(_pick(manifest.segments, numbers), await keepers.of(save, numbers), strict=True)
-                return api.Placements([self._fleet.placement(save, each, keeper) for each, keeper in pairs])
+                segments, kept_by = _pick(manifest.segments, numbers), await keepers.of(save, numbers)
+                placements = await self._fleet.placements(save, segments)
+                for placement, keeper in zip(placements, kept_by, strict=True):
+                    placement.keeper = keeper
+                return api.Placements(placements)
             case api.Describe():
                 return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
 
@@ -115,8 +118,7 @@ class Desk:
             case operator_api.GetStatus():
                 return self.overview.status()
             case operator_api.LocateAll(save):
-                segments = await self._library.segments(save)
-                return api.Placements([self._fleet.placement(save, each) for each in segments])
+                return api.Placements(await self._fleet.placements(save, await self._library.segments(save)))
             case operator_api.Remove(run, serials, is_dry_run=True):
                 rules.remove_checkpoints(copy_of(self._ledger.run(run)), serials)
             case operator_api.Remove(run, serials):

@@ -10,9 +10,11 @@ import logging
 from collections.abc import Mapping, Sequence
 
 from shardline.coordinator import rules
-from shardline.coordinator.fleet import Fleet, NodeState, intact_holders
+from shardline.coordinator.census import Census
+from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.ledger import WITNESSES_MIN, Ledger
 from shardline.coordinator.library import Library
+from shardline.coordinator.node_state import NodeState
 from shardline.errors import NotFoundError, RefusedError
 from shardline.format.records import SaveId, Store
 from shardline.format.segments import Segment
@@ -55,10 +57,8 @@ async def release_drained(ledger: Ledger, fleet: Fleet, library: Library) -> Non
 
 def _can_do_without(fleet: Fleet, segments: Mapping[SaveId, Sequence[Segment]]) -> bool:
     staying = fleet.staying()
-    for save, parts in segments.items():
-        holders = intact_holders(staying, save, parts)
-        if any(len(holders[segment.id]) < segment.width for segment in parts):
-            return False
+    if any((Census.take(staying, save, parts).lacking() > 0).any() for save, parts in segments.items()):
+        return False
     return all(sum(node.holds(note) for node in staying) >= WITNESSES_MIN for note in fleet.notes.values())
 
 

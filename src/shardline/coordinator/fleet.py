@@ -7,59 +7,28 @@ repair needs no bookkeeping, and the answer cannot disagree with the disks for l
 import asyncio
 import logging
 import time
-from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar
 
+from shardline.coordinator.census import Census
+from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import STORE_KEY, Note, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
-from shardline.storage.placement import distinct_holders
+from shardline.storage.holding import Holding
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet, Placement
 from shardline.wire.messages import Done
 from shardline.wire.node_api import Inventory, KeepNotes, Survey
-from shardline.wire.tasks import Background, Pulse, wait_for_event
+from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-_SURVEY_SECONDS = 0.5
-_HESITANT_SECONDS = 3 * _SURVEY_SECONDS
 _STRAGGLER_SECONDS = 0.1
-
-
-@dataclass
-class Holding:
-    """One node's fragments of one save: their indexes by segment id."""
-
-    stamp: str
-    intact: dict[int, list[int]]
-    damaged: dict[int, list[int]]
-
-
-@dataclass
-class NodeState:
-    name: str
-    address: str
-    up: bool = False
-    why_down: str = ""
-    is_draining: bool = False
-    last_seen: float = field(default_factory=time.monotonic)
-    inventory: Inventory | None = None
-    holdings: dict[SaveId, Holding] = field(default_factory=dict)
-    note_versions: dict[str, int] = field(default_factory=dict)
-    takes_notes: bool = True
-    surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
-    has_news: asyncio.Event = field(default_factory=asyncio.Event)
-    tasks: list[asyncio.Task[None]] = field(default_factory=list)
-
-    @property
-    def is_hesitant(self) -> bool:
-        """Not down yet, but not worth waiting for either."""
-        return time.monotonic() - self.last_seen > _HESITANT_SECONDS
-
-    def holds(self, note: Note) -> bool:
-        return self.note_versions.get(note.key, 0) >= note.version
+_SEGMENTS_ON_THE_LOOP_MAX = 512
 
 
 class Fleet:
@@ -73,6 +42,9 @@ class Fleet:
         self._dismissed: set[str] = set()
         self._is_uploading: dict[SaveId, bool] = {}
         """For each open save, until it comes to be confirmed."""
+        self._locating = asyncio.Lock()
+        self._looks: object = None
+        self._copies: dict[Segment, list[tuple[int, str]]] = {}
 
     def add(self, name: str, address: str) -> None:
         if name in self.nodes:
@@ -114,25 +86,24 @@ class Fleet:
 
         await self.changed.until(is_nobody_worth_waiting_for, seconds)
 
-    def placement(self, save: SaveId, segment: Segment, keeper: str = "") -> Placement:
-        """Every copy that is worth a try: damaged ones are intact in most blocks, and nodes come back."""
-        ranked = [
-            (not node.up, is_damaged, index, node.address)
-            for node in self.nodes.values()
-            if (holding := node.holdings.get(save))
-            for is_damaged, listing in enumerate((holding.intact, holding.damaged))
-            for index in listing.get(segment.id, ())
-        ]
-        holders = [(index, address) for _, _, index, address in sorted(ranked)]
-        return Placement(segment, holders, keeper, is_complete=all(node.up for node in self.nodes.values()))
+    async def placements(self, save: SaveId, segments: Sequence[Segment]) -> list[Placement]:
+        """Thousands of segments are wanted by a hundred hosts each, so answers are kept until a node has news."""
+        async with self._locating:
+            nodes = list(self.nodes.values())
+            if (looks := (save, [node.looks(save) for node in nodes])) != self._looks:
+                self._looks, self._copies = looks, {}
+            is_complete = all(node.up for node in nodes)
+            if unknown := [segment for segment in segments if segment not in self._copies]:
+                self._copies.update(zip(unknown, await consult(nodes, save, unknown, Census.copies), strict=True))
+            return [Placement(segment, self._copies[segment], "", is_complete) for segment in segments]
 
     async def refresh(self) -> None:
         """Ask the nodes now, without waiting long for any."""
         idle = [node for node in self.nodes.values() if not node.surveying.locked()]
         if surveys := [self._background.spawn(self.survey(node)) for node in idle]:
-            await asyncio.wait(surveys, timeout=_SURVEY_SECONDS)
+            await asyncio.wait(surveys, timeout=SURVEY_SECONDS)
 
-    async def confirm(self, save: SaveId, segments: Collection[Segment]) -> bool:
+    async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of them."""
         self._is_uploading[save] = False
         surveys = {self._background.spawn(self.survey(node)): node for node in self.nodes.values()}
@@ -140,7 +111,7 @@ class Fleet:
         while pending:
             _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
             answered = [node for job, node in surveys.items() if job.done() and node.up and node.name in self.nodes]
-            if tolerance(answered, save, segments) >= 1:
+            if await consult(answered, save, segments, Census.tolerance) >= 1:
                 return True
         return False
 
@@ -167,9 +138,7 @@ class Fleet:
             log.info("%s is up", node.name)
         node.up, node.last_seen, node.inventory = True, time.monotonic(), inventory
         node.holdings = {
-            shelf.save: node.holdings[shelf.save]
-            if shelf.intact is None
-            else Holding(shelf.stamp, _by_segment(shelf.intact), _by_segment(shelf.damaged))
+            shelf.save: node.holdings[shelf.save] if shelf.holding is None else Holding(shelf.stamp, shelf.holding)
             for shelf in inventory.shelves
         }
         node.note_versions = dict(inventory.note_versions)
@@ -178,7 +147,7 @@ class Fleet:
     async def _keep_surveying(self, node: NodeState) -> None:
         while True:
             await self.survey(node)
-            await asyncio.sleep(_SURVEY_SECONDS)
+            await asyncio.sleep(SURVEY_SECONDS)
 
     async def _keep_informed(self, node: NodeState) -> None:
         while True:
@@ -200,27 +169,16 @@ class Fleet:
             self.changed.fire()
 
 
-def intact_holders(nodes: Iterable[NodeState], save: SaveId, segments: Iterable[Segment]) -> dict[int, dict[int, str]]:
-    """For each segment's id, node addresses by fragment index, with no node twice."""
-    holders: dict[int, list[tuple[int, str]]] = {segment.id: [] for segment in segments}
-    for node in nodes:
-        if holding := node.holdings.get(save):
-            for segment_id in holding.intact.keys() & holders.keys():
-                holders[segment_id] += [(index, node.address) for index in holding.intact[segment_id]]
-    return {segment_id: distinct_holders(pairs) for segment_id, pairs in holders.items()}
+async def consult(
+    nodes: Iterable[NodeState], save: SaveId, segments: Sequence[Segment], question: Callable[[Census], T]
+) -> T:
+    """A large checkpoint takes a good part of a second, in which the leader must go on answering its standby."""
+    listed = list(nodes)
 
+    def answer() -> T:
+        return question(Census.take(listed, save, segments))
 
-def tolerance(nodes: Iterable[NodeState], save: SaveId, segments: Collection[Segment]) -> int:
-    """How many more of `nodes` these segments can lose. Negative if too many are lost already."""
-    holders = intact_holders(nodes, save, segments)
-    return min(len(holders[segment.id]) - segment.k for segment in segments)
-
-
-def _by_segment(fragments: Iterable[tuple[int, int]]) -> dict[int, list[int]]:
-    indexes: dict[int, list[int]] = {}
-    for segment_id, index in fragments:
-        indexes.setdefault(segment_id, []).append(index)
-    return indexes
+    return answer() if len(segments) <= _SEGMENTS_ON_THE_LOOP_MAX else await in_thread(answer)
 
 
 def _is_store_note(note: Note) -> bool:

@@ -17,7 +17,8 @@ import msgspec
 from shardline.catalog import ABSENT
 from shardline.coordinator import rules
 from shardline.coordinator.election import Mandate
-from shardline.coordinator.fleet import Fleet, NodeState
+from shardline.coordinator.fleet import Fleet
+from shardline.coordinator.node_state import NodeState
 from shardline.errors import UnavailableError, VersionError
 from shardline.format import FORMAT_VERSION
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Store

@@ -5,7 +5,8 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
 
 from shardline.coordinator import rules
-from shardline.coordinator.fleet import Fleet, tolerance
+from shardline.coordinator.census import Census
+from shardline.coordinator.fleet import Fleet, consult
 from shardline.coordinator.ledger import Ledger
 from shardline.errors import PinExpiredError, ShardlineError
 from shardline.format.manifest import Manifest, pack_manifest, unpack_manifest
@@ -56,9 +57,9 @@ class Library:
         async with self._loading[save]:
             if save not in self._manifests:
                 data = bytearray(sum(segment.size for segment in checkpoint.manifest))
-                for number, segment in enumerate(checkpoint.manifest):
+                for number, placement in enumerate(await self._fleet.placements(save, checkpoint.manifest)):
                     out = memoryview(data)[number * SEGMENT_BYTES :]
-                    await self._reader.read(save, self._fleet.placement(save, segment), segment.blocks, out)
+                    await self._reader.read(save, placement, placement.segment.blocks, out)
                 self._remember(save, unpack_manifest(data))
             self._manifests.move_to_end(save)
             return self._manifests[save]
@@ -72,7 +73,7 @@ class Library:
         save = SaveId(run, checkpoint.serial)
         try:
             segments = await self.segments(save)
-            tolerates = tolerance(self._fleet.up(), save, segments)
+            tolerates = await consult(self._fleet.up(), save, segments, Census.tolerance)
         except ShardlineError:
             tolerates = -1
         is_kept = checkpoint.step in self._ledger.run(run).kept_steps

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator, Mapping
 from typing import get_args
 
-from shardline.coordinator.fleet import NodeState
+from shardline.coordinator.node_state import NodeState
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
 from shardline.coordinator.session import Session

@@ -6,13 +6,16 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from shardline.coordinator import rules
+from shardline.coordinator.census import Census
 from shardline.coordinator.drain import release_drained
-from shardline.coordinator.fleet import Fleet, NodeState, intact_holders, tolerance
+from shardline.coordinator.fleet import Fleet, consult
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
+from shardline.coordinator.node_state import NodeState
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
@@ -109,17 +112,14 @@ class Repair:
         jobs: dict[str, list[Job]] = defaultdict(list)
         settled = {}
         for save, checkpoint in reversed(list(self._library.checkpoints())):
-            looks = [
-                (each.address, each.up, each.is_draining, save in each.holdings and each.holdings[save].stamp)
-                for each in expected
-            ]
+            looks = [node.looks(save) for node in expected]
             # A checkpoint is left alone for one round, while the surveys catch up with its commit.
             if save not in self._settled or self._settled[save] == looks:
                 settled[save] = self._settled.get(save)
                 continue
             segments, is_all = await self._segments_of(save, checkpoint)
-            needs = list(_needs(save, segments, up, expected, down))
-            self.health[save] = _health(save, segments, up) if is_all else Health(-1, 1, 1)
+            needs, health = await consult([*up, *down], save, segments, partial(examine, save, up, expected))
+            self.health[save] = health if is_all else Health(-1, 1, 1)
             settled[save] = looks if is_all and not needs else None
             for node, job in needs:
                 if (job.fragment.segment.id, node) not in self._retry_at:
@@ -142,7 +142,8 @@ class Repair:
                 break
             if fragment.save.serial not in rules.readable(self._ledger.run(fragment.save.run)):
                 continue  # retired while it waited
-            request = Rebuild(fragment, self._fleet.placement(fragment.save, fragment.segment).holders)
+            (placement,) = await self._fleet.placements(fragment.save, [fragment.segment])
+            request = Rebuild(fragment, placement.holders)
             try:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
                 self.rebuilt += 1
@@ -162,40 +163,31 @@ def _may_return(node: NodeState, now: float) -> bool:
     return now - node.last_seen < _AWAY_SECONDS
 
 
-def _health(save: SaveId, segments: Sequence[Segment], up: Sequence[NodeState]) -> Health:
-    staying = [node for node in up if not node.is_draining]
-    holders = intact_holders(staying, save, segments)
-    lacking = sum(segment.width - len(holders[segment.id]) for segment in segments)
-    homeless = sum(max(segment.width - len(staying), 0) for segment in segments)
-    tolerates = tolerance(up, save, segments)
-    return Health(tolerates, lacking, homeless if tolerates >= 0 else lacking)
+def examine(
+    save: SaveId, up: Sequence[NodeState], expected: Sequence[NodeState], census: Census
+) -> tuple[list[tuple[str, Job]], Health]:
+    """What a draining node holds can be read, but does not count as being in place."""
+    staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
+    reachable = census.among(up)
+    lacking, tolerates = census.among(staying).lacking(), reachable.tolerance()
+    homeless = sum(max(segment.width - len(staying), 0) for segment in census.segments)
+    health = Health(tolerates, int(lacking.sum()), homeless if tolerates >= 0 else int(lacking.sum()))
+    return list(_needs(save, census.only((lacking > 0) | reachable.has_damage()), up, staying, awaited)), health
 
 
 def _needs(
-    save: SaveId,
-    segments: Sequence[Segment],
-    up: Sequence[NodeState],
-    expected: Sequence[NodeState],
-    down: Sequence[NodeState],
+    save: SaveId, census: Census, up: Sequence[NodeState], staying: Sequence[NodeState], awaited: Sequence[NodeState]
 ) -> Iterator[tuple[str, Job]]:
-    """What a draining node holds can be read, but does not count as being in place."""
-    reachable = intact_holders(up, save, segments)
-    staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
-    in_place, hoped_for = intact_holders(staying, save, segments), intact_holders(awaited, save, segments)
-    addresses, away = [node.address for node in staying], intact_holders(down, save, segments)
-    for segment in segments:
-        margin = len(reachable[segment.id]) - segment.k
-        held = (hoped_for if margin > 0 else in_place)[segment.id]
-        damaged = {
-            index: node.address
-            for node in up
-            if save in node.holdings
-            for index in node.holdings[save].damaged.get(segment.id, ())
-        }
-        if len(reachable[segment.id].keys() | damaged.keys()) >= segment.k:
+    down = [node for node in census.nodes if node not in up]
+    addresses = [node.address for node in staying]
+    holders = (census.among(nodes).intact() for nodes in (up, staying, awaited, down))
+    rows = zip(census.segments, census.among(up).damaged(), *holders, strict=True)
+    for segment, damaged, reachable, in_place, hoped_for, away in rows:
+        margin = len(reachable) - segment.k
+        held = hoped_for if margin > 0 else in_place
+        if len(reachable.keys() | damaged.keys()) >= segment.k:
             # At full width, what is damaged is a spare. Readers would still be sent to it.
             is_full = len(held) >= segment.width
-            copies = reachable[segment.id], away[segment.id]
-            targets = damaged if is_full else assign(segment, held, damaged, addresses, *copies)
+            targets = damaged if is_full else assign(segment, held, damaged, addresses, reachable, away)
             for index, node in targets.items():
                 yield node, Job(margin, Fragment(save, segment, index))

@@ -34,11 +34,12 @@ from shardline.format.seals import seal, unseal
 from shardline.format.segments import Blocks, Segment, check
 from shardline.limits import MIB
 from shardline.node.direct import read_ranges, write_all
+from shardline.storage.holding import pack_holding
 from shardline.wire.node_api import Fragment, Shelf
 
 log = logging.getLogger(__name__)
 
-_FILE_NAME = re.compile(r"([0-9a-f]{16})-(\d+)-([1-8])\+([12])\.(\d)")
+_FILE_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d+)-([1-8])\+([12])\.(\d)")
 _RESERVED_BYTES = 4 * MIB
 """Kept free of fragments, so that a full disk can still take the notes that free it."""
 
@@ -155,12 +156,12 @@ class Disk:
         shelves = []
         for save in self._saves():
             if save in uploading:
-                shelves.append(Shelf(save, "", [], []))
+                shelves.append(Shelf(save, "", b""))
                 continue
             with contextlib.suppress(FileNotFoundError):
                 changed = self._folder(save).stat().st_mtime_ns
                 stamp = f"{save.run}/{save.serial}/{self._changes.get(save, self._boot)}/{changed}"
-                shelves.append(Shelf(save, stamp, None, []) if stamp in known_stamps else self._list(save, stamp))
+                shelves.append(Shelf(save, stamp, None if stamp in known_stamps else pack_holding(self._list(save))))
         return shelves
 
     def keep(self, note: Note) -> None:
@@ -205,15 +206,11 @@ class Disk:
                 size, k, m, index = map(int, match.groups()[1:])
                 yield Fragment(save, Segment(int(match[1], 16), size, k, m), index)
 
-    def _list(self, save: SaveId, stamp: str) -> Shelf:
-        intact: list[tuple[int, int]] = []
-        damaged: list[tuple[int, int]] = []
+    def _list(self, save: SaveId) -> Iterator[tuple[int, int, bool]]:
         for fragment in self._fragments(save):
             if fragment not in self._unsynced:
                 is_whole = self._path(fragment).stat().st_size == fragment.segment.fragment_size
-                listing = intact if is_whole and fragment not in self._damaged else damaged
-                listing.append((fragment.segment.id, fragment.index))
-        return Shelf(save, stamp, intact, damaged)
+                yield fragment.segment.id, fragment.index, is_whole and fragment not in self._damaged
 
     def _discard_dead(self, note: Note) -> None:
         run = note.key.removeprefix(RUN_KEY_PREFIX)

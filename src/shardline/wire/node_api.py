@@ -70,14 +70,13 @@ class Survey(Message):
 
 
 class Shelf(msgspec.Struct, array_like=True):
-    """What a node holds of one save, as pairs of segment id and fragment index."""
+    """What a node holds of one save."""
 
     save: SaveId
     stamp: str
     """Changes whenever the contents do."""
-    intact: list[tuple[int, int]] | None
-    """None if the stamp is known."""
-    damaged: list[tuple[int, int]]
+    holding: bytes | None
+    """As `storage.holding` packs it. None if the stamp is known."""
 
 
 class Traffic(msgspec.Struct):

@@ -1,0 +1,87 @@
+"""What it costs the leader to know where the fragments of a checkpoint of full size are.
+
+    python benchmarks/bookkeeping.py --terabytes 5 --nodes 64
+
+No disks and no network: the leader's own code, on made-up listings. Prints a line of JSON, in seconds. A `pause` is the
+longest that its event loop stood still; after one of a second, a standby would take over.
+"""
+
+import asyncio
+import gc
+import json
+import random
+import sys
+import time
+from collections.abc import Awaitable
+from functools import partial
+
+import msgspec
+import typer
+
+from shardline.coordinator.census import Census
+from shardline.coordinator.fleet import Fleet, consult
+from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.repair import examine
+from shardline.format.records import SaveId
+from shardline.format.segments import Segment
+from shardline.limits import SEGMENT_BYTES
+from shardline.storage.holding import Holding, pack_holding
+from shardline.wire.client import Client
+from shardline.wire.tasks import Background, run_all
+
+SAVE = SaveId("run", 1)
+HOSTS = 384
+"""Each wants a quarter of the weights, and its share of the rest."""
+
+
+def fleet_holding(segments: list[Segment], nodes: int) -> Fleet:
+    listings: list[list[tuple[int, int, bool]]] = [[] for _ in range(nodes)]
+    for segment in segments:
+        for index, listing in enumerate(random.sample(listings, segment.width)):
+            listing.append((segment.id, index, True))
+    fleet = Fleet(Client(""), Background())
+    for number, listing in enumerate(listings):
+        holdings = {SAVE: Holding("", pack_holding(listing))}
+        fleet.nodes[str(number)] = NodeState(str(number), f"10.0.0.{number}:7100", up=True, holdings=holdings)
+    return fleet
+
+
+async def timed(name: str, work: Awaitable[object]) -> dict[str, float]:
+    task, started, pause = asyncio.ensure_future(work), time.monotonic(), 0.0
+    while not task.done():
+        before = time.monotonic()
+        await asyncio.wait([task], timeout=0.005)
+        pause = max(pause, time.monotonic() - before)
+    task.result()
+    return {name: time.monotonic() - started, f"{name}_pause": pause}
+
+
+async def measure(size: float, nodes: int) -> dict[str, float]:
+    segments = [Segment(random.getrandbits(63), SEGMENT_BYTES, 8, 2) for _ in range(int(size / SEGMENT_BYTES))]
+    fleet = fleet_holding(segments, nodes)
+    up = fleet.up()
+
+    async def locate(host: int) -> None:
+        weights, optimizer = segments[: len(segments) * 16 // 100], segments[len(segments) * 16 // 100 :]
+        wanted = weights[host % 4 :: 4] + optimizer[host::HOSTS]
+        msgspec.msgpack.encode(await fleet.placements(SAVE, wanted))
+
+    async def locate_for_all() -> None:
+        await run_all(map(locate, range(HOSTS)), HOSTS)
+
+    return (
+        await timed("confirm", consult(up, SAVE, segments, Census.tolerance))
+        | await timed("examine_healthy", consult(up, SAVE, segments, partial(examine, SAVE, up, up)))
+        | await timed("examine_node_lost", consult(up, SAVE, segments, partial(examine, SAVE, up[1:], up[1:])))
+        | await timed("locate_for_all_hosts", locate_for_all())
+    )
+
+
+def main(terabytes: float = 5, nodes: int = 64) -> None:
+    gc.set_threshold(1_000_000)  # both as in a server
+    sys.setswitchinterval(0.001)
+    print(json.dumps({name: round(value, 3) for name, value in asyncio.run(measure(terabytes * 1e12, nodes)).items()}))
+
+
+if __name__ == "__main__":
+    typer.run(main)

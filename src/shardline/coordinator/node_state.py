@@ -1,0 +1,41 @@
+"""What the leader knows of one storage node."""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from shardline.format.records import Note, SaveId
+from shardline.storage.holding import Holding
+from shardline.wire.node_api import Inventory
+
+SURVEY_SECONDS = 0.5
+_HESITANT_SECONDS = 3 * SURVEY_SECONDS
+
+
+@dataclass(eq=False)
+class NodeState:
+    name: str
+    address: str
+    up: bool = False
+    why_down: str = ""
+    is_draining: bool = False
+    last_seen: float = field(default_factory=time.monotonic)
+    inventory: Inventory | None = None
+    holdings: dict[SaveId, Holding] = field(default_factory=dict)
+    note_versions: dict[str, int] = field(default_factory=dict)
+    takes_notes: bool = True
+    surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
+    has_news: asyncio.Event = field(default_factory=asyncio.Event)
+    tasks: list[asyncio.Task[None]] = field(default_factory=list)
+
+    @property
+    def is_hesitant(self) -> bool:
+        """Not down yet, but not worth waiting for either."""
+        return time.monotonic() - self.last_seen > _HESITANT_SECONDS
+
+    def looks(self, save: SaveId) -> object:
+        """While this stays equal, so does all that can be concluded about the save on this node."""
+        return self.address, self.up, self.is_draining, save in self.holdings and self.holdings[save].stamp
+
+    def holds(self, note: Note) -> bool:
+        return self.note_versions.get(note.key, 0) >= note.version
