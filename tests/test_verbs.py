@@ -234,15 +234,12 @@ def test_a_dead_node_is_drained_and_its_disk_is_left_alone_if_it_returns(cluster
         assert cluster.fragments("run", "node-4") and "node-4" not in nodes_of(cluster)
 
 
-def test_a_name_that_is_not_text_is_bad_input(healthy: Cluster) -> None:
-    assert "cannot name a run" in shardline(healthy, "show", "\udcff", exits=2)
-
-
 VERBS = [["status"], ["ls"], ["verify", "a"], ["rm", "a", 1], ["keep", "a", 1], ["drain", "a"], ["recover"]]
 
 
 def test_a_name_that_is_not_text_is_bad_input(healthy: Cluster) -> None:
-    assert "is not utf-8" in shardline(healthy, "show", os.fsdecode(b"\xff"), exits=2)
+    assert "cannot name a run" in shardline(healthy, "show", os.fsdecode(b"\xff"), exits=2)
+    assert "is not utf-8" in shardline(healthy, "drain", os.fsdecode(b"\xff"), exits=2)
 
 
 def test_exporting_a_mistyped_name_begins_no_run(healthy: Cluster, tmp_path: Path) -> None:

@@ -7,17 +7,15 @@ A drained name never comes back, so whoever tells the node to empty itself canno
 """
 
 import logging
-from collections.abc import Mapping, Sequence
 
 from shardline.coordinator import rules
 from shardline.coordinator.census import Census
-from shardline.coordinator.fleet import Fleet
+from shardline.coordinator.fleet import Fleet, consult
 from shardline.coordinator.ledger import WITNESSES_MIN, Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import NodeState
 from shardline.errors import NotFoundError, RefusedError
 from shardline.format.records import SaveId, Store
-from shardline.format.segments import Segment
 from shardline.storage.placement import choose_code
 
 log = logging.getLogger(__name__)
@@ -40,11 +38,17 @@ def set_draining(store: Store, name: str, is_draining: bool) -> None:
 
 
 async def release_drained(ledger: Ledger, fleet: Fleet, library: Library) -> None:
-    segments = {save: await library.segments(save) for save, _ in library.checkpoints()}
+    whole: dict[SaveId, object] = {}
+    """How the nodes that stay looked when they had all of a checkpoint."""
+    for save, _ in list(library.checkpoints()):
+        segments = await library.segments(save)
+        looks = _looks(fleet, save)
+        if not (await consult(fleet.staying(), save, segments, Census.lacking) > 0).any():
+            whole[save] = looks
 
     def release(store: Store) -> None:
         # Nothing is awaited from the check until the node has left the fleet, so no commit can count on it between.
-        if segments.keys() >= {save for save, _ in library.checkpoints()} and _can_do_without(fleet, segments):
+        if all(whole.get(save) == _looks(fleet, save) for save, _ in library.checkpoints()) and _are_witnessed(fleet):
             for name in [name for name in store.draining if not _holds_open_save(ledger, fleet.nodes[name])]:
                 fleet.dismiss(name)
                 del store.nodes[name]
@@ -55,11 +59,12 @@ async def release_drained(ledger: Ledger, fleet: Fleet, library: Library) -> Non
     await ledger.update_store(release)
 
 
-def _can_do_without(fleet: Fleet, segments: Mapping[SaveId, Sequence[Segment]]) -> bool:
-    staying = fleet.staying()
-    if any((Census.take(staying, save, parts).lacking() > 0).any() for save, parts in segments.items()):
-        return False
-    return all(sum(node.holds(note) for node in staying) >= WITNESSES_MIN for note in fleet.notes.values())
+def _looks(fleet: Fleet, save: SaveId) -> object:
+    return [node.looks(save) for node in fleet.staying()]
+
+
+def _are_witnessed(fleet: Fleet) -> bool:
+    return all(sum(node.holds(note) for node in fleet.staying()) >= WITNESSES_MIN for note in fleet.notes.values())
 
 
 def _holds_open_save(ledger: Ledger, node: NodeState) -> bool:

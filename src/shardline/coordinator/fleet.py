@@ -89,6 +89,8 @@ class Fleet:
     async def placements(self, save: SaveId, segments: Sequence[Segment]) -> list[Placement]:
         """Thousands of segments are wanted by a hundred hosts each, so answers are kept until a node has news."""
         async with self._locating:
+            if len(segments) > _SEGMENTS_ON_THE_LOOP_MAX:
+                await asyncio.sleep(0)  # one such request for each turn of the loop, however many come at once
             nodes = list(self.nodes.values())
             if (looks := (save, [node.looks(save) for node in nodes])) != self._looks:
                 self._looks, self._copies = looks, {}

@@ -207,9 +207,10 @@ class Disk:
                 yield Fragment(save, Segment(int(match[1], 16), size, k, m), index)
 
     def _list(self, save: SaveId) -> Iterator[tuple[int, int, bool]]:
+        folder = str(self._folder(save))  # making a `Path` for each of 20,000 files takes longer than the `stat`
         for fragment in self._fragments(save):
             if fragment not in self._unsynced:
-                is_whole = self._path(fragment).stat().st_size == fragment.segment.fragment_size
+                is_whole = os.stat(f"{folder}/{_name_of(fragment)}").st_size == fragment.segment.fragment_size
                 yield fragment.segment.id, fragment.index, is_whole and fragment not in self._damaged
 
     def _discard_dead(self, note: Note) -> None:
@@ -270,9 +271,12 @@ class Disk:
         return self._root / f"saves/{save.run}/{save.serial}"
 
     def _path(self, fragment: Fragment) -> Path:
-        segment = fragment.segment
-        name = f"{segment.id:016x}-{segment.size}-{segment.k}+{segment.m}.{fragment.index}"
-        return self._folder(fragment.save) / name
+        return self._folder(fragment.save) / _name_of(fragment)
+
+
+def _name_of(fragment: Fragment) -> str:
+    segment = fragment.segment
+    return f"{segment.id:016x}-{segment.size}-{segment.k}+{segment.m}.{fragment.index}"
 
 
 def _entries(folder: Path) -> list[str]:
