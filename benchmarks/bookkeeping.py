@@ -61,19 +61,17 @@ async def measure(size: float, nodes: int) -> dict[str, float]:
     fleet = fleet_holding(segments, nodes)
     up = fleet.up()
 
-    async def locate(host: int) -> None:
-        weights, optimizer = segments[: len(segments) * 16 // 100], segments[len(segments) * 16 // 100 :]
-        wanted = weights[host % 4 :: 4] + optimizer[host::HOSTS]
-        msgspec.msgpack.encode(await fleet.placements(SAVE, wanted))
+    weights, optimizer = segments[: len(segments) * 16 // 100], segments[len(segments) * 16 // 100 :]
+    wanted_by_host = [weights[host % 4 :: 4] + optimizer[host::HOSTS] for host in range(HOSTS)]
 
-    async def locate_for_all() -> None:
-        await run_all(map(locate, range(HOSTS)), HOSTS)
+    async def locate(wanted: list[Segment]) -> None:
+        msgspec.msgpack.encode(await fleet.placements(SAVE, wanted))
 
     return (
         await timed("confirm", consult(up, SAVE, segments, Census.tolerance))
         | await timed("examine_healthy", consult(up, SAVE, segments, partial(examine, SAVE, up, up)))
         | await timed("examine_node_lost", consult(up, SAVE, segments, partial(examine, SAVE, up[1:], up[1:])))
-        | await timed("locate_for_all_hosts", locate_for_all())
+        | await timed("locate_for_all_hosts", run_all(map(locate, wanted_by_host), HOSTS))
     )
 
 

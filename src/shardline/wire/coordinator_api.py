@@ -196,7 +196,7 @@ class Locate(Message):
     segment_numbers: list[Natural]
 
 
-class Placement(msgspec.Struct, array_like=True, gc=False):
+class Placement(msgspec.Struct, array_like=True):
     segment: Segment
     holders: list[tuple[int, str]]
     """Pairs of fragment index and node address, the most promising first."""
