@@ -105,7 +105,7 @@ def _choose_cutter(request: GetBlocks, strips: Strips, whole_size: int) -> Cutte
     if len(strips) * _BYTES_PER_STRIP > whole_size // 4:
         return None
     cutter = Cutter(request.placement.segment, request.wanted, strips)
-    return cutter if cutter.size + len(strips) * _BYTES_PER_STRIP <= whole_size * STRIPS_FRACTION_MAX else None
+    return cutter if cutter.size <= whole_size * STRIPS_FRACTION_MAX else None  # as the lots were weighed
 
 
 def _paste(request: GetBlocks, cutter: Cutter, packed: memoryview, checksum: bytes, out: memoryview) -> None:
