@@ -166,6 +166,19 @@ def test_a_host_that_does_not_share_still_restores(saved: Cluster, monkeypatch: 
     assert bytes_out_of_nodes(saved) >= 3 * WHOLE.nbytes
 
 
+def test_columns_of_many_small_chunks_take_an_agent_no_more_than_a_fixed_window(cluster: Cluster) -> None:
+    """Each of the 256 columns has a piece of each of the 8,192 rows. Held all at once, those two million take 1 GiB."""
+    whole = tensor_of(1, (8192, 2048))
+    with cluster.launch("run", 1, stall_limit=PATIENCE) as job:
+        rows = [Shard(whole[row : row + 1], whole.shape, (row, 0)) for row in range(len(whole))]
+        assert job.ranks[0].save(1, {"w": rows}).wait(PATIENCE).status == "committed"
+    with cluster.launch("run", 2, site="reader", hosts=1, read_only=True) as job:
+        shards = [split(np.zeros_like(whole), column, 256, axis=1) for column in range(256)]
+        job.each(lambda ckpt: ckpt.restore({"w": shards[ckpt.rank :: 2]}))
+    assert np.array_equal(np.hstack([shard.data for shard in shards]), whole)
+    assert peak_memory_bytes(cluster.agent("reader-0")) < 350 * MIB
+
+
 def test_an_agent_holds_its_share_and_a_window_whatever_it_delivers(cluster: Cluster) -> None:
     whole = np.arange(1 << 26, dtype=np.int64).reshape(1 << 13, -1)  # 512 MiB
     with cluster.launch("run", 1, stall_limit=PATIENCE) as job:

@@ -25,6 +25,8 @@ from shardline.wire.tasks import maybe_in_thread
 
 SPARE_BYTES = 64 * MIB
 """Held beyond a host's share, for the lots of homes that are lost."""
+_CUTS_AT_ONCE = 4
+"""Hundreds of hosts ask for strips at once, and a thread for each would hold megabytes of tables."""
 _KEEP_SECONDS = 30.0
 _LOADING_SECONDS = 0.5
 _STORAGE_SILENT_SECONDS = 6 * QUEUED_SECONDS
@@ -51,6 +53,7 @@ class Home:
         self._held: dict[_Key, _Held] = {}
         self._held_bytes = 0
         self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES)
+        self._cutting = asyncio.Semaphore(_CUTS_AT_ONCE)
         self._shunned_until: dict[str, float] = {}
 
     async def serve(self, request: GetBlocks, connection: Connection) -> None:
@@ -102,7 +105,9 @@ class Home:
         self, request: GetBlocks, connection: Connection, parts: list[memoryview], checksums: bytes
     ) -> None:
         if request.strips is not None:
-            packed, checksums = await maybe_in_thread(sum(map(len, parts)) // 8, _cut, request, request.strips, parts)
+            work = sum(map(len, parts)) // 8
+            async with self._cutting:
+                packed, checksums = await maybe_in_thread(work, _cut, request, request.strips, parts)
             parts = [packed]
         await connection.send(Served(checksums), *parts)
         self._traffic.bytes_out += sum(map(len, parts))

@@ -23,7 +23,7 @@ from shardline.wire.agent_api import Fill, Filled, Placed, Plan
 from shardline.wire.coordinator_api import RestoreId
 from shardline.wire.local import SharedMemory
 from shardline.wire.messages import Failure
-from shardline.wire.tasks import Pulse, in_thread, run_all
+from shardline.wire.tasks import Pulse, run_all
 
 T = TypeVar("T")
 
@@ -117,7 +117,7 @@ class Delivery:
         for some_trips in overlaps.rounds(trips):
             if all(reader.is_finished for reader in self._readers):
                 break
-            pieces = await in_thread(overlaps.pieces, some_trips)
+            pieces = overlaps.pieces(some_trips)  # in no thread, since malloc would keep as much again for each
             self._send_plans(dict(zip(readers, lookup.by_reader(pieces), strict=True)), window)
             await self._deliver_round(source, some_trips, pieces, window)
 
