@@ -333,6 +333,7 @@ By somebody who wrote none of them.
 
 One short run on 7463137, at a load average of 150 to 290: 162 faults, 11 of them against etcd, 768 cold commits and 644 restores. No promise was broken, and no server logged a traceback.
 It **fails *works***: in one store of six, the swift warm run served nothing from memory during a fault.
+After the review's fixes, one on 6c34c01 with three stores, all with etcd: 161 faults, 26 against etcd, and no violation. Members ended by themselves three times, each on a full disk.
 
 ## Why eight cores missed the floor on bytes from memory
 
