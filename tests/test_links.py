@@ -12,6 +12,8 @@ import numpy as np
 import pytest
 from harness import PATIENCE
 
+from shardline.agent.home import Home
+from shardline.agent.keeper import Keeper
 from shardline.agent.peers import Peers
 from shardline.agent.services import Services
 from shardline.format.records import SaveId
@@ -21,6 +23,7 @@ from shardline.limits import MIB, QUEUED_SECONDS
 from shardline.node.turnstile import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
 from shardline.storage.buffers import Buffers
 from shardline.storage.reader import SegmentReader
+from shardline.storage.tally import Tally
 from shardline.storage.writer import SEGMENTS_AT_ONCE, SegmentWriter, coding_buffers
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client
@@ -202,6 +205,23 @@ def test_a_writer_keeps_its_place_at_a_node_that_is_marked_down_but_still_speaks
     assert len(stored) == fragments_stored
 
 
+def test_a_spare_fragment_finds_a_node_though_all_that_are_left_have_long_queues(run: Run) -> None:
+    asked, stored = list[str](), []
+
+    async def call(node: str, *_: object, on_heard: Heard, **__: object) -> Done:
+        asked.append(node)
+        is_lucky = len(asked) < 10
+        while not is_lucky and time.monotonic() < 60:
+            on_heard(Queued())
+            await asyncio.sleep(QUEUED_SECONDS)
+        stored.append(node)
+        return Done()
+
+    nodes = NodeSet(tuple(map(str, range(24))), 24)
+    writer = SegmentWriter(cast(Client, SimpleNamespace(call=call)), coding_buffers(), SAVE, lambda: nodes)
+    assert run(writer.write(spans_of(ZEROS), 0)).segment.width == len(stored) == 10
+
+
 def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool]:
     """Ask a home for each time. Until then, it says that it waits for storage."""
     segment, fragments = zeros(1, 1)
@@ -225,3 +245,31 @@ def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool
 
 def test_a_home_that_waits_for_storage_is_believed_while_others_deliver(run: Run) -> None:
     assert believed_homes(run, [20, 40, 60, 80, 100, 120, 150], timeout=100) == [True] * 6 + [False]
+
+
+def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run: Run) -> None:
+    (segment, fragments), reads = zeros(1, 1), []
+
+    async def call(*_: object, into: memoryview, **__: object) -> Done:
+        reads.append(time.monotonic())
+        into[:] = fragments[0]
+        return Done()
+
+    async def serve_after(home: Home, seconds: int) -> None:
+        for _ in range(seconds):
+            await asyncio.sleep(1)
+            home.forget_idle()
+        request = GetBlocks(SAVE, Placement(segment, [(0, "node")]), (0,), 10, 0, (0,))
+        await home.read(request, memoryview(bytearray(segment.size)))
+
+    async def serve() -> None:
+        client = cast(Client, SimpleNamespace(call=call))
+        reader = SegmentReader(client)
+        home = Home("own", client, reader, Keeper(), AgentTraffic())
+        with reader.counting(SAVE, Tally()):
+            await serve_after(home, 0)
+            await serve_after(home, 100)
+        await serve_after(home, 100)
+
+    run(serve())
+    assert reads == [0, 200]

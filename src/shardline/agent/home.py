@@ -10,6 +10,7 @@ import numpy as np
 
 from shardline.agent.keeper import Keeper
 from shardline.errors import DataLossError, InvalidInputError, ShardlineError, UnavailableError
+from shardline.format.records import SaveId
 from shardline.format.segments import Segment, are_intact, runs_of
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
 from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, MIB, QUEUED_SECONDS
@@ -36,6 +37,7 @@ _Key = tuple[Segment, tuple[int, ...]]
 
 @dataclass
 class _Held:
+    save: SaveId
     data: memoryview
     checksums: asyncio.Task[bytes]
     unserved: int
@@ -92,7 +94,9 @@ class Home:
     def forget_idle(self) -> None:
         """Some readers never come: they want none of this extent of the lot, or have died."""
         for key, held in list(self._held.items()):
-            if held.checksums.done() and time.monotonic() - held.last_used > _KEEP_SECONDS:
+            if self._reader.is_restoring(held.save):  # the others are as slow as this host, and may yet come
+                held.last_used = time.monotonic()
+            elif held.checksums.done() and time.monotonic() - held.last_used > _KEEP_SECONDS:
                 self._drop(key)
         self._shunned_until = {keeper: end for keeper, end in self._shunned_until.items() if end > time.monotonic()}
 
@@ -118,7 +122,8 @@ class Home:
         if key not in self._held:
             data = np.empty(segment.plain_size(extent), np.uint8).data
             self._make_room(request.share_bytes + SPARE_BYTES - len(data))
-            self._held[key] = held = _Held(data, asyncio.create_task(self._load(request, data)), request.readers)
+            loading = asyncio.create_task(self._load(request, data))
+            self._held[key] = held = _Held(request.save, data, loading, request.readers)
             self._held_bytes += len(data)
             held.checksums.add_done_callback(lambda _: self._drop_if_spent(key, held))
         return self._held[key]

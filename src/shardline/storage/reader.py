@@ -51,6 +51,10 @@ class SegmentReader:
             if self._tallies.get(save) is tally:
                 del self._tallies[save]
 
+    def is_restoring(self, save: SaveId) -> bool:
+        """A host counts for as long as its own restore lasts."""
+        return save in self._tallies
+
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
         """Fill `out` with these blocks, and return their checksums.
 

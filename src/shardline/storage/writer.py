@@ -96,7 +96,7 @@ class SegmentWriter:
 
     async def _spread(self, segment: Segment, fragments: list[memoryview], nodes: list[str]) -> bool:
         """Put each fragment on a node of its own, and say whether more than k of them are durable."""
-        missing = set(range(segment.width))
+        started, missing = time.monotonic(), set(range(segment.width))
         while missing and nodes:
             puts = {
                 asyncio.create_task(self._put(node, Fragment(self._save, segment, index), fragments[index])): node
@@ -104,7 +104,7 @@ class SegmentWriter:
             }
             nodes = nodes[len(puts) :]
             try:
-                await self._await_puts(puts, segment, durable_before=segment.width - len(missing))
+                await self._await_puts(puts, segment, started, durable_before=segment.width - len(missing))
                 missing -= {put.result() for put in puts if put.done()}
                 self._tally.outrun(node for put, node in puts.items() if not put.done())
             finally:
@@ -112,7 +112,7 @@ class SegmentWriter:
         return len(missing) < segment.m
 
     async def _await_puts(
-        self, puts: dict[asyncio.Task[int | None], str], segment: Segment, durable_before: int
+        self, puts: dict[asyncio.Task[int | None], str], segment: Segment, segment_started: float, durable_before: int
     ) -> None:
         """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
         started, half_at, enough_at, pending = time.monotonic(), None, None, set(puts)
@@ -123,7 +123,8 @@ class SegmentWriter:
             durable = durable_before + sum(put.done() and put.result() is not None for put in puts)
             if durable > segment.k:
                 enough_at = enough_at or now
-                if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - started):
+                # So patience doubles with each node that is tried: on a busy store, all of them have a queue.
+                if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - segment_started):
                     self.avoid(puts[put] for put in pending)
                     return
             elif durable >= max(2, segment.width / 2):
