@@ -183,9 +183,9 @@ def test_after_a_long_queue_a_reply_is_judged_by_its_fellows(
     assert len(asked) == nodes_asked
 
 
-@pytest.mark.parametrize(("says_so", "fragments_stored"), [(True, 6), (False, 5)])
-def test_a_writer_keeps_its_place_at_a_node_that_is_marked_down_but_still_speaks(
-    run: Run, says_so: bool, fragments_stored: int
+@pytest.mark.parametrize(("says_so", "up_at", "fragments_stored"), [(True, 99, 6), (False, 11, 6), (False, 99, 5)])
+def test_a_writer_keeps_its_place_at_a_node_that_is_marked_down_but_still_speaks_or_comes_back(
+    run: Run, says_so: bool, up_at: float, fragments_stored: int
 ) -> None:
     stored = []
 
@@ -198,7 +198,7 @@ def test_a_writer_keeps_its_place_at_a_node_that_is_marked_down_but_still_speaks
         return Done()
 
     def nodes() -> NodeSet:
-        return NodeSet(tuple("12345" if 10 < time.monotonic() < 11 else "012345"), 6)
+        return NodeSet(tuple("12345" if 10 < time.monotonic() < up_at else "012345"), 6)
 
     writer = SegmentWriter(cast(Client, SimpleNamespace(call=call)), coding_buffers(), SAVE, nodes)
     run(writer.write(spans_of(ZEROS), 0))

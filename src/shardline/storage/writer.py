@@ -117,8 +117,8 @@ class SegmentWriter:
         """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
         started, half_at, enough_at, pending = time.monotonic(), None, None, set(puts)
         while pending:
-            _, pending = await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
-            pending = {put for put in pending if self._is_alive(puts[put])}
+            await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            pending = {put for put, node in puts.items() if not put.done() and self._is_alive(node)}
             now = time.monotonic()
             durable = durable_before + sum(put.done() and put.result() is not None for put in puts)
             if durable > segment.k:
