@@ -37,4 +37,5 @@ mid-restore cost 2.6 s of 32 and 6% more reads.
 
 **Wrong first guess: when to give up on a home.** I gave one that says "waiting for storage" 10 s. On slow links that is an ordinary wait, and leaving only
 lengthens the queue. So I made it 300 s and dropped the test for it. Review showed that a job with a shorter `timeout` then failed outright beside
-seven healthy hosts. It is now a quarter of the timeout, and the test is back.
+seven healthy hosts. It is now a quarter of the timeout, and the test is back. [Later](slow-links.md) that quarter came to
+count from the last delivery by any home.

@@ -33,6 +33,7 @@ time in a node's queue is not held against it. Stored over unique bytes, which s
 | 32 hosts, 10 Mbit/s | 3.14, in 80 s | 2.00, in 53 s; the links allow 34 |
 
 At 10 Mbit/s a single packet takes 50 ms and the flows share the link very unevenly, so that case is better but not cured.
+It was [later](slow-links.md).
 
 ## 3. A request for each run of blocks
 
