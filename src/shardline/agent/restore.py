@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from shardline.agent.link import Call
 from shardline.agent.services import Services
-from shardline.agent.source import Source, look_up
+from shardline.agent.source import Source, asking_others_to_wait, look_up
 from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
@@ -103,7 +103,8 @@ class Delivery:
     async def _deliver(self) -> None:
         readers = list(self._readers)
         layouts = [reader.layout for reader in readers]
-        lookup, overlaps = await self._persist(lambda: look_up(self._services, self._save, layouts))
+        async with asking_others_to_wait(self._services, self._restore):
+            lookup, overlaps = await self._persist(lambda: look_up(self._services, self._save, layouts))
         for number, error in lookup.errors.items():
             readers[number].call.answer(Failure.of(error))
             readers[number].finish()

@@ -1,8 +1,10 @@
 """Where a host gets a checkpoint's bytes: the plan from the coordinator, and blocks from peers or storage."""
 
+import asyncio
+import contextlib
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 import numpy as np
 
@@ -20,7 +22,7 @@ from shardline.plan.sharing import NO_LOT, Lots, Trip, Wants, no_lots, plan_trip
 from shardline.wire import coordinator_api as api
 from shardline.wire.manifests import get_listings, get_outline, get_pages
 from shardline.wire.peer_api import GetBlocks
-from shardline.wire.tasks import in_thread
+from shardline.wire.tasks import cancel_all, in_thread
 
 _HOLD_SECONDS = 0.5
 _KEEPER_READERS_MAX = 3
@@ -31,6 +33,28 @@ async def look_up(services: Services, save: SaveId, layouts: list[bytes]) -> tup
     lookup = Lookup(await get_outline(services.leader, save), [unpack_layout(layout) for layout in layouts])
     keys = await in_thread(lookup.keys, await get_pages(services.leader, save, lookup.tensor_pages()))
     return lookup, await in_thread(lookup.overlaps, await get_listings(services.leader, save, keys))
+
+
+@contextlib.asynccontextmanager
+async def asking_others_to_wait(services: Services, restore: api.RestoreId) -> AsyncIterator[None]:
+    """When rows become columns, one host may have a hundred times as much to look up as another."""
+
+    async def keep_asking() -> None:
+        while True:
+            await asyncio.sleep(_hold_seconds(restore) * 2)
+            with contextlib.suppress(ShardlineError):
+                await services.leader.call(api.Want(restore, [], 0, "", None, 0), api.Homes)
+
+    asking = asyncio.create_task(keep_asking())
+    try:
+        yield
+    finally:
+        await cancel_all([asking])
+
+
+def _hold_seconds(restore: api.RestoreId) -> float:
+    """A large job asks no more often in all than a small one."""
+    return _HOLD_SECONDS * max(1, restore.world_size / 768)
 
 
 class Source:
@@ -46,7 +70,7 @@ class Source:
         self._located_at = 0.0
 
     async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Trip]:
-        hold = _HOLD_SECONDS * max(1, restore.world_size / 768)  # so that a large job asks no more often in all
+        hold = _hold_seconds(restore)
         want = api.Want(restore, ranks, self._nonce, self._services.peer_address, pack_table(self._wants), hold)
         while not self._homes.is_ready:
             self._homes = await self._services.leader.call(want, api.Homes, held_seconds=hold)

@@ -18,6 +18,8 @@ from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 _HOMES_PER_LOT = 3
 _WANTS_BYTES_MAX = 64 * MIB
 _ANSWERS_SECONDS = 30.0
+_LINGERS_MAX = 6
+"""For hosts that say they are coming. One that wants strips and is left out may read the whole checkpoint alone."""
 
 
 def linger_seconds(world_size: int, checkpoint_size: int) -> float:
@@ -30,7 +32,7 @@ def answer(wants: Sequence[Want]) -> dict[int, Homes]:
     sharing, tables = [], []
     for want in wants:
         with contextlib.suppress(InvalidInputError):
-            if want.address and (table := unpack_table(Wants, want.runs, _WANTS_BYTES_MAX)).are_sound():
+            if want.address and want.runs and (table := unpack_table(Wants, want.runs, _WANTS_BYTES_MAX)).are_sound():
                 sharing.append(want)
                 tables.append(table)
     answers = {want.nonce: Homes(is_ready=True) for want in wants}
@@ -68,27 +70,31 @@ class Exchange:
         self._ranks: set[int] = set()
         self._forming: _Cohort | None = None
         self._cohorts: dict[int, _Cohort] = {}
-        self._last_arrival = 0.0
+        self._last_arrival = self._last_word = 0.0
         self._is_complete = Pulse()
 
     async def ask(self, want: Want) -> Homes:
+        if want.runs is None:
+            self._last_word = time.monotonic()
+            return Homes(is_ready=False)
         if want.nonce not in self._cohorts:
             if self._forming is None:
                 self._forming = _Cohort()
                 self._background.spawn(self._conduct(self._forming))
             self._forming.wants[want.nonce], self._cohorts[want.nonce] = want, self._forming
             self._ranks.update(want.ranks)
-            self._last_arrival = time.monotonic()
+            self._last_arrival = self._last_word = time.monotonic()
             if len(self._ranks) >= self._world_size:
                 self._is_complete.fire()
         cohort = self._cohorts[want.nonce]
         await wait_for_event(cohort.is_answered, min(want.hold_seconds, _ANSWERS_SECONDS))
         return cohort.answers.get(want.nonce) or Homes(is_ready=cohort.is_answered.is_set())
 
+    def _deadline(self) -> float:
+        return min(self._last_word + self._linger, self._last_arrival + _LINGERS_MAX * self._linger)
+
     async def _conduct(self, cohort: _Cohort) -> None:
-        while (
-            len(self._ranks) < self._world_size and (left := self._last_arrival + self._linger - time.monotonic()) > 0
-        ):
+        while len(self._ranks) < self._world_size and (left := self._deadline() - time.monotonic()) > 0:
             await self._is_complete.until(lambda: len(self._ranks) >= self._world_size, left)
         self._forming = None
         try:

@@ -224,7 +224,8 @@ class Want(Message):
     nonce: int
     address: PeerAddress
     """Where the host serves its peers. Empty if it takes no part."""
-    runs: bytes
+    runs: bytes | None
+    """None while the host is still working them out. The others then wait for it a little longer."""
     hold_seconds: Seconds
 
 

@@ -1,0 +1,44 @@
+"""Who the exchange waits for. Its clock is the test's, so none of this depends on the machine's speed."""
+
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from shardline.coordinator import exchange
+from shardline.format.tables import pack_table
+from shardline.limits import MIB
+from shardline.plan.sharing import Wants
+from shardline.wire.coordinator_api import LaunchId, RestoreId, Want
+from shardline.wire.tasks import Background
+
+RESTORE = RestoreId(LaunchId("run", "launch"), 0, 2)
+RUNS = pack_table(Wants(*np.array([[0], [64 * MIB], [MIB]])))
+LINGER = 0.01
+
+
+@pytest.mark.parametrize(
+    ("lingers_late", "says_so", "is_included"), [(4, True, True), (4, False, False), (8, True, False)]
+)
+def test_a_host_that_is_still_planning_is_waited_for_but_not_for_ever(
+    monkeypatch: pytest.MonkeyPatch, lingers_late: int, says_so: bool, is_included: bool
+) -> None:
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(exchange, "time", SimpleNamespace(monotonic=lambda: clock.now))
+
+    async def is_given_lots() -> bool:
+        background = Background()
+        desk = exchange.Exchange(2, LINGER, background)
+        await desk.ask(Want(RESTORE, [0], 1, "early:1", RUNS, 0))
+        for _ in range(2 * lingers_late):
+            clock.now += LINGER / 2
+            if says_so:
+                await desk.ask(Want(RESTORE, [], 0, "", None, 0))
+            await asyncio.sleep(2 * LINGER)  # the exchange's own timer is due sooner, so it looks at the clock first
+        while not (homes := await desk.ask(Want(RESTORE, [1], 2, "late:1", RUNS, 1))).is_ready:
+            pass
+        await background.close()
+        return bool(homes.lots)
+
+    assert asyncio.run(is_given_lots()) == is_included
