@@ -30,7 +30,7 @@ home cannot know when a block is done with, and hot blocks land where they land.
 and homes would read single blocks.
 
 **Strips.** When rows become columns, every host wants a little of every block. If it wants under a third, it sends its boxes and the home
-cuts them out.
+cuts them out. [At full count](rows-as-columns.md) that needed more.
 
 **A lost home.** Each lot names two stand-ins, the same for all its readers, and storage comes last. On separate machines, killing an agent in
 mid-restore cost 2.6 s of 32 and 6% more reads.
