@@ -39,7 +39,7 @@ from shardline.plan.sharing import Wants
 from shardline.wire import agent_api as api
 from shardline.wire import operator
 from shardline.wire.client import Client
-from shardline.wire.config import token_from_environment
+from shardline.wire.config import parse_address, token_from_environment
 from shardline.wire.coordinator_api import IsLeading, LaunchId, Member, RestoreId
 from shardline.wire.local import Arena
 from shardline.wire.messages import Done, Message
@@ -209,11 +209,18 @@ def heartbeats(store: LocalStore, figures: Figures) -> Iterator[None]:
 def measure(writers: int) -> Figures:
     figures: Figures = {"writers": writers, "readers": writers * 3 // 2, "chunks": writers * TENSORS}
     with own_store(etcd=3) as store, heartbeats(store, figures):
-        coordinators = [process.pid for process in store.processes if process.role == "coordinator"]
+        # Hosts call the standby too if it is listed first, which is the luck of the election. So it counts apart.
+        port = parse_address(operator.status(store.store, token_from_environment(), PATIENCE).leader)[1]
+        coordinators = (each for each in store.processes if each.role == "coordinator")
+        standby, leader = sorted(coordinators, key=lambda each: each.port == port)
+        figures["leader_is_listed_first"] = leader.name < standby.name
 
         def phase(name: str, pipes: list[Connection], *words: object) -> None:
             started = time.monotonic()
-            with meters.cpu(figures, f"{name}_coordinator", coordinators):
+            with (
+                meters.cpu(figures, f"{name}_coordinator", [leader.pid]),
+                meters.cpu(figures, f"{name}_standby", [standby.pid]),
+            ):
                 order(pipes, *words)
             figures[f"{name}_seconds"] = time.monotonic() - started
 
