@@ -16,7 +16,11 @@ from layouts import Case, cases
 
 from shardline import Checkpointer, InvalidInputError, Outcome, PerRank, Shard
 from shardline.bench.meters import peak_memory_bytes
-from shardline.limits import MIB
+from shardline.format.records import SaveId
+from shardline.limits import JOB_REQUEST_BYTES_MAX, MIB
+from shardline.wire.manifests import KEYS_AT_ONCE, get_listings
+from shardline.wire.operator import converse
+from shardline.wire.tokens import job_token
 
 
 @settings(max_examples=60)
@@ -152,6 +156,15 @@ def test_an_agent_holds_a_window_and_not_the_checkpoint(cluster: Cluster) -> Non
         job.ranks[0].restore({"w": whole})
     assert whole[-1, -1] == whole.size - 1
     assert peak_memory_bytes(cluster.agent("reader-0")) < 256 * MIB
+
+
+def test_a_host_may_want_more_buckets_than_one_request_can_name(healthy: Cluster) -> None:
+    """As one that reads columns of 40 million chunks does. The two tensors are on one page, and in two requests."""
+    with healthy.launch("many-buckets", 1) as job:
+        job.save(1, lambda _: {"a": np.zeros(9), "b": np.zeros(9)})
+    keys = np.arange(JOB_REQUEST_BYTES_MAX // 8) + (1 << 32) + 1 - KEYS_AT_ONCE
+    token, save = job_token(healthy.token), SaveId("many-buckets", 1)
+    assert len(converse(healthy.store, token, lambda leader: get_listings(leader, save, keys), PATIENCE)) == 1
 
 
 def test_ls_lists_what_is_committed(healthy: Cluster) -> None:

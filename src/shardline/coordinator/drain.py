@@ -37,35 +37,44 @@ def set_draining(store: Store, name: str, is_draining: bool) -> None:
     store.draining.append(name)
 
 
-async def release_drained(ledger: Ledger, fleet: Fleet, library: Library) -> None:
-    whole: dict[SaveId, object] = {}
-    """How the nodes that stay looked when they had all of a checkpoint."""
-    for save, _ in list(library.checkpoints()):
-        segments = await library.segments(save)
-        looks = _looks(fleet, save)
-        if not (await consult(fleet.staying(), save, segments, Census.lacking) > 0).any():
-            whole[save] = looks
+class Drain:
+    def __init__(self, ledger: Ledger, fleet: Fleet, library: Library) -> None:
+        self._ledger = ledger
+        self._fleet = fleet
+        self._library = library
+        self._whole: dict[SaveId, object] = {}
+        """How the nodes that stay looked when they had all of a checkpoint."""
 
-    def release(store: Store) -> None:
+    async def release(self) -> None:
+        """Checking everything can take longer than a job leaves between commits, so each try builds on the last."""
+        saves = [save for save, _ in self._library.checkpoints()]
+        self._whole = {save: self._whole[save] for save in saves if self._is_whole(save)}
+        for save in (each for each in saves if each not in self._whole):
+            segments = await self._library.segments(save)
+            looks = self._looks(save)
+            if not (await consult(self._fleet.staying(), save, segments, Census.lacking) > 0).any():
+                self._whole[save] = looks
+        await self._ledger.update_store(self._let_go)
+
+    def _let_go(self, store: Store) -> None:
         # Nothing is awaited from the check until the node has left the fleet, so no commit can count on it between.
-        if all(whole.get(save) == _looks(fleet, save) for save, _ in library.checkpoints()) and _are_witnessed(fleet):
-            for name in [name for name in store.draining if not _holds_open_save(ledger, fleet.nodes[name])]:
-                fleet.dismiss(name)
+        if all(self._is_whole(save) for save, _ in self._library.checkpoints()) and _are_witnessed(self._fleet):
+            for name in [name for name in store.draining if not self._holds_open_save(self._fleet.nodes[name])]:
+                self._fleet.dismiss(name)
                 del store.nodes[name]
                 store.draining.remove(name)
                 store.drained.append(name)
                 log.info("%s is drained", name)
 
-    await ledger.update_store(release)
+    def _is_whole(self, save: SaveId) -> bool:
+        return self._whole.get(save) == self._looks(save)
 
+    def _looks(self, save: SaveId) -> object:
+        return [node.looks(save) for node in self._fleet.staying()]
 
-def _looks(fleet: Fleet, save: SaveId) -> object:
-    return [node.looks(save) for node in fleet.staying()]
+    def _holds_open_save(self, node: NodeState) -> bool:
+        return any(save.serial in rules.open_serials(self._ledger.run(save.run)) for save in node.holdings)
 
 
 def _are_witnessed(fleet: Fleet) -> bool:
     return all(sum(node.holds(note) for node in fleet.staying()) >= WITNESSES_MIN for note in fleet.notes.values())
-
-
-def _holds_open_save(ledger: Ledger, node: NodeState) -> bool:
-    return any(save.serial in rules.open_serials(ledger.run(save.run)) for save in node.holdings)

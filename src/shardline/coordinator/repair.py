@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from shardline.coordinator import rules
 from shardline.coordinator.census import Census
-from shardline.coordinator.drain import release_drained
+from shardline.coordinator.drain import Drain
 from shardline.coordinator.fleet import Fleet, consult
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
@@ -87,6 +87,7 @@ class Repair:
         self._ledger = ledger
         self._fleet = fleet
         self._library = library
+        self._drain = Drain(ledger, fleet, library)
         self._settled: dict[SaveId, object] = {}
         """How the nodes looked when a checkpoint last needed nothing. It is not examined again until that changes."""
         self._retry_at: dict[tuple[int, str], float] = {}
@@ -102,16 +103,16 @@ class Repair:
                         self._working[node] = group.create_task(self._work(node, queue))
                 if self._ledger.store.draining and not any(each.lacking for each in self.health.values()):
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
-                        await release_drained(self._ledger, self._fleet, self._library)
+                        await self._drain.release()
 
     async def _find_jobs(self) -> dict[str, list[Job]]:
-        now, up = time.monotonic(), self._fleet.up()
-        down = [each for each in self._fleet.nodes.values() if not each.up]
-        expected = [*up, *(each for each in down if _may_return(each, now))]
-        self._retry_at = {key: when for key, when in self._retry_at.items() if when > now}
+        self._retry_at = {key: when for key, when in self._retry_at.items() if when > time.monotonic()}
         jobs: dict[str, list[Job]] = defaultdict(list)
         settled = {}
         for save, checkpoint in reversed(list(self._library.checkpoints())):
+            # Anew for each, or what was true of the nodes before the last one would be settled under how they look now.
+            up, down = self._fleet.up(), [each for each in self._fleet.nodes.values() if not each.up]
+            expected = [*up, *filter(_may_return, down)]
             looks = [node.looks(save) for node in expected]
             # A checkpoint is left alone for one round, while the surveys catch up with its commit.
             if save not in self._settled or self._settled[save] == looks:
@@ -159,8 +160,8 @@ class Repair:
         return any(launch.open or launch.pins for run in self._ledger.runs.values() for launch in run.launches)
 
 
-def _may_return(node: NodeState, now: float) -> bool:
-    return now - node.last_seen < _AWAY_SECONDS
+def _may_return(node: NodeState) -> bool:
+    return time.monotonic() - node.last_seen < _AWAY_SECONDS
 
 
 def examine(

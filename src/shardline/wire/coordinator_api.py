@@ -136,9 +136,9 @@ class View(msgspec.Struct):
     version: int
     joining_is_over: bool
     fenced: str
+    """Why this launch can commit nothing more, if so."""
     superseded: str
     """Like `fenced`, but already while the newer launch waits for the save in flight. No other should begin."""
-    """Why this launch can commit nothing more, if so."""
     upload: Upload | None
     nodes: NodeSet
     verdicts: list[Verdict]

@@ -14,6 +14,8 @@ from shardline.wire.coordinator_api import Find, Found, GetListings, GetOutline,
 T = TypeVar("T")
 
 _LOOKS_MAX = 10
+KEYS_AT_ONCE = 1 << 18
+"""A host that reads columns of rows wants every bucket, which can be more than a job may send in one request."""
 
 
 async def look_at(leader: Leader, run: str, step: int | None, look: Callable[[Checkpoint, SaveId], Awaitable[T]]) -> T:
@@ -34,7 +36,11 @@ async def get_pages(leader: Leader, save: SaveId, numbers: list[int]) -> dict[in
 
 
 async def get_listings(leader: Leader, save: SaveId, keys: Ints) -> list[bytes]:
-    return (await leader.call(GetListings(save, keys.astype("<i8").tobytes()), Pages)).pages
+    pages = []
+    for first in range(0, len(keys), KEYS_AT_ONCE):
+        request = GetListings(save, keys[first : first + KEYS_AT_ONCE].astype("<i8").tobytes())
+        pages += (await leader.call(request, Pages)).pages
+    return list(dict.fromkeys(pages))  # one page can come in two replies
 
 
 async def list_tensors(leader: Leader, save: SaveId, prefix: str = "") -> list[Tensor]:
