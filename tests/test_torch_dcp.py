@@ -5,11 +5,13 @@ import secrets
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from harness import PATIENCE, Cluster, on_every_rank
+from harness import PATIENCE, Cluster, eventually, in_background, on_every_rank
+from proxy import PUT, before_nodes, holding
 from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlanner
 from torch.distributed.checkpoint.state_dict_loader import _load_state_dict
 from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
@@ -18,7 +20,7 @@ from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
 import shardline
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
-from shardline.torch.launches import job_of
+from shardline.torch.launches import Job, Seat, job_of
 
 
 def state_at(step: int) -> Any:
@@ -103,6 +105,21 @@ def turn_once_fenced(store: str, run: str, before: str, ways: list[str]) -> None
 def test_a_fenced_job_stays_fenced_in_every_way_of_saving(healthy: Cluster, before: str, ways: list[str]) -> None:
     on_ranks(healthy, 2, turn_once_fenced, run := secrets.token_hex(8), before, ways)
     assert 2 not in healthy.steps(run)
+
+
+def test_a_job_that_has_been_told_that_it_is_fenced_gets_no_new_launch_while_its_successor_waits(
+    cluster: Cluster,
+) -> None:
+    nodes, job = before_nodes(cluster), Job(cluster.store, "run")
+    with cluster.join("run", 0, 1, "old", "host-0") as old, holding(nodes, PUT) as upload:
+        job.latest = "old"
+        old.save(1, {"w": np.ones(9)})
+        upload.wait()
+        successor = in_background(lambda: cluster.join("run", 0, 1, "new", "host-1"))
+        eventually(lambda: old._link.fenced)
+        with pytest.raises(shardline.LaunchError, match="fenced"):
+            job.join(Seat(0, 1, "another-way"), {"host": "host-0"})
+    successor.result(PATIENCE).close()
 
 
 def test_ranks_may_be_threads_and_one_may_be_replaced(healthy: Cluster) -> None:

@@ -103,7 +103,7 @@ class Job:
         assert view is not None
         watch = Watch(launch, view.session, view.version, _CATCH_UP_SECONDS, False)
         view = (await leader.call(watch, Watched, _CATCH_UP_SECONDS)).view or view
-        if view.fenced or not view.joining_is_over:  # the store forgets only launches that it has fenced
+        if view.superseded or not view.joining_is_over:  # the store forgets only launches that it has fenced
             raise LaunchError(f"This job is fenced: a newer launch has taken over run {self._run!r}.")
 
 
