@@ -141,6 +141,12 @@ def test_a_host_reads_no_more_pages_when_the_job_grows() -> None:
     assert many <= few + 1 < pages / 8
 
 
+def test_the_chunks_that_a_restore_keeps_take_under_half_the_memory_of_the_plan() -> None:
+    plan = plan_save([rows_of(rank, 512, 12 * 512, 100) for rank in range(512)])
+    _, found, _ = look_up(build_index(plan.tensors, plan.chunks), [rows_of(0, 1, 12 * 512, 100)])
+    assert sum(each.nbytes for each in found._chunks.columns()) < sum(each.nbytes for each in plan.chunks.columns()) / 2
+
+
 def test_planning_columns_from_rows_takes_no_more_memory_for_more_pieces() -> None:
     writers, tensors = 512, 100
     plan = plan_save([rows_of(rank, writers, 12 * writers, tensors) for rank in range(writers)])

@@ -59,12 +59,14 @@ class Table:
 
     @classmethod
     def concatenate(cls, tables: Sequence[Self]) -> Self:
-        by_column = zip(*(table.columns() for table in tables), strict=True)
-        return cls(*(np.concatenate(parts, dtype=np.int64) for parts in by_column))
+        return cls(*map(np.concatenate, zip(*(table.columns() for table in tables), strict=True)))
 
     def narrowed(self) -> Self:
-        """Takes a fraction of the memory until `concatenate`, which is all that it is good for. Nothing is negative."""
+        """Takes a fraction of the memory, but is unfit for arithmetic until `as_int64`. Nothing may be negative."""
         return type(self)(*(each.astype(np.min_scalar_type(-1 - each.max(initial=0))) for each in self.columns()))
+
+    def as_int64(self) -> Self:
+        return type(self)(*(column.astype(np.int64) for column in self.columns()))
 
 
 @dataclass(frozen=True)

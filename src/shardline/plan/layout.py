@@ -37,7 +37,9 @@ def combine(layouts: Iterable[Layout]) -> Layout:
     for layout in layouts:
         renumbered = np.fromiter(map(numbers.__getitem__, layout.tensors), np.int64, len(layout.tensors))
         tables.append(replace(layout.boxes, tensor=renumbered[layout.boxes.tensor]).narrowed())
-    return Layout(list(numbers), Holdings.concatenate(tables))
+    joined = Holdings.concatenate(tables)
+    tables.clear()
+    return Layout(list(numbers), joined.as_int64())
 
 
 def owned_parts(layout: Layout) -> Holdings:

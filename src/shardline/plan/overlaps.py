@@ -35,7 +35,7 @@ class Overlaps:
             np.add.at(filled, pieces.box, product(pieces.counts))
             counts = np.bincount(row, minlength=len(part)) * (part.itemsize > 0)
             demands.append(demand_of(pieces[pieces.itemsize > 0]))
-            reached.append(_Reached(*map(_narrowed, [*part.columns(), counts]))[counts > 0])
+            reached.append(_Reached(**vars(part), pieces=counts)[counts > 0].narrowed())
         self.unfilled_boxes = np.flatnonzero(filled != wanted.boxes.volumes())
         self.wants = wants_of(demands)
         chunks = _Reached.concatenate(reached)
@@ -52,8 +52,8 @@ class Overlaps:
     def pieces(self, trips: Sequence[Trip]) -> Pieces:
         """Those with bytes in the trips' blocks, and maybe a few more."""
         first, stop = self._rows_of(trips)
-        *columns, _ = self._chunks[np.unique(expand(first, stop - first)[1])].columns()
-        pieces, _ = self._wanted.find_pieces(Listings(*(column.astype(np.int64) for column in columns)))
+        *columns, _ = self._chunks[np.unique(expand(first, stop - first)[1])].as_int64().columns()
+        pieces, _ = self._wanted.find_pieces(Listings(*columns))
         return pieces[np.argsort(pieces.address, kind="stable")]
 
     def _rows_of(self, trips: Sequence[Trip]) -> tuple[Ints, Ints]:
@@ -63,8 +63,3 @@ class Overlaps:
         address = self._chunks.address.astype(np.int64, copy=False)
         last = np.maximum(np.searchsorted(address, start, "right") - 1, 0)
         return np.searchsorted(address, address[last]), np.searchsorted(address, stop)  # a chunk may be listed twice
-
-
-def _narrowed(column: Ints) -> Ints:
-    """In the smallest type that holds it, which more than halves a table of chunks."""
-    return column.astype(np.min_scalar_type(-1 - np.abs(column).max(initial=0)))
