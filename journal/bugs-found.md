@@ -40,3 +40,15 @@ gave two ways for load to fail it. Each did so twice in two tries when forced, s
   "Directory not empty". The test now bears with that, and with a file that has been renamed under it. Every file that was there still goes, and its assertions are the same.
 
 The node itself was not at fault: emptied 79 times under load, with pauses of up to 0.7 s between the files, it got the same bytes back each time.
+
+## Found by reading the changes for the leader at 5 TB
+
+Each has a test that failed before its fix. None lost data or gave wrong bytes.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A checkpoint counted as lacking for good, which would also hold up every drain. | Repair noted which nodes were up once for all checkpoints, and now waits for a thread between them. If the last node by name came back meanwhile, the old verdict was settled under its new looks. | Note it for each checkpoint. |
+| A drain never ended. | Each try checked all checkpoints anew, and was void if a save committed meanwhile. At 5 TB each takes about half a second. | A checkpoint is checked again only if its nodes have news. |
+| A host that wants over 4 million buckets had its connection reset until it timed out. | Their keys went in one request, and a job may send 32 MiB. | Send 2 MiB at a time. |
+| A DCP job that had been told it was fenced took the run back. | It asked whether it was fenced, and its successor was still waiting for the save in flight. | Ask whether it is superseded. |
+| Planning columns from 614,400 chunks kept 44 MiB, with a peak of 97. | One change narrowed the chunks' integers, and another made `concatenate` widen all that it joins. | Widen only where it is needed: 18 and 46 MiB. |

@@ -356,3 +356,17 @@ workers heard "committed" first, saved again, and overwrote the very step that t
 
 Other tests shared those cores for part of each run. One more run, of a first fix that told workers only of the fence itself, was stopped early: most such saves began before it. The checker is unchanged. Its count of held-up copies now includes
 some that a fenced worker never began. A save that fails for another reason still costs the warm copy, as there is one arena.
+
+## The changes since 0ba9a5e, reviewed
+
+By somebody who wrote none of the coordinator's, the nodes' or the agents' part. The bugs that this found are in `bugs-found.md`.
+
+| Change to a fault test | Verdict |
+|---|---|
+| `held` in `test_node.py` unpacks the new listing. | As strict. With a node that lists everything as intact, the test of failed `fsync`s still fails. |
+| The plant `no-fsync` also replaces `sync_directory`. | As strict: as before, no call that syncs is left in `disk.py`. All other plants still apply. None was run again for this review. |
+| The disk that is emptied under its node may keep a folder. | As strict. Only "not empty" and "no such file" are borne with, so every old file goes, and the assertions are the same. |
+| `until_full_width`, `status`, `log`, `serving` and `restart` replace copies of themselves. | As strict, with the same patience. The first now demands the full width of every step, where some callers looked at one. |
+| `test_recover.py` and `test_security.py` run commands through `shardline()`. | Stricter: the exit code is checked too. |
+| `zero_storage` in `test_warm.py` spares all saves but the first. | As strict: the older test has no other, and serials begin at 1. |
+| The planner's property test puts all readers on one host. | As strict on the bytes, and now also tries rounds of 1 and 5 pieces. |
