@@ -41,6 +41,8 @@ gave two ways for load to fail it. Each did so twice in two tries when forced, s
 
 The node itself was not at fault: emptied 79 times under load, with pauses of up to 0.7 s between the files, it got the same bytes back each time.
 
+On 6c34c01, 137 tests of commits, failover, launches, races, peers, stragglers, warm restores, repair and the operator's verbs then passed on two cores, three at a time.
+
 ## Found by reading the changes for the leader at 5 TB
 
 Each has a test that failed before its fix. None lost data or gave wrong bytes.

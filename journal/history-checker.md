@@ -353,8 +353,9 @@ workers heard "committed" first, saved again, and overwrote the very step that t
 |---|---|---|---|---|
 | before, seed 3 | 684 MB | 288 MB | 5.3 MB | 1 of *works* |
 | after, seed 3 | 2,726 MB | 1,154 MB | 93.8 MB | 0 |
+| after, seed 1 (0526ce9) | 2,477 MB | 1,025 MB | 85.7 MB | 0 |
 
-Other tests shared those cores for part of each run. One more run, of a first fix that told workers only of the fence itself, was stopped early: most such saves began before it. The checker is unchanged. Its count of held-up copies now includes
+Other tests shared those cores for part of each run with seed 3. One more run, of a first fix that told workers only of the fence itself, was stopped early: most such saves began before it. The checker is unchanged. Its count of held-up copies now includes
 some that a fenced worker never began. A save that fails for another reason still costs the warm copy, as there is one arena.
 
 ## The changes since 0ba9a5e, reviewed
