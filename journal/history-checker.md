@@ -371,3 +371,34 @@ By somebody who wrote none of the coordinator's, the nodes' or the agents' part.
 | `test_recover.py` and `test_security.py` run commands through `shardline()`. | Stricter: the exit code is checked too. |
 | `zero_storage` in `test_warm.py` spares all saves but the first. | As strict: the older test has no other, and serials begin at 1. |
 | The planner's property test puts all readers on one host. | As strict on the bytes, and now also tries rounds of 1 and 5 pieces. |
+
+## The check repeated on 9fd4eda: no violation
+
+By somebody who wrote none of it, once each, on virtual machines; the long runs had 8 cores each. [The soak on etcd failed](soak.md).
+
+| Run | Faults | Cold: commits, restores | Warm: commits (overlapped), restores | From memory | Violations |
+|---|---|---|---|---|---|
+| long, seed 1, 340 s | 1,026 | 2,006, 2,330 | 466 (441), 1,560 | 6.4 GB | 0 |
+| long, seed 3, 330 s | 1,025 | 2,469, 2,538 | 537 (496), 1,669 | 7.3 GB | 0 |
+| long, seed 1, low limits, 380 s | 1,025 | 1,599, 2,234 | 447 (419), 1,553 | 6.6 GB | 0 |
+| ten machines, 225 s | the same as above | 1,293, 670 | 177 (169), 455 | 2.1 GB | 0 |
+| ten machines, no `fsync` | one power cut | 235, 67 | 29 (28), 61 | 0.2 GB | 137 `DataLossError`s, as it must |
+
+No server or agent logged a traceback. In the long runs only etcd members ended by themselves, 14 times, each on a full disk. The poorest store's swift run served 88 MB from memory during faults (floor 17).
+
+**Low limits** are `PIECES_AT_ONCE = 4` and `_SEGMENTS_ON_THE_LOOP_MAX = 0`, in a copy. Without them the checker reaches neither restores in rounds nor the leader's threads. Its cache of placements is used at any size.
+
+| Runs of 30 faults or a few more | As it is | With low limits |
+|---|---|---|
+| Deliveries with more than one round | 0 of 419 | 407 of 414, with up to 13 |
+| A bug planted by hand: later rounds use the first one's `PieceFinder` | missed | caught |
+
+**Changes to fault tests, reviewed.**
+
+| Change | Verdict |
+|---|---|
+| `empty_under_its_node` | As strict: no old file can stay. With no repair jobs, both of its tests fail at the refill, and the new one fails if repair forgets which fragments are only away. |
+| Held-up copies include some never begun. | **Weaker, but not vacuous in these runs.** The floor counts calls, and so could be met with no copy held up; 242 of the 311 counted did overrun. The poorest store's swift run had 8, against a floor of 3. It should count saves that failed for overrunning. The other floors count commits, restores and bytes. |
+
+**Still out of its reach,** and left to named tests: all of `docs/security.md`, as no client is hostile and TLS is off for clients; slow and lossy links; PyTorch and device arrays; kept steps and the operator's verbs;
+a plain value that spans two rounds. It would also accept a launch that is told it is superseded with no successor, as any save may fail; only the floors on commits bound that.

@@ -180,3 +180,14 @@ Both are closed. A buffer that is trimmed now gives its pages back at once, whoe
 
 Once each, on virtual machines with 4 cores, the cold soak on SQLite (936 committed in 380 s), `--warm` (936, 386 s) and `--etcd 3` (939, 462 s) passed with no traceback, and in the cold one, which had failed,
 the node's memory was 57.3, 57.4, 58.4 and 58.4 MB.
+
+## Repeated on 9fd4eda: two runs pass, and the one on etcd fails
+
+Once each, on virtual machines with 4 cores. The cold soak on SQLite (936 committed in 383 s; the node's memory 57.1, 57.6, 57.6, 58.6 MB) and `--warm` (936, 378 s) passed.
+
+**`--etcd 3` failed at about save 900: a killed member could not start again.** Its peer port, 19226, stayed in use for the 10 s that it waits, though nothing listened there. No answer was wrong.
+Those machines' ephemeral ports begin at 16384, and `local/ports.py` then chooses from 10000 to 19999, so an outgoing connection can take a dead server's port. That is not new.
+Who held this port was not seen. But with 9,000 connections made while a member was dead, the first restart failed in the same way on ports above 19200, and none of 12 on ports above 12000.
+A test in `test_races.py`, run there on a copy with other limits, also failed when a restarted node found port 18535 in use.
+
+A copy that chooses ports from 10000 to 16383 there passed the soak on etcd, once: 939 committed in 482 s, and the member's memory went from 109.2 to 109.5 MB. That tries out a fix, and does not replace the failure above.
