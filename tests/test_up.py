@@ -19,7 +19,7 @@ from etcd_cluster import patiently, wait_for
 
 from shardline.errors import UnavailableError
 from shardline.local import LocalStore
-from shardline.local.ports import Ports
+from shardline.local.ports import Ports, ports_below
 from shardline.wire import operator
 
 
@@ -129,6 +129,15 @@ def test_a_server_that_cannot_start_is_quoted(tmp_path: Path) -> None:
     with pytest.raises(UnavailableError, match=r"(?s)node-\d ended.*No such option"), store:
         pass
     assert not any(exists(process.pid) for process in store.processes)
+
+
+@pytest.mark.parametrize("first_ephemeral", [15000, 16384, 32768, 49152])
+def test_no_outgoing_connection_can_take_a_servers_port(first_ephemeral: int) -> None:
+    assert max(ports_below(first_ephemeral)) < first_ephemeral
+
+
+def test_there_are_ports_even_where_all_are_ephemeral() -> None:
+    assert ports_below(1024)
 
 
 def test_stores_that_start_together_get_different_ports() -> None:

@@ -14,6 +14,7 @@ from history import record
 from history.record import PIN_SECONDS, STALL_LIMIT, WARM, Entry, Launch
 
 CATALOG_FAULTS = ("empty catalog", "old catalog")
+_OVERRAN = "On rank {}, the local copy failed: overran"
 _SCHEDULING_SECONDS = 0.5
 
 
@@ -69,11 +70,11 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
     least |= dict.fromkeys(["saves committed during a fault", "restores during a fault"], counts["faults"] // 10)
     least |= {"kB from peers": 1000, "kB from peers during a fault": 100 * counts["faults"]}
     least |= {"warm: saves committed, overlapped": max(3, counts["faults"] // 10)}
-    least |= {"warm: calls to save: overruns": counts["faults"] // 50}
+    least |= {"warm: copies that overran": counts["faults"] // 50}
     least |= {"warm: kB from memory": 1000, "warm: kB from memory during a fault": 100 * counts["faults"]}
     if counts["calm-warm: launches"]:  # it must not make up for the other
         least |= {"swift-warm: saves committed, overlapped": least["warm: saves committed, overlapped"]}
-        least |= {"swift-warm: calls to save: overruns": least["warm: calls to save: overruns"]}
+        least |= {"swift-warm: copies that overran": least["warm: copies that overran"]}
         least |= {"swift-warm: kB from memory": least["warm: kB from memory"]}
         least |= {"swift-warm: kB from memory during a fault": least["warm: kB from memory during a fault"]}
     lacks = [f"only {counts[name]} {name}" for name in least if counts[name] < least[name]]
@@ -96,6 +97,8 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
     for event in history:
         is_warm = isinstance(event, record.OfRank) and launches[event.launch].is_warm
         sort = "warm: " if is_warm or (isinstance(event, record.Passed) and event.host.endswith(WARM)) else ""
+        if is_warm and isinstance(event, record.Decided) and _OVERRAN.format(event.rank) in event.reason:
+            counts.update(f"{whose}: copies that overran" for whose in ("warm", launches[event.launch].run))
         match event:
             case record.Fault():
                 in_force += 1

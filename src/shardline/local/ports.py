@@ -17,6 +17,7 @@ from shardline.wire.config import family_of
 HOST = "127.0.0.1"
 LOWEST_PORT = 10_000
 PORTS_A_SECOND = 100
+_CANDIDATES_MIN = 1000
 
 
 class Ports:
@@ -37,7 +38,7 @@ class Ports:
 
     def claim_any(self) -> int:
         # The search moves with the clock, away from the ports of a store that is between two runs.
-        ports = _candidates()
+        ports = ports_below(int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0]))
         start = int(time.monotonic() * PORTS_A_SECOND) % len(ports)
         for port in chain(ports[start:], ports[:start]):
             if self.claim(port):
@@ -65,7 +66,8 @@ def _is_in_use(host: str, port: int) -> bool:
     return False
 
 
-def _candidates() -> range:
-    first_ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+def ports_below(first_ephemeral: int) -> range:
+    if first_ephemeral >= LOWEST_PORT + _CANDIDATES_MIN:
+        return range(LOWEST_PORT, first_ephemeral)
     # Some machines make nearly every port ephemeral. There is no safe choice then, but there must be one.
-    return range(LOWEST_PORT, max(first_ephemeral, 2 * LOWEST_PORT))
+    return range(LOWEST_PORT, 2 * LOWEST_PORT)
