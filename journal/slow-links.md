@@ -94,9 +94,37 @@ Old and new by turns on 4-core machines, with 1., 2. and the first forms of 3. a
 
 Those commits ranged from 0.6 to 3 s, and I found no cause for the difference.
 
+## The full count, before and after
+
+One run each, at 25 Mbit/s, and each commit on its own set of machines of the same sizes. The runs of 76b8df6 had CUBIC and 1,460-byte segments, set
+from outside; with default TCP it was run only on 24 nodes (see 3.). Those of 948849a had default TCP.
+
+| Nodes | Commit, 76b8df6 | 948849a | Restore, 76b8df6 | 948849a | Over unique, 76b8df6 | 948849a | Marked down, 948849a |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 180.5 s | **188.6 s** | 139.1 s | 127.5 s | 1.115 | 1.032 | **20** |
+| 12 | 76.9 s | **79.2 s** | 66.5 s | 63.8 s | 1.038 | 1.013 | 1 |
+| 24 | 40.8 s | **42.7 s** | 36.0 s | 33.3 s | 1.002 | 1.022 | 2 |
+| 24, an agent and a node killed | 40.3 s | 40.2 s | 42.6 s | **43.9 s** | 1.13 or more | 1.15 or more | 2 |
+
+Earlier still, the restore on 6 nodes took 126 s on 2251c38, and read 1.16 times on 1b1ef72, before readers stopped asking spare nodes when all are
+busy. On 24 nodes 1b1ef72 took 33.8 s with CUBIC, and 48.6 s for 1.31 times the bytes with default TCP. With BBR and 1,460-byte segments, 2251c38
+committed in 42.0 s and restored in 39.3 s, for 1.05 times.
+
+Single faults were run only on 2251c38, 15 s into a restore on 24 nodes: an agent killed, 35.0 s and 1.06 times; an agent frozen for 20 s, 35.8 s and
+1.004; a node killed, 36.4 s and at least 1.09.
+
+At 200 Mbit/s, restores with and without sharing took 10.1 and 84.4 s on 1b1ef72, 13.4 and 102.2 s on 76b8df6, and 10.7 and 81.7 s on 948849a. These
+runs cannot tell the code from the machines.
+
 ## What is left
 
-**The full count on 6 nodes was not repeated after 5.**, nor with ordinary packets. In that run with default TCP a node missed a survey 15 times, and
-32 puts ended in 30 s of silence, most of them while queued and several at the same moment. I did not find out why. On 6 nodes a spare fragment has no
-other node to go to, so each of those is left to repair, which shares the links with a restore that follows at once. With small segments the replica
-lost 0 to 3 fragments of 390.
+**On 6 nodes with default TCP, a save still leaves fragments to repair.** In the run before 5. a node missed a survey 15 times, and 32 puts ended in
+30 s of silence, most of them while queued and several at the same moment. I did not find out why. On 6 nodes a spare fragment has no other node to go
+to, so each of those is left to repair, which shares the links with a restore that follows at once. With small segments the replica lost 0 to 3
+fragments of 390.
+
+On 948849a it was no better: 16 of the 20 missed surveys came during the save. Two and a half minutes after the commit, repair had made 18 fragments,
+40 were still lacking, and the checkpoint could lose one node, not two. One rebuild had failed, as it could not read 4 fragments. Requests were not
+logged in that run, and the rest of the repair was not waited for.
+
+The full count on 948849a was not run with ordinary packets.
