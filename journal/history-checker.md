@@ -402,3 +402,25 @@ No server or agent logged a traceback. In the long runs only etcd members ended 
 
 **Still out of its reach,** and left to named tests: all of `docs/security.md`, as no client is hostile and TLS is off for clients; slow and lossy links; PyTorch and device arrays; kept steps and the operator's verbs;
 a plain value that spans two rounds. It would also accept a launch that is told it is superseded with no successor, as any save may fail; only the floors on commits bound that.
+
+## The check repeated on 948849a: no violation
+
+By somebody who wrote none of it, once each, on virtual machines; the long runs had 8 cores each. [All three soaks passed](soak.md).
+
+| Run | Faults | Cold: commits, restores | Warm: commits (overlapped), restores | From memory | Violations |
+|---|---|---|---|---|---|
+| long, seed 1, 587 s | 1,025 | 1,085, 2,276 | 403 (382), 1,494 | 6.7 GB | 0 |
+| long, seed 3, 491 s | 1,023 | 966, 2,140 | 391 (361), 1,373 | 5.8 GB | 0 |
+| long, seed 3, low limits, 626 s | 1,023 | 1,053, 2,650 | 432 (406), 1,614 | 7.8 GB | 0 |
+| ten machines, 225 s | the same as above | 978, 627 | 169 (161), 436 | 2.0 GB | 0 |
+| ten machines, no `fsync` | one power cut | 225, 78 | 26 (25), 64 | 0.2 GB | 119 `DataLossError`s and 2 waits in vain, as it must |
+
+**The long runs committed about half as many cold saves as on 9fd4eda,** and took half as long again or more. The only change to the source is in choosing ports, and the checker's are fixed.
+The likely cause is slower machines: their cores were full, and one Python loop took from 3.4 to 7.9 ms across them. The two commits were not run side by side. The poorest store committed 102 (floor 84).
+
+Only etcd members ended by themselves, 14 times, each on a full disk. One coordinator logged a traceback: etcd timed out while it loaded the ledger, and it stood down and led again.
+With seed 1, three damaged fragments were never mended. The checker destroyed their segments, as it does with abandoned ones, and nothing missed them.
+
+**The floor on copies that overran, reviewed: stricter in every store, and it can fail.** The numbers are the same, but it counts a rank's own report that its copy overran, once for each save: 315 in the long runs,
+where the old count was 459 calls. It is not a strict subset, as a copy that overruns without being held up counts too; 1 of the 315 did. With the reasons blanked, all 18 records fail both floors, so a reworded message
+cannot pass unseen. No named test covers it. **Its margin is thin:** the poorest swift runs had 3 and 4 against a floor of 3, so a sound store may fail it on a slow machine.

@@ -191,3 +191,15 @@ Who held this port was not seen. But with 9,000 connections made while a member 
 A test in `test_races.py`, run there on a copy with other limits, also failed when a restarted node found port 18535 in use.
 
 A copy that chooses ports from 10000 to 16383 there passed the soak on etcd, once: 939 committed in 482 s, and the member's memory went from 109.2 to 109.5 MB. That tries out a fix, and does not replace the failure above.
+
+## Repeated on 948849a: all three runs pass
+
+Servers' ports now stay below the ephemeral ones. Once each, on virtual machines with 4 cores whose ephemeral ports again began at 16384, and with no traceback. Only the saves that lacked a rank or missed their deadline failed.
+
+| Run | Committed | The node's memory in each quarter, MB | Agent, quarters 2 and 4 | Workers |
+|---|---|---|---|---|
+| SQLite, 424 s | 936 | 57.0, 57.1, 57.1, 58.2 | 76.7, 76.8 | 61.2, 62.6 |
+| `--warm`, 428 s | 936 | 55.6, 57.0, 57.0, 58.1 | 75.5, 75.6 | 61.2, 61.6 |
+| `--etcd 3`, 530 s | 939 | 57.0, 57.1, 57.2, 58.2 | 74.5, 76.6 | 61.0, 62.4 |
+
+The etcd member went from 113.5 to 112.7 MB.
