@@ -32,7 +32,15 @@ One is left: dealing lots to homes looks at every host for every lot. All of tha
 
 **That the planner falls out of the cache.** Timed stage by stage, for each chunk, it costs the same at both sizes, so planning in slabs was not built. What does vary is the first touch of fresh
 memory on a virtual machine: the same plan took 0.5 s of system time in one run and 5.7 s in the next. Holding hosts' tables in narrow integers until they are joined, and building the index
-page by page, took its peak from 1,020 MiB to 790.
+page by page, took its peak from 1,020 MiB to 790, as of 8bb13f5.
+
+**That the benchmark measured one thing.** Joining took either 1.7 or 2.9 CPU seconds at 16,384 writers. It summed both coordinators, and when the election went to the one listed second, every host
+first called the standby. The two now count apart. That is a change of measure, not a gain.
+
+## Where it ended
+
+Three sets of 7, 7 and 6 runs of the finished code: the leader's CPU grew 7.4, 8.6 (on a machine that its host was starving) and 8.2 times, or 7.8, 8.6 and 8.5 with the standby's. Single runs range from 6.7 to 8.9,
+with a median of 8.0. So it is linear as far as these machines can tell, and none of the changes above can be shown to have moved it.
 
 ## The real trouble was bytes, not writers
 

@@ -78,7 +78,7 @@ listings. A save being uploaded changes between any two surveys, so all its frag
 commit needs that listing, so in 1852109 routine surveys left an open save as they first saw it.
 
 **That was removed again**, in 14f97dd. The gain was smaller than the noise: the next three runs gave 9.6 times in all. And a reviewer found a hole. A node whose confirming survey had failed could come back with
-an old disk, be marked up by a routine survey, and be counted with its old listing. One more condition would close it, but it is the commit's safety against no measured gain. The cost is still there, and
-should be measured with a million fragments; a survey that sends only what has changed would be the better cure.
+an old disk, be marked up by a routine survey, and be counted with its old listing. One more condition would close it, but it is the commit's safety against no measured gain. It was later cured
+in another way, and measured with a million fragments: see [the leader at size](leader-at-size.md).
 
 The same commit lets Python's own collections wait for a million new objects, not 50,000, since only the large job ever got that far. The growth was then 8.4 times, which is no proof that it helped.
