@@ -173,6 +173,7 @@ def replace_node(cluster: Cluster, clients: Clients, old: str, victims: list[str
     steps, ports, was = clients.committed(), cluster.closing(Ports()), cluster.local.process(old)
     new = replace(was, name=f"after-{old}", dir=was.dir.with_name(f"after-{old}"), port=ports.claim_any())
     new.argv = [*was.argv, "--name", new.name, "--dir", str(new.dir), "--listen", f"127.0.0.1:{new.port}"]
+    new.argv += ["--domain", new.name]
     new.argv += ["--metrics", f"127.0.0.1:{ports.claim_any()}"]
     cluster.local.processes.append(new)
     cluster.local.start(new.name)

@@ -26,7 +26,7 @@ def nodes_of(cluster: Cluster) -> dict[str, Any]:
 @contextlib.contextmanager
 def extra_node(cluster: Cluster, name: str, folder: Path) -> Iterator[None]:
     address = f"127.0.0.1:{cluster.closing(Ports()).claim_any()}"
-    with serving(cluster, "node", "--dir", folder, "--name", name, "--listen", address):
+    with serving(cluster, "node", "--dir", folder, "--name", name, "--domain", name, "--listen", address):
         eventually(lambda: name in (nodes := nodes_of(cluster)) and nodes[name].up)
         yield
 

@@ -47,6 +47,7 @@ class Roles:
                 return [sys.executable, "-m", "history.host", name, self.store, *map(str, self.conductor)]
             case "node":
                 options = ["node", "--name", name, "--listen", self._listen(name), "--store", self.store]
+                options += ["--domain", name]
             case "coordinator":
                 options = ["coordinator", "--listen", self._listen(name), "--nodes", str(len(NODES))]
                 options += ["--pin-seconds", str(PIN_SECONDS)]

@@ -1,5 +1,6 @@
 """`shardline node`"""
 
+import socket
 from pathlib import Path
 from typing import Annotated
 
@@ -7,6 +8,7 @@ import typer
 
 from shardline.cli.options import Store
 from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
+from shardline.errors import InvalidInputError
 from shardline.node.server import Node
 from shardline.wire import server
 from shardline.wire.config import parse_store
@@ -19,6 +21,9 @@ def node(
     listen: Listen = "127.0.0.1:7100",
     advertise: Advertise = None,
     name: Annotated[str | None, typer.Option(help="Must outlast the disk. By default, the node's address.")] = None,
+    domain: Annotated[
+        str | None, typer.Option(help="Nodes that fail together share a domain. By default, the machine's name.")
+    ] = None,
     metrics: Metrics = None,
     log_format: Logs = LogFormat.TEXT,
 ) -> None:
@@ -26,5 +31,8 @@ def node(
     begin_logging(log_format)
     token, address = server_token_from_environment(), advertised(listen, advertise)
     parse_store(store)
-    role, listener = Node(name or address, dir.absolute(), token), server.listen(listen)
+    if domain is not None and not (domain.strip() and domain.isprintable()):
+        raise InvalidInputError(f"{domain!r} cannot name a domain. Give --domain a name, or leave the option out.")
+    role = Node(name or address, dir.absolute(), token, domain=domain or socket.gethostname())
+    listener = server.listen(listen)
     run_server(lambda: role.run(listener, address, store), metrics, role.metrics)

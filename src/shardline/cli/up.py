@@ -18,13 +18,16 @@ REAP_SECONDS = 0.05
 def up(
     dir: Annotated[Path, typer.Option(help="Where the data, the logs and cluster.json go.", file_okay=False)],
     nodes: Annotated[int, typer.Option(min=2, help="Storage nodes.")] = 6,
+    domains: Annotated[
+        int | None, typer.Option(min=1, help="Failure domains to deal the nodes into. By default, each is its own.")
+    ] = None,
     etcd: Annotated[int, typer.Option(min=0, help="etcd members. With none, the catalog is SQLite.")] = 0,
 ) -> None:
     """Run a whole store on this machine, until a signal stops it."""
     for number in STOP_SIGNALS:
         if (number, signal.getsignal(number)) != (signal.SIGHUP, signal.SIG_IGN):  # as nohup leaves it
             signal.signal(number, _interrupt)
-    with suppress(KeyboardInterrupt), LocalStore(dir, nodes=nodes, etcd=etcd) as local:
+    with suppress(KeyboardInterrupt), LocalStore(dir, nodes=nodes, domains=domains, etcd=etcd) as local:
         typer.echo(f"Serving {local.store}. The token and the processes are in {local.cluster_file}.")
         if local.needs_recovery:
             typer.echo("The catalog knows less than the nodes. The store waits for `shardline recover`.")

@@ -143,7 +143,7 @@ class Fleet:
             shelf.save: node.holdings[shelf.save] if shelf.holding is None else Holding(shelf.stamp, shelf.holding)
             for shelf in inventory.shelves
         }
-        node.note_versions = dict(inventory.note_versions)
+        node.note_versions, node.domain = dict(inventory.note_versions), inventory.domain
         node.has_news.set()
 
     async def _keep_surveying(self, node: NodeState) -> None:

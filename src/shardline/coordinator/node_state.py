@@ -27,6 +27,11 @@ class NodeState:
     surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
     tasks: list[asyncio.Task[None]] = field(default_factory=list)
+    domain: str = ""
+    """What the node last said, or else what the catalog has. A node of which neither is known stands alone."""
+
+    def __post_init__(self) -> None:
+        self.domain = self.domain or self.name
 
     @property
     def is_hesitant(self) -> bool:
@@ -35,7 +40,8 @@ class NodeState:
 
     def looks(self, save: SaveId) -> object:
         """While this stays equal, so does all that can be concluded about the save on this node."""
-        return self.address, self.up, self.is_draining, save in self.holdings and self.holdings[save].stamp
+        stamp = save in self.holdings and self.holdings[save].stamp
+        return self.address, self.domain, self.up, self.is_draining, stamp
 
     def holds(self, note: Note) -> bool:
         return self.note_versions.get(note.key, 0) >= note.version

@@ -67,7 +67,14 @@ class Overview:
         space, traffic = (inventory.free_bytes, inventory.total_bytes), inventory.traffic
         state = node.up and node.name in self._ledger.store.nodes, node.is_draining
         return NodeInfo(
-            node.name, node.address, *state, *space, traffic.data_requests, traffic.bytes_in, traffic.bytes_out
+            node.name,
+            node.address,
+            *state,
+            *space,
+            traffic.data_requests,
+            traffic.bytes_in,
+            traffic.bytes_out,
+            node.domain,
         )
 
     def _pins(self) -> list[PinInfo]:

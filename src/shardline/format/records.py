@@ -125,6 +125,11 @@ class Store(msgspec.Struct):
     """Nodes that take no new fragments."""
     drained: list[str] = []
     """Names that have left for good."""
+    domains: dict[str, str] = {}
+    """Failure domains by node name. A node that is not listed counts as a domain of its own."""
+
+    def domain_of(self, name: str) -> str:
+        return self.domains.get(name, name)
 
 
 class Note(msgspec.Struct, frozen=True):

@@ -50,8 +50,14 @@ class Layout:
         options = ["--nodes", str(self.nodes), *catalog, *extra]
         return [self._server("coordinator", name, *options) for name in self._coordinators]
 
-    def node_processes(self, extra: Sequence[str]) -> list[Process]:
-        return [self._server("node", name, "--name", name, "--store", self.store, *extra) for name in self._nodes]
+    def node_processes(self, extra: Sequence[str], domains: int | None = None) -> list[Process]:
+        """The nodes are dealt in turn, so that those of an existing store keep their domains when more are added."""
+        processes = []
+        for number, name in enumerate(self._nodes):
+            domain = f"domain-{number % domains}" if domains else name
+            process = self._server("node", name, "--name", name, "--domain", domain, "--store", self.store, *extra)
+            processes.append(replace(process, domain=domain))
+        return processes
 
     @property
     def _coordinators(self) -> list[str]:

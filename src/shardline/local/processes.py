@@ -31,6 +31,8 @@ class Process:
     """Of its latest start."""
     metrics_port: int | None = None
     """None for etcd, which serves its own metrics to its clients."""
+    domain: str | None = None
+    """A node's failure domain."""
 
 
 class Children:

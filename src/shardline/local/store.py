@@ -47,15 +47,19 @@ class LocalStore:
         dir: Path,
         *,
         nodes: int = 6,
+        domains: int | None = None,
         etcd: int = 0,
         coordinator_args: Sequence[str] = (),
         node_args: Sequence[str] = (),
     ) -> None:
         if nodes < 1 or etcd < 0:
             raise InvalidInputError(f"A store cannot have {nodes} nodes and {etcd} etcd members.")
+        if domains is not None and not 1 <= domains <= nodes:
+            raise InvalidInputError(f"{nodes} nodes cannot fill {domains} domains. Raise --nodes, or lower --domains.")
         self.dir = dir.absolute()
         self.cluster_file = self.dir / "cluster.json"
         self._nodes = nodes
+        self._domains = domains
         self._etcd = etcd
         self._coordinator_args = coordinator_args
         self._node_args = node_args
@@ -69,7 +73,7 @@ class LocalStore:
             self.store = layout.store
             self.env = {"SHARDLINE_TOKEN": self._token} | tls_environment()
             self.processes = [
-                *layout.node_processes(self._node_args),
+                *layout.node_processes(self._node_args, self._domains),
                 *layout.coordinator_processes(self._coordinator_args),
                 *(layout.etcd_processes(etcd_binary) if etcd_binary else ()),
             ]

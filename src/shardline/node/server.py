@@ -41,8 +41,9 @@ _SCRUB_PAUSE_SECONDS = 10.0
 
 
 class Node:
-    def __init__(self, name: str, folder: Path, token: str) -> None:
+    def __init__(self, name: str, folder: Path, token: str, *, domain: str = "") -> None:
         self._name = name
+        self._domain = domain or name
         self._token = token
         self._client = Client(token)
         self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
@@ -143,7 +144,9 @@ class Node:
     def _inventory(self, known_stamps: set[str], uploading: set[SaveId]) -> api.Inventory:
         disk = self._disk
         versions, shelves, usage = disk.note_versions(), disk.shelves(known_stamps, uploading), disk.usage()
-        return api.Inventory(self._name, disk.store_id, versions, shelves, self._traffic, usage.free, usage.total)
+        return api.Inventory(
+            self._name, disk.store_id, versions, shelves, self._traffic, usage.free, usage.total, domain=self._domain
+        )
 
     async def _announce(self, coordinator: str, address: str) -> None:
         """Over and over, since a coordinator that has lost its catalog knows of no nodes."""

@@ -93,3 +93,5 @@ class Inventory(Message):
     traffic: Traffic
     free_bytes: int
     total_bytes: int
+    domain: str = ""
+    """The failure domain that the node was started in."""

@@ -21,6 +21,7 @@ class NodeInfo(msgspec.Struct):
     data_requests: int
     bytes_in: int
     bytes_out: int
+    domain: str
 
 
 class SaveInfo(msgspec.Struct):
