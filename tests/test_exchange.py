@@ -25,7 +25,7 @@ def test_a_host_that_is_still_planning_is_waited_for_but_not_for_ever(
     monkeypatch: pytest.MonkeyPatch, lingers_late: int, says_so: bool, is_included: bool
 ) -> None:
     clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(exchange, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(exchange, "runtime", SimpleNamespace(now=lambda: clock.now))
 
     async def is_given_lots() -> bool:
         background = Background()

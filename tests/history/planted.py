@@ -64,7 +64,7 @@ BUGS = {
     ),
     "rotten-memory": Bug("bytes", "agent/keeper.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
     # Only a real power cut shows this one.
-    "no-fsync": Bug("survives", "node/disk.py", {"os.fsync(": "int(", "sync_directory(": "str("}),
+    "no-fsync": Bug("survives", "node/disk.py", {"sync=True": "sync=False", "self._files.sync_folder(": "str("}),
 }
 
 

@@ -1,10 +1,10 @@
 """Answers what a worker waits for. The worker keeps the time: each answer goes on until it gives up."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from shardline import runtime
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.link import Call
 from shardline.agent.restore import Delivery, Reader
@@ -29,11 +29,11 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
     def is_answered() -> bool:
         return bool(worker.member.epoch or worker.refusal)
 
-    ask_at, last_said = time.monotonic(), ""
+    ask_at, last_said = runtime.now(), ""
     while not await launch.changed.until(is_answered, min(_LOOK_SECONDS, timeout / 8)):
-        if time.monotonic() >= ask_at:
+        if runtime.now() >= ask_at:
             launch.tell(urgently=False, asking_who_is_absent=True)
-            ask_at = time.monotonic() + min(_ABSENT_SECONDS_MAX, timeout / 8)
+            ask_at = runtime.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
         absent = f"Launch {launch.id.token!r} is missing {launch.absent or 'some ranks'}, which did not join in time."
         why = _passing_trouble(launch) or LaunchError(absent)
         if str(why) != last_said:
@@ -126,8 +126,8 @@ class Batches:
         stopwatch.begin("gathering")
         await self._grown.until(lambda: len(readers) >= len(launch.present()), _BATCH_SECONDS)
         # A worker that has its step is on its way, however long it takes to describe a large state.
-        give_up = time.monotonic() + _BATCH_SECONDS_MAX
-        while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and time.monotonic() < give_up:
+        give_up = runtime.now() + _BATCH_SECONDS_MAX
+        while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and runtime.now() < give_up:
             for reader in readers:
                 reader.call.still_waiting(None)
         ranks, pins = {reader.rank for reader in readers}, launch.view.pins if launch.view else []

@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import time
 from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 
+from shardline import runtime
 from shardline.agent.keeper import Keeper
 from shardline.errors import DataLossError, InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
@@ -41,8 +41,8 @@ class _Held:
     data: memoryview
     checksums: asyncio.Task[bytes]
     unserved: int
-    began: float = field(default_factory=time.monotonic)
-    last_used: float = field(default_factory=time.monotonic)
+    began: float = field(default_factory=runtime.now)
+    last_used: float = field(default_factory=runtime.now)
 
 
 class Home:
@@ -76,7 +76,7 @@ class Home:
                     return await self._send(request, connection, [data], checksums)
         held = self._find(request)
         while not held.checksums.done() and not (await asyncio.wait([held.checksums], timeout=_LOADING_SECONDS))[0]:
-            if time.monotonic() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
+            if runtime.now() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
                 raise UnavailableError("this host gets no word from storage")
             await connection.send(Queued())
         return await self._send(request, connection, *self._take(request, held))
@@ -95,10 +95,10 @@ class Home:
         """Some readers never come: they want none of this extent of the lot, or have died."""
         for key, held in list(self._held.items()):
             if self._reader.is_restoring(held.save):  # the others are as slow as this host, and may yet come
-                held.last_used = time.monotonic()
-            elif held.checksums.done() and time.monotonic() - held.last_used > _KEEP_SECONDS:
+                held.last_used = runtime.now()
+            elif held.checksums.done() and runtime.now() - held.last_used > _KEEP_SECONDS:
                 self._drop(key)
-        self._shunned_until = {keeper: end for keeper, end in self._shunned_until.items() if end > time.monotonic()}
+        self._shunned_until = {keeper: end for keeper, end in self._shunned_until.items() if end > runtime.now()}
 
     async def _read_warm(self, request: GetBlocks, out: memoryview) -> bytes | None:
         if checksums := await self._keeper.read(request.save, request.placement.segment, request.wanted, out):
@@ -134,7 +134,7 @@ class Home:
             try:
                 checksums = await self._load_from_keeper(request, out)
             except (ShardlineError, TimeoutError):
-                self._shunned_until[keeper] = time.monotonic() + _KEEP_SECONDS
+                self._shunned_until[keeper] = runtime.now() + _KEEP_SECONDS
         if checksums is None:
             checksums = (await self._reader.read(request.save, request.placement, request.extent, out)).tobytes()
         self._traffic.bytes_in += len(out)
@@ -149,7 +149,7 @@ class Home:
 
     def _take(self, request: GetBlocks, held: _Held) -> tuple[list[memoryview], bytes]:
         key = request.placement.segment, request.extent
-        held.unserved, held.last_used = held.unserved - 1, time.monotonic()
+        held.unserved, held.last_used = held.unserved - 1, runtime.now()
         self._drop_if_spent(key, held)
         checksums = held.checksums.result()
         runs = [run for run, _ in runs_of(np.searchsorted(request.extent, request.wanted).tolist())]

@@ -1,6 +1,5 @@
 """Keeps each run's last save where it was staged, so that a restart need not read it from storage."""
 
-import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -8,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline import runtime
 from shardline.format.records import SaveId, Verdict
 from shardline.format.segments import Blocks, Segment, gather
 from shardline.memory import available_bytes
@@ -68,7 +68,7 @@ class Keeper:
         """While its workers lived, a save cost no memory. From now on it must not be what another launch lacks."""
         for kept in self._kept.values():
             if kept.launch == launch:
-                kept.orphaned_at = time.monotonic()
+                kept.orphaned_at = runtime.now()
 
     def forget_orphans(self) -> None:
         self._kept = {save: kept for save, kept in self._kept.items() if kept.orphaned_at is None}
@@ -78,6 +78,6 @@ class Keeper:
             if kept.orphaned_at is None:
                 return False
             size = sum(arena.capacity for arena in kept.generations)
-            return time.monotonic() - kept.orphaned_at > orphan_seconds or available_bytes() < 2 * size
+            return runtime.now() - kept.orphaned_at > orphan_seconds or available_bytes() < 2 * size
 
         self._kept = {save: kept for save, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}

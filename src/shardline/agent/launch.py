@@ -2,9 +2,9 @@
 
 import asyncio
 import logging
-import time
 from dataclasses import dataclass
 
+from shardline import runtime
 from shardline.agent.link import Link
 from shardline.agent.packing import Packing
 from shardline.agent.services import Services
@@ -78,7 +78,7 @@ class HostLaunch:
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
         self._is_telling = False
-        self._last_worker_left = time.monotonic()
+        self._last_worker_left = runtime.now()
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -100,7 +100,7 @@ class HostLaunch:
 
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
-        self._last_worker_left = time.monotonic()
+        self._last_worker_left = runtime.now()
         self.tell(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging) -> None:
@@ -179,7 +179,7 @@ class HostLaunch:
     async def _keep_watching(self) -> None:
         while True:
             old = self.view
-            are_alive = any(time.monotonic() - each.link.last_heard < _ALIVE_SECONDS for each in self.present())
+            are_alive = any(runtime.now() - each.link.last_heard < _ALIVE_SECONDS for each in self.present())
             # Large jobs hold longer, so that the coordinator's idle load stays the same.
             hold = _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
             watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive)
@@ -244,7 +244,7 @@ class HostLaunch:
 
     def _fail_stranded_saves(self) -> None:
         for save in list(self._saves.values()):
-            if self.trouble and time.monotonic() > save.deadline and not save.may_have_reported:
+            if self.trouble and runtime.now() > save.deadline and not save.may_have_reported:
                 self._fail(save, f"Step {save.attempt.step} passed its deadline. {self.trouble}")
 
     def _fail(self, save: PendingSave, reason: str) -> None:
@@ -277,4 +277,4 @@ class HostLaunch:
             return False
         last_hope = max([self._last_worker_left, *(save.deadline for save in self._saves.values())])
         is_settled = not self._saves and not self._has_news.is_set() and not self._is_telling
-        return is_settled or time.monotonic() > last_hope + _ABANDON_SECONDS
+        return is_settled or runtime.now() > last_hope + _ABANDON_SECONDS

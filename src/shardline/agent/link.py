@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 import socket
-import time
 from collections.abc import AsyncIterator
 
 import msgspec
 
+from shardline import runtime
 from shardline.errors import ShardlineError
 from shardline.wire.agent_api import Answer, Content, FromWorker, Waiting
 from shardline.wire.local import Channel, SharedMemory
@@ -18,7 +18,7 @@ _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWork
 
 class Link:
     def __init__(self, sock: socket.socket) -> None:
-        self.last_heard = time.monotonic()
+        self.last_heard = runtime.now()
         self._channel = Channel(sock, _DECODER)
         self._fd = sock.fileno()
         self._loop = asyncio.get_running_loop()
@@ -33,7 +33,7 @@ class Link:
                 await readable.wait()
                 readable.clear()
                 while received := self._channel.receive():
-                    self.last_heard = time.monotonic()
+                    self.last_heard = runtime.now()
                     yield received
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> None:

@@ -3,11 +3,11 @@
 import asyncio
 import logging
 import statistics
-import time
 from collections import deque
 
 import numpy as np
 
+from shardline import runtime
 from shardline.agent.home import verify
 from shardline.agent.services import Services
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
@@ -33,7 +33,7 @@ class Peers:
         self._services = services
         # However sure a home is of itself, there must be time left for its stand-ins and for storage.
         self._stalled_seconds_max = timeout / 4
-        self._last_fetched = time.monotonic()
+        self._last_fetched = runtime.now()
         self._shunned: set[str] = set()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
@@ -60,7 +60,7 @@ class Peers:
                 else:
                     checksums = await self._ask(home, request, out)
                     await maybe_in_thread(len(out), verify, request, checksums, out)
-                self._last_fetched = time.monotonic()
+                self._last_fetched = runtime.now()
                 return True
             except ShardlineError as error:
                 if home == self._services.peer_address:
@@ -72,11 +72,11 @@ class Peers:
 
     async def _ask(self, home: str, request: GetBlocks, into: memoryview) -> bytes:
         """A home that says it is waiting for storage is not stuck: going elsewhere would only lengthen the queue."""
-        started = last_heard = time.monotonic()
+        started = last_heard = runtime.now()
 
         def heard(_: object) -> None:
             nonlocal last_heard
-            last_heard = time.monotonic()
+            last_heard = runtime.now()
 
         call = asyncio.create_task(
             self._services.client.call(
@@ -86,7 +86,7 @@ class Peers:
         try:
             while not (await asyncio.wait([call], timeout=_SILENT_SECONDS_MIN / 4))[0]:
                 # Slow is relative: where all peers take seconds, the network or this host is to blame.
-                now, usual = time.monotonic(), _TIMES_TYPICAL * statistics.median(self._durations)
+                now, usual = runtime.now(), _TIMES_TYPICAL * statistics.median(self._durations)
                 is_silent = now - last_heard > max(_SILENT_SECONDS_MIN, usual)
                 # Storage may take longer than any fixed time. While other homes deliver, this one's turn will come.
                 is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
@@ -95,7 +95,7 @@ class Peers:
         finally:
             await cancel_all([call])
         checksums = call.result().checksums
-        self._durations.append(time.monotonic() - started)
+        self._durations.append(runtime.now() - started)
         self._services.traffic.bytes_in += len(into)
         return checksums
 

@@ -1,12 +1,12 @@
 """Streams a checkpoint's blocks through a fixed window to the workers of one host that restore together."""
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from typing import TypeVar
 
+from shardline import runtime
 from shardline.agent.link import Call
 from shardline.agent.services import Services
 from shardline.agent.source import Source, asking_others_to_wait, look_up
@@ -83,7 +83,7 @@ class Delivery:
         self._save = save
         self._readers = readers
         self._finders: dict[Reader, PieceFinder] = {}
-        self._progress_told_at = time.monotonic()
+        self._progress_told_at = runtime.now()
 
     async def run(self) -> None:
         self._stopwatch.begin("planning")
@@ -157,8 +157,8 @@ class Delivery:
                 reader.fall_behind()
 
     def _tell_progress(self) -> None:
-        if time.monotonic() - self._progress_told_at > _RETRY_SECONDS:
-            self._progress_told_at = time.monotonic()
+        if runtime.now() - self._progress_told_at > _RETRY_SECONDS:
+            self._progress_told_at = runtime.now()
             for reader in self._readers:
                 reader.call.still_waiting(None)
 

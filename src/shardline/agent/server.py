@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import os
 import socket
-import time
 from collections.abc import Iterator
 
+from shardline import runtime
 from shardline.agent import calls
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.link import Call, Link
@@ -50,13 +50,15 @@ class Agent:
         self._batches = calls.Batches(self._services)
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = Background()
-        self._last_busy = time.monotonic()
+        self._last_busy = runtime.now()
 
-    async def run(self, listener: socket.socket, idle_seconds: float, stays: bool) -> None:
-        self._background.spawn(accept_forever(listener, self._serve))
+    async def run(self, listener: socket.socket | None, idle_seconds: float, stays: bool) -> None:
+        """With no `listener`, workers come only through `attend`, as the simulator's do."""
+        if listener:
+            self._background.spawn(accept_forever(listener, self._serve))
         if self._peer_listener:
             self._background.spawn(serve(self._peer_listener, self._token, Request, self._serve_peer, for_jobs=Request))
-        while stays or self._launches or time.monotonic() - self._last_busy < idle_seconds:
+        while stays or self._launches or runtime.now() - self._last_busy < idle_seconds:
             await asyncio.sleep(1)
             self._services.home.forget_idle()
             self._services.keeper.forget_spent(idle_seconds)
@@ -79,16 +81,20 @@ class Agent:
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(Link(sock)) as link:
             admit()  # the link has checked that this is our own user
-            messages = link.messages()
-            hello, _ = await anext(messages, None) or (None, None)
-            if isinstance(hello, api.GetTraffic):
-                link.send(self._services.traffic)
-            elif isinstance(hello, api.Hello):
-                launch = self._launch(hello.launch)
-                conversation = Conversation(self._services, self._batches, launch, launch.add(hello.member, link))
-                with contextlib.closing(conversation):
-                    async for message, memory in messages:
-                        conversation.hear(message, memory)
+            await self.attend(link)
+
+    async def attend(self, link: Link) -> None:
+        """Serve one worker until it has gone."""
+        messages = link.messages()
+        hello, _ = await anext(messages, None) or (None, None)
+        if isinstance(hello, api.GetTraffic):
+            link.send(self._services.traffic)
+        elif isinstance(hello, api.Hello):
+            launch = self._launch(hello.launch)
+            conversation = Conversation(self._services, self._batches, launch, launch.add(hello.member, link))
+            with contextlib.closing(conversation):
+                async for message, memory in messages:
+                    conversation.hear(message, memory)
 
     def _launch(self, name: LaunchId) -> HostLaunch:
         async def run(launch: HostLaunch) -> None:
@@ -97,7 +103,7 @@ class Agent:
             finally:
                 del self._launches[name]
                 self._services.keeper.orphan(name)
-                self._last_busy = time.monotonic()
+                self._last_busy = runtime.now()
                 await launch.close()
 
         if name not in self._launches:

@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-import secrets
-import time
 from collections.abc import AsyncIterator, Callable
 
 import numpy as np
 
+from shardline import runtime
 from shardline.agent.peers import Peers
 from shardline.agent.services import Services
 from shardline.errors import ShardlineError
@@ -63,7 +62,7 @@ class Source:
         self._save = save
         self._wants = wants
         self._peers = Peers(services, timeout)
-        self._nonce = secrets.randbits(63)
+        self._nonce = runtime.new_id()
         self._homes = api.Homes(is_ready=False)
         self._lots = no_lots()
         self._placements: dict[int, api.Placement] = {}
@@ -77,7 +76,7 @@ class Source:
             on_waiting()
         if self._homes.lots:
             self._lots = unpack_table(Lots, self._homes.lots)
-        trips = plan_trips(self._wants, self._lots, np.random.default_rng())
+        trips = plan_trips(self._wants, self._lots, np.random.default_rng(runtime.new_id()))
         await self._locate(sorted({trip.segment for trip in trips}))
         return trips
 
@@ -106,11 +105,11 @@ class Source:
             await self._services.reader.read(self._save, placement, blocks, out)
             self._services.traffic.bytes_in += placement.segment.plain_size(blocks)
         except ShardlineError:
-            if time.monotonic() - self._located_at > _RELOCATE_SECONDS:
+            if runtime.now() - self._located_at > _RELOCATE_SECONDS:
                 await self._locate(list(self._placements))
             raise
 
     async def _locate(self, numbers: list[int]) -> None:
-        self._located_at = time.monotonic()
+        self._located_at = runtime.now()
         reply = await self._services.leader.call(api.Locate(self._save, numbers), api.Placements)
         self._placements = dict(zip(numbers, reply.placements, strict=True))

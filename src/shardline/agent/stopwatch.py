@@ -1,9 +1,9 @@
 """Times a host's part in one save or restore."""
 
-import time
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
+from shardline import runtime
 from shardline.format.timeline import NAME_LENGTH_MAX, Account, Doing, Span
 from shardline.storage.tally import Tally
 
@@ -18,10 +18,10 @@ class Stopwatch:
         self._longest_copy = 0.0
 
     def begin(self, doing: Doing) -> None:
-        self._marks[doing], self._finished = time.monotonic(), None
+        self._marks[doing], self._finished = runtime.now(), None
 
     def finish(self) -> None:
-        self._finished = time.monotonic()
+        self._finished = runtime.now()
 
     def note_copies(self, copies: Sequence[tuple[float, float]], are_all: bool) -> None:
         """Take the start and end of each worker's local copy. The one that ended last stands for the host."""
@@ -31,7 +31,7 @@ class Stopwatch:
             self._marks["copying"], self._marks["waiting"] = max(copies, key=lambda copy: copy[1])
 
     def account(self, host: str, ranks: Iterable[int]) -> Account:
-        now = time.monotonic()
+        now = runtime.now()
         marks = sorted(self._marks.items(), key=lambda mark: mark[1])
         times = pairwise([*(at for _, at in marks), self._finished or now])
         spans = [Span(doing, start, end) for (doing, _), (start, end) in zip(marks, times, strict=True)]

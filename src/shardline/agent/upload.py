@@ -1,12 +1,12 @@
 """One save on one host, from the first worker that stages it until it has a verdict."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
+from shardline import runtime
 from shardline.agent.keeper import StagedSegment
 from shardline.agent.link import Link
 from shardline.agent.packing import Packing
@@ -67,7 +67,7 @@ class PendingSave:
     def describe(self, account: Account | None) -> HostSave:
         late = sum(staging.staged.late for staging in self.stagings.values())
         restores = {staging.staged.restores_done for staging in self.stagings.values()}
-        digest, seconds = None if self.packing is None else self.packing.digest, self.deadline - time.monotonic()
+        digest, seconds = None if self.packing is None else self.packing.digest, self.deadline - runtime.now()
         return HostSave(self.attempt, list(self.stagings), seconds, late, restores, digest, self.report, account)
 
 

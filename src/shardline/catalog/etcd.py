@@ -1,10 +1,10 @@
 """The replicated catalog: keys under one prefix of an etcd cluster."""
 
-import time
 from base64 import b64decode
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from shardline import runtime
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
 from shardline.catalog.interface import Entry
 from shardline.errors import InvalidInputError, UnavailableError
@@ -23,13 +23,14 @@ class EtcdCatalog:
     By default etcd takes at most 128 expectations, 128 writes and 1.5 MiB in a transaction.
     """
 
-    def __init__(self, endpoints: Sequence[str], token: str) -> None:
+    def __init__(self, endpoints: Sequence[str], token: str, connect: type[Gateway] = Gateway) -> None:
         if not endpoints:
             raise InvalidInputError("An etcd catalog needs at least one endpoint.")
         for endpoint in endpoints:
             split_url(endpoint)
         self._endpoints = tuple(endpoints)
         self._token = token
+        self._connect = connect
         self._preferred = 0  # only a hint, so threads may race on it
 
     def get(self, key: str) -> Entry | None:
@@ -59,20 +60,20 @@ class EtcdCatalog:
         }
 
     def _call(self, method: str, request: dict[str, Any], *, repeatable: bool) -> Any:
-        deadline = time.monotonic() + RETRY_SECONDS
+        deadline = runtime.now() + RETRY_SECONDS
         while True:
             chosen, sent = self._preferred, False
             try:
-                with Gateway(self._endpoints[chosen], self._token) as gateway:
+                with self._connect(self._endpoints[chosen], self._token) as gateway:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
                     require_safe_version(gateway.get("/version")["etcdserver"])
                     sent = True
                     return gateway.call(method, request)
             except UnavailableError:
                 self._preferred = (chosen + 1) % len(self._endpoints)
-                if (sent and not repeatable) or time.monotonic() > deadline:
+                if (sent and not repeatable) or runtime.now() > deadline:
                     raise
-            time.sleep(RETRY_PAUSE_SECONDS)
+            runtime.sleep(RETRY_PAUSE_SECONDS)
 
 
 def _comparison(key: str, revision: int) -> dict[str, Any]:

@@ -2,12 +2,12 @@
 
 import contextlib
 import logging
-import time
 from collections import Counter
 from typing import TypeVar
 
 import numpy as np
 
+from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.drain import set_draining
@@ -74,7 +74,7 @@ class Desk:
                 return await self._session(restore.launch).want(request)
             case api.Recount(occasion):
                 record = rules.find_launch(self._ledger.run(occasion.launch.run), occasion.launch.token)
-                self._services.diary.hear(request, record, self._save_in_flight(occasion), time.monotonic())
+                self._services.diary.hear(request, record, self._save_in_flight(occasion), runtime.now())
                 return Done()
 
     async def _read_manifest(self, request: _OfManifest) -> Message:

@@ -9,9 +9,9 @@ import asyncio
 import contextlib
 import logging
 import threading
-import time
 from collections.abc import Callable, Mapping
 
+from shardline import runtime
 from shardline.catalog import ABSENT, Catalog
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.wire.client import Client
@@ -39,9 +39,9 @@ class Mandate:
 
     async def write(self, key: str, old_revision: int, value: bytes) -> int:
         """Return the new revision. If it cannot be known whether the write happened, the mandate ends."""
-        give_up = time.monotonic() + _CATALOG_SILENCE_SECONDS
+        give_up = runtime.now() + _CATALOG_SILENCE_SECONDS
         expect = {_LEADER: self._revision, key: old_revision}
-        while time.monotonic() < give_up and not self._ended.is_set():
+        while runtime.now() < give_up and not self._ended.is_set():
             with contextlib.suppress(UnavailableError):
                 revision = await in_thread(self.catalog.transact, expect, {key: value})
                 if revision is None:  # perhaps because of an earlier try whose reply was lost
@@ -80,14 +80,14 @@ class Mandate:
             raise UnavailableError("this coordinator no longer leads")
 
     def _defend(self, is_fit: Callable[[], bool]) -> None:
-        confirmed = time.monotonic()
-        while not self._ended.is_set() and time.monotonic() - confirmed < _CATALOG_SILENCE_SECONDS:
+        confirmed = runtime.now()
+        while not self._ended.is_set() and runtime.now() - confirmed < _CATALOG_SILENCE_SECONDS:
             with contextlib.suppress(UnavailableError):
                 self._confirm()
-                confirmed = time.monotonic()
+                confirmed = runtime.now()
                 if self.catalog.get(_CHALLENGE) and is_fit():
                     self.catalog.transact({_LEADER: self._revision}, {_CHALLENGE: None})
-            self._ended.wait(_LOOK_SECONDS)
+            runtime.sleep(_LOOK_SECONDS, unless=self._ended)
 
 
 async def campaign(catalog: Catalog, client: Client, address: str) -> Mandate:

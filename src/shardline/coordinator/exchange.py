@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 
+from shardline import runtime
 from shardline.errors import InvalidInputError
 from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
@@ -75,7 +75,7 @@ class Exchange:
 
     async def ask(self, want: Want) -> Homes:
         if want.runs is None:
-            self._last_word = time.monotonic()
+            self._last_word = runtime.now()
             return Homes(is_ready=False)
         if want.nonce not in self._cohorts:
             if self._forming is None:
@@ -83,7 +83,7 @@ class Exchange:
                 self._background.spawn(self._conduct(self._forming))
             self._forming.wants[want.nonce], self._cohorts[want.nonce] = want, self._forming
             self._ranks.update(want.ranks)
-            self._last_arrival = self._last_word = time.monotonic()
+            self._last_arrival = self._last_word = runtime.now()
             if len(self._ranks) >= self._world_size:
                 self._is_complete.fire()
         cohort = self._cohorts[want.nonce]
@@ -94,7 +94,7 @@ class Exchange:
         return min(self._last_word + self._linger, self._last_arrival + _LINGERS_MAX * self._linger)
 
     async def _conduct(self, cohort: _Cohort) -> None:
-        while len(self._ranks) < self._world_size and (left := self._deadline() - time.monotonic()) > 0:
+        while len(self._ranks) < self._world_size and (left := self._deadline() - runtime.now()) > 0:
             await self._is_complete.until(lambda: len(self._ranks) >= self._world_size, left)
         self._forming = None
         try:

@@ -6,10 +6,10 @@ repair needs no bookkeeping, and the answer cannot disagree with the disks for l
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
+from shardline import runtime
 from shardline.coordinator.census import Census
 from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState
 from shardline.errors import ShardlineError, UnavailableError
@@ -138,7 +138,7 @@ class Fleet:
     def _take_in(self, node: NodeState, inventory: Inventory) -> None:
         if not node.up:
             log.info("%s is up", node.name)
-        node.up, node.last_seen, node.inventory = True, time.monotonic(), inventory
+        node.up, node.last_seen, node.inventory = True, runtime.now(), inventory
         node.holdings = {
             shelf.save: node.holdings[shelf.save] if shelf.holding is None else Holding(shelf.stamp, shelf.holding)
             for shelf in inventory.shelves

@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Sequence
 
 import numpy as np
 
+from shardline import runtime
 from shardline.errors import ShardlineError
 from shardline.format.records import SaveId
 from shardline.wire.client import Client
@@ -26,7 +26,7 @@ class _Poll:
         self.addresses = [address for address, _ in keepers]
         self.stops = np.cumsum([count for _, count in keepers])
         self.willing: set[str] = set()
-        self.last_news = time.monotonic()
+        self.last_news = runtime.now()
         asks = (self._ask(client, save, address) for address in self.addresses if address)
         self.asking = background.spawn(run_all(asks, min(len(keepers), _ASKED_AT_ONCE)))
 
@@ -34,7 +34,7 @@ class _Poll:
         with contextlib.suppress(ShardlineError):
             if (await client.call(address, IsKept(save), Kept)).is_kept:
                 self.willing.add(address)
-                self.last_news = time.monotonic()
+                self.last_news = runtime.now()
         client.hang_up(address)  # agents come and go, and are seldom asked twice
 
 
@@ -53,7 +53,7 @@ class Keepers:
         """Empty for the segments that nobody keeps."""
         if (poll := self._polls.get(save)) is None:
             return [""] * len(segment_numbers)
-        while not poll.asking.done() and (left := poll.last_news + _ANSWER_SECONDS - time.monotonic()) > 0:
+        while not poll.asking.done() and (left := poll.last_news + _ANSWER_SECONDS - runtime.now()) > 0:
             await asyncio.wait([poll.asking], timeout=left)
         hosts = np.searchsorted(poll.stops, segment_numbers, "right").tolist()
         return [poll.addresses[host] if poll.addresses[host] in poll.willing else "" for host in hosts]

@@ -6,7 +6,6 @@ holds a newer note than the catalog therefore proves that the catalog was lost o
 
 import asyncio
 import logging
-import secrets
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from statistics import multimode
@@ -14,6 +13,7 @@ from typing import TypeVar
 
 import msgspec
 
+from shardline import runtime
 from shardline.catalog import ABSENT
 from shardline.coordinator import rules
 from shardline.coordinator.election import Mandate
@@ -84,7 +84,7 @@ class Ledger:
 
     async def begin_term(self) -> None:
         self._term = max((note.version >> _TERM_SHIFT for note in self._notes.values()), default=0) + 1
-        self._fleet.store_id = self._fleet.store_id or secrets.token_hex(8)
+        self._fleet.store_id = self._fleet.store_id or runtime.new_name(8)
         for note in self._notes.values():
             self._fleet.publish(note)
         # The last leader may have died between a commit and its witnesses.

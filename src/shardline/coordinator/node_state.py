@@ -1,9 +1,9 @@
 """What the leader knows of one storage node."""
 
 import asyncio
-import time
 from dataclasses import dataclass, field
 
+from shardline import runtime
 from shardline.format.records import Note, SaveId
 from shardline.storage.holding import Holding
 from shardline.wire.node_api import Inventory
@@ -19,7 +19,7 @@ class NodeState:
     up: bool = False
     why_down: str = ""
     is_draining: bool = False
-    last_seen: float = field(default_factory=time.monotonic)
+    last_seen: float = field(default_factory=runtime.now)
     inventory: Inventory | None = None
     holdings: dict[SaveId, Holding] = field(default_factory=dict)
     note_versions: dict[str, int] = field(default_factory=dict)
@@ -36,7 +36,7 @@ class NodeState:
     @property
     def is_hesitant(self) -> bool:
         """Not down yet, but not worth waiting for either."""
-        return time.monotonic() - self.last_seen > _HESITANT_SECONDS
+        return runtime.now() - self.last_seen > _HESITANT_SECONDS
 
     def looks(self, save: SaveId) -> object:
         """While this stays equal, so does all that can be concluded about the save on this node."""

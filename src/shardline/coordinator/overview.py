@@ -1,9 +1,9 @@
 """What the leader knows, as `shardline status` and as metrics."""
 
-import time
 from collections.abc import Iterator, Mapping
 from typing import get_args
 
+from shardline import runtime
 from shardline.coordinator.node_state import NodeState
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
@@ -26,7 +26,7 @@ class Overview:
         self._address = address
 
     def status(self) -> Status:
-        now = time.monotonic()
+        now = runtime.now()
         nodes = [self._describe(node) for _, node in sorted(self._fleet.nodes.items())]
         saves = [
             SaveInfo(launch.run, each.attempt.step, now - each.began, each.slowest_hosts(now))

@@ -2,11 +2,11 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
+from shardline import runtime
 from shardline.coordinator import desk
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.repair import Repair
@@ -49,7 +49,7 @@ class Reign:
         self._fleet, self._ledger = services.fleet, services.ledger
         self._repair = Repair(client, services.ledger, services.fleet, services.library)
         self._desk = desk.Desk(services, self._repair, settings.address, settings.pin_seconds)
-        self._began = time.monotonic()
+        self._began = runtime.now()
         self._is_loaded = self._is_serving = self._is_lost = False
         self._starting = asyncio.Lock()
         self._ended = asyncio.Event()
@@ -119,7 +119,7 @@ class Reign:
         log.info("Leading, with %d of %d nodes up", len(self._fleet.up()), len(self._fleet.nodes))
 
     async def _recover(self, force: bool) -> operator_api.Recovered:
-        await asyncio.sleep(self._began + 2 * _FIRST_SURVEYS_SECONDS - time.monotonic())  # for all nodes to announce
+        await asyncio.sleep(self._began + 2 * _FIRST_SURVEYS_SECONDS - runtime.now())  # for all nodes to announce
         async with self._starting:
             await self._mandate.confirm()
             if self._is_serving:
@@ -143,4 +143,4 @@ class Reign:
     def _is_fit(self) -> bool:
         """A leader that reaches no node lets a standby try."""
         last_contact = max([self._began, *(node.last_seen for node in list(self._fleet.nodes.values()))])
-        return time.monotonic() - last_contact < _CUT_OFF_SECONDS
+        return runtime.now() - last_contact < _CUT_OFF_SECONDS

@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 import logging
-import time
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
+from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.census import Census
 from shardline.coordinator.drain import Drain
@@ -106,7 +106,7 @@ class Repair:
                         await self._drain.release()
 
     async def _find_jobs(self) -> dict[str, list[Job]]:
-        self._retry_at = {key: when for key, when in self._retry_at.items() if when > time.monotonic()}
+        self._retry_at = {key: when for key, when in self._retry_at.items() if when > runtime.now()}
         jobs: dict[str, list[Job]] = defaultdict(list)
         settled = {}
         for save, checkpoint in reversed(list(self._library.checkpoints())):
@@ -136,9 +136,9 @@ class Repair:
 
     async def _work(self, node: str, jobs: list[Job]) -> None:
         """Do the most urgent jobs, until it is time to look again."""
-        stop = time.monotonic() + _ROUND_SECONDS
+        stop = runtime.now() + _ROUND_SECONDS
         for _, fragment in sorted(jobs, key=lambda job: job.margin):
-            started = time.monotonic()
+            started = runtime.now()
             if started > stop:
                 break
             if fragment.save.serial not in rules.readable(self._ledger.run(fragment.save.run)):
@@ -150,8 +150,8 @@ class Repair:
                 self.rebuilt += 1
             except ShardlineError as error:
                 log.warning("%s could not rebuild a fragment of run %r: %s", node, fragment.save.run, error)
-                self._retry_at[fragment.segment.id, node] = time.monotonic() + _RETRY_SECONDS
-            await asyncio.sleep(pause_after(fragment.segment.size, time.monotonic() - started, self._is_store_busy()))
+                self._retry_at[fragment.segment.id, node] = runtime.now() + _RETRY_SECONDS
+            await asyncio.sleep(pause_after(fragment.segment.size, runtime.now() - started, self._is_store_busy()))
         for state in self._fleet.up():
             if state.address == node:
                 await self._fleet.survey(state)
@@ -161,7 +161,7 @@ class Repair:
 
 
 def _may_return(node: NodeState) -> bool:
-    return time.monotonic() - node.last_seen < _AWAY_SECONDS
+    return runtime.now() - node.last_seen < _AWAY_SECONDS
 
 
 def examine(

@@ -2,12 +2,12 @@
 
 import asyncio
 import logging
-import time
 from collections import deque
 from dataclasses import dataclass
 
 import numpy as np
 
+from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.gathering import Gathering
 from shardline.coordinator.roster import Roster
@@ -62,12 +62,12 @@ class Saves:
     def resume(self, launch: Launch) -> None:
         """Take over a save that an earlier leader opened. Its hosts will tell the rest."""
         if launch.open:
-            gathering = self._gathering(launch.open.attempt, launch, time.monotonic(), launch.open.deadline_seconds)
+            gathering = self._gathering(launch.open.attempt, launch, runtime.now(), launch.open.deadline_seconds)
             gathering.expect_everyone()
 
     def hear(self, tell: Tell, launch: Launch) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
-        now = time.monotonic()
+        now = runtime.now()
         decided = {verdict.attempt for verdict in rules.verdicts(launch)}
         self._layouts.update(tell.layouts)
         for refusal in map(Verdict.abridged, tell.refusals):
@@ -117,7 +117,7 @@ class Saves:
         if reports := gathering.reports():
             await self._commit(gathering, reports)
             return None
-        return gathering.why_hopeless(time.monotonic(), self._roster.departed)
+        return gathering.why_hopeless(runtime.now(), self._roster.departed)
 
     async def _open(self, gathering: Gathering) -> None:
         if not gathering.has_layouts_among(self._layouts.keys()):
@@ -126,11 +126,11 @@ class Saves:
         if self._prepared is None or self._prepared.digest != plan_digest:
             self._layouts = {digest: self._layouts[digest] for digest in digests}
             self._prepared = await in_thread(prepare, plan_digest, dict(self._layouts))
-        token, attempt, seconds = self._launch.token, gathering.attempt, gathering.deadline - time.monotonic()
+        token, attempt, seconds = self._launch.token, gathering.attempt, gathering.deadline - runtime.now()
         serial = await self._ledger.update(self._launch.run, lambda run: rules.open_save(run, token, attempt, seconds))
         for superseded in [each.attempt for each in self.gatherings.values() if each.upload]:
             del self.gatherings[superseded]
-        gathering.open(Upload(attempt, serial, plan_digest), time.monotonic())
+        gathering.open(Upload(attempt, serial, plan_digest), runtime.now())
 
     async def _commit(self, gathering: Gathering, reports: list[Report]) -> None:
         prepared, upload, token = self._prepared, gathering.upload, self._launch.token
@@ -156,7 +156,13 @@ class Saves:
         manifest = await self._services.library.store(save, Manifest(segments, prepared.index, keepers, packed))
         await self._confirm(save, [*segments, *manifest])
         checkpoint = Checkpoint(
-            save.serial, upload.attempt.step, launch.epoch, launch.world_size, sum(sizes), manifest, time.time()
+            save.serial,
+            upload.attempt.step,
+            launch.epoch,
+            launch.world_size,
+            sum(sizes),
+            manifest,
+            runtime.calendar_time(),
         )
         retention = self._roster.retention()
         await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, retention))
@@ -177,7 +183,7 @@ class Saves:
         log.warning("Run %r aborted step %d: %s", self._launch.run, verdict.attempt.step, verdict.reason)
         if gathering := self.gatherings.pop(verdict.attempt, None):
             occasion = Occasion(self._launch, "failed save", verdict.attempt.step, verdict.attempt.number)
-            gathering.chronicle.fail(verdict.reason, self._roster.hosts, time.monotonic())
+            gathering.chronicle.fail(verdict.reason, self._roster.hosts, runtime.now())
             self._services.diary.keep(occasion, gathering.chronicle)
         self._remember(verdict)
 

@@ -2,13 +2,12 @@
 
 import asyncio
 import contextlib
-import secrets
-import time
 from collections.abc import Mapping
 from functools import partial
 
 import msgspec
 
+from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.exchange import Exchange, linger_seconds
 from shardline.coordinator.roster import Roster
@@ -43,7 +42,7 @@ class Session:
         self._exchanges: dict[int, Exchange] = {}
         self._background = Background()
         self._asked_steps: dict[int, int | None] = {}
-        self._agents_heard = self._workers_heard = time.monotonic()
+        self._agents_heard = self._workers_heard = runtime.now()
         self._is_known_to_hosts = False
         self._superseded = ""
         self._absent_ranks, self._absent_until = "", 0.0
@@ -51,14 +50,14 @@ class Session:
         self._changed = Pulse()
         if self._launch:
             self.saves.resume(self._launch)
-        self._view = self._look(secrets.randbits(63), 0)
+        self._view = self._look(runtime.new_id(), 0)
 
     @property
     def _launch(self) -> Launch | None:
         return rules.find_launch(self._ledger.run(self._id.run), self._id.token)
 
     async def tell(self, tell: Tell) -> Told:
-        self._agents_heard = time.monotonic()
+        self._agents_heard = runtime.now()
         if not self._launch and not tell.epoch and tell.members:
             token, first = self._id.token, tell.members[0]
             active = {other.token for other in self._sessions if other.run == self._id.run}
@@ -85,11 +84,11 @@ class Session:
             told.unknown_layouts = self.saves.hear(tell, launch)
         if tell.restores:
             self._asked_steps = tell.restores | self._asked_steps
-            self._workers_heard = time.monotonic()
+            self._workers_heard = runtime.now()
         return told
 
     async def watch(self, watch: Watch) -> Watched:
-        self._agents_heard = time.monotonic()
+        self._agents_heard = runtime.now()
         if watch.workers_are_alive:
             self._workers_heard = self._agents_heard
 
@@ -158,7 +157,7 @@ class Session:
             pin = partial(rules.pin_restore, token=token, number=number, step=self._asked_steps.pop(number))
             await self._ledger.update(self._id.run, pin)
         if launch := self._launch:
-            are_gone = time.monotonic() - self._workers_heard > self._pin_seconds
+            are_gone = runtime.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
             self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
             if spent := [each for each in numbers if are_gone or self._roster.have_finished_restore(each, launch)]:
@@ -166,9 +165,9 @@ class Session:
 
     def _absent(self, launch: Launch) -> str:
         """Listing the ranks takes longer the more there are, and so many more hosts ask. So reuse the answer."""
-        if time.monotonic() >= self._absent_until:
+        if runtime.now() >= self._absent_until:
             self._absent_ranks = self._roster.absent(launch)
-            self._absent_until = time.monotonic() + launch.world_size / _RANKS_LISTED_PER_SECOND
+            self._absent_until = runtime.now() + launch.world_size / _RANKS_LISTED_PER_SECOND
         return self._absent_ranks
 
     def _why_fenced(self) -> str:
@@ -181,7 +180,7 @@ class Session:
         if self.saves.gatherings or (launch and launch.pins):
             return False
         have_all_left = launch is not None and len(self._roster.departed) == launch.world_size
-        return have_all_left or time.monotonic() - self._agents_heard > _IDLE_SECONDS
+        return have_all_left or runtime.now() - self._agents_heard > _IDLE_SECONDS
 
     def _look(self, session: int, version: int) -> View:
         launch, fenced = self._launch or Launch(self._id.token, 0, 0, False), self._why_fenced()

@@ -7,19 +7,15 @@ incoming/, trash/              files not yet durable, and saves on their way out
 
 import contextlib
 import errno
-import fcntl
 import logging
 import os
 import re
-import secrets
-import shutil
-import threading
 from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 
+from shardline import runtime
 from shardline.errors import (
     AuthenticationError,
     DataLossError,
@@ -28,12 +24,11 @@ from shardline.errors import (
     NotFoundError,
     ShardlineError,
 )
-from shardline.files import sync_directory
 from shardline.format.records import RUN_KEY_PREFIX, Note, SaveId
 from shardline.format.seals import seal, unseal
 from shardline.format.segments import Blocks, Segment, check
 from shardline.limits import MIB
-from shardline.node.direct import read_ranges, write_all
+from shardline.node.filesystem import FileSystem, Usage
 from shardline.storage.holding import pack_holding
 from shardline.wire.node_api import Fragment, Shelf
 
@@ -44,44 +39,36 @@ _RESERVED_BYTES = 4 * MIB
 """Kept free of fragments, so that a full disk can still take the notes that free it."""
 
 
-class Usage(NamedTuple):
-    total: int
-    used: int
-    free: int
-
-
 class Disk:
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, files: FileSystem | None = None) -> None:
         self._root = root
+        self._files = files or FileSystem()
         self._make_folders(root)
-        self._owner = os.open(root, os.O_RDONLY)
         try:
-            fcntl.flock(self._owner, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self._files.claim(root)
         except BlockingIOError:
             raise InvalidInputError(f"Another node is using {root}.") from None
-        shutil.rmtree(root / "incoming", ignore_errors=True)
+        self._files.remove_tree(root / "incoming")
         # What a killed node had renamed but not yet synced is about to be listed as held.
-        for folder, _, _ in os.walk(root):
-            sync_directory(Path(folder))
+        for folder in self._files.folders_under(root):
+            self._files.sync_folder(folder)
         self.notes = {note.key: note for note in self._read_notes()}
-        self._notes_lock = threading.Lock()
-        self._folders_lock = threading.Lock()
+        self._notes_lock = runtime.lock()
+        self._folders_lock = runtime.lock()
         self._damaged: set[Fragment] = set()
         self._unsynced: set[Fragment] = set()
         self._changes: dict[SaveId, str] = {}
-        self._boot = secrets.token_hex(4)
+        self._boot = runtime.new_name(4)
 
     @property
     def store_id(self) -> str | None:
         return next((note.store_id for note in list(self.notes.values())), None)
 
     def usage(self) -> Usage:
-        """As with `df`, blocks that are reserved for root count as neither used nor there."""
         try:
-            usage = shutil.disk_usage(self._root)
+            return self._files.usage(self._root)
         except FileNotFoundError:  # removed under us; the next write makes it again
-            usage = shutil.disk_usage(self._root.parent)
-        return Usage(usage.used + usage.free, usage.used, usage.free)
+            return self._files.usage(self._root.parent)
 
     def count_damaged(self) -> int:
         return len(self._damaged)
@@ -89,7 +76,7 @@ class Disk:
     def note_versions(self) -> dict[str, int]:
         """Notes whose files have gone are forgotten, so that the leader sends them again."""
         notes = dict(self.notes)
-        for key in notes.keys() - set(_entries(self._root / "notes")):
+        for key in notes.keys() - set(self._files.entries(self._root / "notes")):
             del notes[key]
             self.notes.pop(key, None)
         return {key: note.version for key, note in notes.items()}
@@ -101,7 +88,7 @@ class Disk:
     def add(self, fragment: Fragment, data: memoryview) -> None:
         """A job's `put`. It replaces nothing, which holds even on a node that has yet to hear of the commit."""
         note = self.notes.get(RUN_KEY_PREFIX + fragment.save.run)
-        if (note and fragment.save.serial in note.committed_serials) or os.path.exists(self._path(fragment)):
+        if (note and fragment.save.serial in note.committed_serials) or self._files.exists(self._path(fragment)):
             raise AuthenticationError("A job cannot replace a fragment, or add one to a committed save.")
         self.put(fragment, data)
 
@@ -126,7 +113,7 @@ class Disk:
 
     def read_records(self, fragment: Fragment, blocks: Blocks, buffer: memoryview) -> list[memoryview]:
         try:
-            parts = read_ranges(self._path(fragment), fragment.segment.record_ranges(blocks), buffer)
+            parts = self._files.read_ranges(self._path(fragment), fragment.segment.record_ranges(blocks), buffer)
         except FileNotFoundError:
             raise NotFoundError("A node does not have the fragment") from None
         except OSError as error:
@@ -159,7 +146,7 @@ class Disk:
                 shelves.append(Shelf(save, "", b""))
                 continue
             with contextlib.suppress(FileNotFoundError):
-                changed = self._folder(save).stat().st_mtime_ns
+                changed = self._files.changed_at(self._folder(save))
                 stamp = f"{save.run}/{save.serial}/{self._changes.get(save, self._boot)}/{changed}"
                 shelves.append(Shelf(save, stamp, None if stamp in known_stamps else pack_holding(self._list(save))))
         return shelves
@@ -188,20 +175,20 @@ class Disk:
         self.empty_trash()
 
     def discard_all(self) -> None:
-        shutil.rmtree(self._root / "saves", ignore_errors=True)
+        self._files.remove_tree(self._root / "saves")
 
     def empty_trash(self) -> None:
-        for name in _entries(self._root / "trash"):
-            shutil.rmtree(self._root / "trash" / name, ignore_errors=True)
+        for name in self._files.entries(self._root / "trash"):
+            self._files.remove_tree(self._root / "trash" / name)
 
     def _saves(self) -> Iterator[SaveId]:
-        for run in _entries(self._root / "saves"):
-            for serial in _entries(self._root / "saves" / run):
+        for run in self._files.entries(self._root / "saves"):
+            for serial in self._files.entries(self._root / "saves" / run):
                 with contextlib.suppress(ValueError):
                     yield SaveId(run, int(serial))
 
     def _fragments(self, save: SaveId) -> Iterator[Fragment]:
-        for name in _entries(self._folder(save)):
+        for name in self._files.entries(self._folder(save)):
             if match := _FILE_NAME.fullmatch(name):
                 size, k, m, index = map(int, match.groups()[1:])
                 yield Fragment(save, Segment(int(match[1], 16), size, k, m), index)
@@ -210,19 +197,19 @@ class Disk:
         folder = str(self._folder(save))  # making a `Path` for each of 20,000 files takes longer than the `stat`
         for fragment in self._fragments(save):
             if fragment not in self._unsynced:
-                is_whole = os.stat(f"{folder}/{_name_of(fragment)}").st_size == fragment.segment.fragment_size
+                is_whole = self._files.size(f"{folder}/{_name_of(fragment)}") == fragment.segment.fragment_size
                 yield fragment.segment.id, fragment.index, is_whole and fragment not in self._damaged
 
     def _discard_dead(self, note: Note) -> None:
         run = note.key.removeprefix(RUN_KEY_PREFIX)
-        for serial in _entries(self._root / "saves" / run):
+        for serial in self._files.entries(self._root / "saves" / run):
             if serial.isdecimal() and note.declares_dead(int(serial)):
                 save = SaveId(run, int(serial))
                 try:
-                    (self._root / "trash").mkdir(exist_ok=True)
-                    self._folder(save).rename(self._root / "trash" / secrets.token_hex(8))
+                    self._files.make_folder(self._root / "trash")
+                    self._files.rename(self._folder(save), self._root / "trash" / runtime.new_name(8))
                 except OSError:  # even a rename can need space
-                    shutil.rmtree(self._folder(save), ignore_errors=True)
+                    self._files.remove_tree(self._folder(save))
                 self._changes.pop(save, None)
                 self._damaged -= {fragment for fragment in set(self._damaged) if fragment.save == save}
 
@@ -233,38 +220,36 @@ class Disk:
             self._mark_changed(fragment.save)
 
     def _mark_changed(self, save: SaveId) -> None:
-        self._changes[save] = secrets.token_hex(4)
+        self._changes[save] = runtime.new_name(4)
 
     def _read_notes(self) -> list[Note]:
         folder = self._root / "notes"
-        bodies = [unseal((folder / name).read_bytes()) for name in _entries(folder)]
+        bodies = [unseal(self._files.read(folder / name)) for name in self._files.entries(folder)]
         notes = [msgspec.msgpack.decode(body, type=Note) for body in bodies if body is not None]
         # Without the store's note, this node counts as emptied until a leader has brought it up to date.
         return notes if len(notes) == len(bodies) else [note for note in notes if note.key.startswith(RUN_KEY_PREFIX)]
 
     def _write_durably(self, path: Path, data: memoryview) -> None:
-        draft = self._root / "incoming" / secrets.token_hex(8)
+        draft = self._root / "incoming" / runtime.new_name(8)
         with self._folders_lock:  # whoever finds a folder there must be able to count on it
             self._make_folders(draft.parent)
             self._make_folders(path.parent)
         try:
-            with draft.open("wb", buffering=0) as file:
-                write_all(file.fileno(), data)
-                os.fsync(file.fileno())
-            draft.rename(path)
+            self._files.write(draft, data, sync=True)
+            self._files.rename(draft, path)
         except OSError:
-            draft.unlink(missing_ok=True)
+            self._files.remove_file(draft)
             raise
-        sync_directory(path.parent)
+        self._files.sync_folder(path.parent)
 
     def _make_folders(self, folder: Path) -> None:
-        if not folder.is_dir():
+        if not self._files.is_folder(folder):
             self._make_folders(folder.parent)
-            folder.mkdir(mode=0o700, exist_ok=True)
+            self._files.make_folder(folder)
             try:
-                sync_directory(folder.parent)
+                self._files.sync_folder(folder.parent)
             except OSError:
-                folder.rmdir()
+                self._files.remove_folder(folder)
                 raise
 
     def _folder(self, save: SaveId) -> Path:
@@ -277,13 +262,6 @@ class Disk:
 def _name_of(fragment: Fragment) -> str:
     segment = fragment.segment
     return f"{segment.id:016x}-{segment.size}-{segment.k}+{segment.m}.{fragment.index}"
-
-
-def _entries(folder: Path) -> list[str]:
-    try:
-        return os.listdir(folder)
-    except (FileNotFoundError, NotADirectoryError):
-        return []
 
 
 @contextlib.contextmanager

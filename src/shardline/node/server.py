@@ -2,17 +2,18 @@
 
 import asyncio
 import logging
-import random
 import socket
 from collections.abc import Iterator
 from pathlib import Path
 
+from shardline import runtime
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode, spans_of
 from shardline.limits import MIB, SEGMENT_BYTES
 from shardline.node.direct import round_up
 from shardline.node.disk import Disk
+from shardline.node.filesystem import FileSystem
 from shardline.node.turnstile import Turnstile
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.reader import SegmentReader
@@ -41,14 +42,16 @@ _SCRUB_PAUSE_SECONDS = 10.0
 
 
 class Node:
-    def __init__(self, name: str, folder: Path, token: str, *, domain: str = "") -> None:
+    def __init__(
+        self, name: str, folder: Path, token: str, *, domain: str = "", files: FileSystem | None = None
+    ) -> None:
         self._name = name
         self._domain = domain or name
         self._token = token
         self._client = Client(token)
         self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
         self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX, _REBUILD_IDLE_SECONDS)
-        self._disk = Disk(folder)
+        self._disk = Disk(folder, files)
         self._buffers = Buffers(_PUTS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX))
         self._inbound = Turnstile(self._buffers)
         self._outbound = Turnstile(Buffers(_GETS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX)))
@@ -133,7 +136,7 @@ class Node:
         while True:
             await asyncio.sleep(_SCRUB_PAUSE_SECONDS)
             fragments = await in_thread(self._disk.all_fragments)
-            random.shuffle(fragments)  # so that a node that often restarts does not always check the same ones
+            runtime.random().shuffle(fragments)  # or a node that often restarts would always check the same ones
             for fragment in fragments:
                 is_busy, requests = requests != self._traffic.data_requests, self._traffic.data_requests
                 if self._disk.is_live(fragment.save):

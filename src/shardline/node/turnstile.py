@@ -7,10 +7,10 @@ finish at the very end, so that nobody could tell a slow node from a busy one. O
 import asyncio
 import contextlib
 import statistics
-import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 
+from shardline import runtime
 from shardline.limits import MIB
 from shardline.storage.buffers import Buffers
 from shardline.wire.connection import Connection
@@ -72,14 +72,14 @@ class Turnstile:
 
 class _Turn:
     def __init__(self, connection: Connection, pass_on: Callable[[], None], durations: deque[float]) -> None:
-        self._began = time.monotonic()
+        self._began = runtime.now()
         self._pass_on = pass_on
         self._durations = durations
         seconds = max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(durations))
         self._expiry = asyncio.get_running_loop().call_later(seconds, self._run_out, connection, seconds)
 
     def end(self) -> float:
-        self._durations.append(seconds := time.monotonic() - self._began)
+        self._durations.append(seconds := runtime.now() - self._began)
         self.release()
         return seconds
 

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import mmap
-import time
 from collections.abc import AsyncIterator
 from typing import cast
+
+from shardline import runtime
 
 _HUGE_PAGE_BYTES = 2 << 20
 IDLE_SECONDS = 15.0
@@ -32,12 +33,12 @@ class Buffers:
             try:
                 yield buffer
             finally:
-                self._free.append((buffer, time.monotonic()))
+                self._free.append((buffer, runtime.now()))
                 if self._trimming is None:
                     self._trim()
 
     def _trim(self) -> None:
-        while self._free and time.monotonic() - self._free[0][1] >= self._idle_seconds:
+        while self._free and runtime.now() - self._free[0][1] >= self._idle_seconds:
             # Dropping it is not enough: the traceback of a request that failed may still refer to it.
             cast(mmap.mmap, self._free.pop(0)[0].obj).madvise(mmap.MADV_DONTNEED)
         self._trimming = (

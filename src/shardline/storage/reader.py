@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import math
 import statistics
-import time
 from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline import runtime
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, Segment, check, decode, salvage
@@ -60,7 +60,7 @@ class SegmentReader:
 
         Raise `UnavailableError` if nodes that are silent now might help, and `DataLossError` if none can.
         """
-        segment, now = placement.segment, time.monotonic()
+        segment, now = placement.segment, runtime.now()
         holders = sorted(placement.holders, key=lambda holder: self._shunned_until.get(holder[1], 0) > now)
         async with self._buffers.borrow() as buffer:
             tally = self._tallies.get(save) or Tally()
@@ -78,7 +78,7 @@ class SegmentReader:
                         return decoded.checksums
                     self._report_damage(fetch)
             finally:
-                self._shunned_until.update(dict.fromkeys(await fetch.close(), time.monotonic() + _SHUN_SECONDS))
+                self._shunned_until.update(dict.fromkeys(await fetch.close(), runtime.now() + _SHUN_SECONDS))
         has_hope = not placement.is_complete or any(isinstance(each, UnavailableError) for each in fetch.errors)
         raise (UnavailableError if has_hope else DataLossError)(
             f"A part of run {save.run!r} cannot be read: it needs {segment.k} intact fragments of {segment.width}, "
@@ -129,7 +129,7 @@ class _Fetch:
 
     async def gather(self, enough: int) -> bool:
         """Get records from `enough` fragments, asking a further one whenever one fails or lags."""
-        started = last_change = time.monotonic()
+        started = last_change = runtime.now()
         spares, patience = 0, None
         while len(self.records) < enough:
             while len(self.records) + len(self._pending) < enough + spares and self._ask_another():
@@ -140,7 +140,7 @@ class _Fetch:
             done, _ = await asyncio.wait(
                 self._pending.values(), timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
-            now = time.monotonic()
+            now = runtime.now()
             if done:
                 last_change = now
                 # Until half have come there is nothing to call slow against, and only silence or a long queue counts.
@@ -165,7 +165,7 @@ class _Fetch:
 
     def _has_stalled(self, index: int) -> bool:
         """After a long queue, patience is long too. A reply that has begun is judged by its fellows, of equal size."""
-        seconds = time.monotonic() - self._last_heard[index]
+        seconds = runtime.now() - self._last_heard[index]
         if index in self._replying and seconds < _TIMES_FELLOWS * statistics.median(self._reply_seconds or [math.inf]):
             return False
         return seconds >= _SILENT_SECONDS
@@ -174,7 +174,7 @@ class _Fetch:
         for index, node in self._untried:
             if index not in self.records and index not in self._pending:
                 self._untried.remove((index, node))
-                self.sources[index], self._last_heard[index] = node, time.monotonic()
+                self.sources[index], self._last_heard[index] = node, runtime.now()
                 self._pending[index] = asyncio.create_task(self._get(index, node))
                 return True
         return False
@@ -184,7 +184,7 @@ class _Fetch:
         room = self._room[index]
 
         def heard(message: Message) -> None:
-            self._last_heard[index] = self._reader.last_heard = time.monotonic()
+            self._last_heard[index] = self._reader.last_heard = runtime.now()
             if isinstance(message, Done):
                 self._replying.add(index)
 
@@ -193,7 +193,7 @@ class _Fetch:
                 await self._client.call(
                     node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard
                 )
-            self._reply_seconds.append(time.monotonic() - self._last_heard[index])
+            self._reply_seconds.append(runtime.now() - self._last_heard[index])
             self.records[index] = room
         except ShardlineError as error:
             self.errors.append(error)

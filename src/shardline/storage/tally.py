@@ -1,13 +1,13 @@
 """Counts how each node served the requests of one save or restore."""
 
 import contextlib
-import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 
+from shardline import runtime
 from shardline.errors import ShardlineError
 from shardline.format.timeline import NODES_MAX, TALLY
 
@@ -16,8 +16,8 @@ from shardline.format.timeline import NODES_MAX, TALLY
 class _Counts:
     """In the order of `TALLY`."""
 
-    first: float = field(default_factory=time.monotonic)
-    last: float = field(default_factory=time.monotonic)
+    first: float = field(default_factory=runtime.now)
+    last: float = field(default_factory=runtime.now)
     bytes: int = 0
     requests: int = 0
     seconds: float = 0
@@ -32,7 +32,7 @@ class Tally:
     @contextlib.contextmanager
     def request(self, node: str, size: int) -> Iterator[None]:
         """One that is cancelled counts for the time that it had taken, or a node that never answers would look fast."""
-        counts, started = self._nodes[node], time.monotonic()
+        counts, started = self._nodes[node], runtime.now()
         try:
             yield
             counts.bytes += size
@@ -40,7 +40,7 @@ class Tally:
             counts.failed += 1
             raise
         finally:
-            counts.last = time.monotonic()
+            counts.last = runtime.now()
             counts.requests += 1
             counts.seconds += counts.last - started
 

@@ -1,14 +1,13 @@
 """Makes segments durable."""
 
 import asyncio
-import secrets
-import time
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline import runtime
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Segment, checksums_in, encode
@@ -60,7 +59,7 @@ class SegmentWriter:
 
     def avoid(self, nodes: Iterable[str]) -> None:
         """For a while, and only where the stripe can do without them."""
-        self._slow_until.update(dict.fromkeys(nodes, time.monotonic() + _SHUN_SECONDS))
+        self._slow_until.update(dict.fromkeys(nodes, runtime.now() + _SHUN_SECONDS))
 
     async def write(self, spans: Ints, number: int) -> Written:
         """Return once the segment would survive the loss of any node. `number` rotates its placement."""
@@ -70,23 +69,23 @@ class SegmentWriter:
                 nodes = self._candidates(number)
                 if len(nodes) >= 2:
                     code = choose_code(self._nodes().total, len(nodes))
-                    segment = Segment(secrets.randbits(63), int(spans[:, 1].sum()), *code)
+                    segment = Segment(runtime.new_id(), int(spans[:, 1].sum()), *code)
                     fragments = carve(buffer, segment.width, segment.fragment_size)
                     await in_thread(encode, segment, spans, fragments)
                     if await self._spread(segment, fragments, nodes):
                         return Written(segment, checksums_in(segment, fragments[0]))
                     continue  # with fewer nodes than before
-                give_up = give_up or time.monotonic() + _OUTAGE_SECONDS
-                if time.monotonic() > give_up:
+                give_up = give_up or runtime.now() + _OUTAGE_SECONDS
+                if runtime.now() > give_up:
                     troubles = "".join(f"; {trouble}" for trouble in list(self._failed.values())[:3])
                     raise UnavailableError(f"Fewer than two storage nodes take writes{troubles}")
                 await asyncio.sleep(4 * _LOOK_SECONDS)
-                if time.monotonic() < give_up:
+                if runtime.now() < give_up:
                     self._failed.clear()
 
     def _candidates(self, number: int) -> list[str]:
         usable = [node for node in self._nodes().up if node not in self._failed]
-        prompt = [node for node in usable if self._slow_until.get(node, 0) < time.monotonic()]
+        prompt = [node for node in usable if self._slow_until.get(node, 0) < runtime.now()]
         # Slow nodes are left out only while that does not narrow the stripe.
         total = self._nodes().total
         nodes = prompt if choose_code(total, len(prompt)) == choose_code(total, len(usable)) else usable
@@ -96,7 +95,7 @@ class SegmentWriter:
 
     async def _spread(self, segment: Segment, fragments: list[memoryview], nodes: list[str]) -> bool:
         """Put each fragment on a node of its own, and say whether more than k of them are durable."""
-        started, missing = time.monotonic(), set(range(segment.width))
+        started, missing = runtime.now(), set(range(segment.width))
         while missing and nodes:
             puts = {
                 asyncio.create_task(self._put(node, Fragment(self._save, segment, index), fragments[index])): node
@@ -115,11 +114,11 @@ class SegmentWriter:
         self, puts: dict[asyncio.Task[int | None], str], segment: Segment, segment_started: float, durable_before: int
     ) -> None:
         """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
-        started, half_at, enough_at, pending = time.monotonic(), None, None, set(puts)
+        started, half_at, enough_at, pending = runtime.now(), None, None, set(puts)
         while pending:
             await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
             pending = {put for put, node in puts.items() if not put.done() and self._is_alive(node)}
-            now = time.monotonic()
+            now = runtime.now()
             durable = durable_before + sum(put.done() and put.result() is not None for put in puts)
             if durable > segment.k:
                 enough_at = enough_at or now
@@ -137,12 +136,12 @@ class SegmentWriter:
 
     def _is_alive(self, node: str) -> bool:
         """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
-        return node in self._nodes().up or time.monotonic() - self._last_queued.get(node, 0) < CONTROL_SECONDS
+        return node in self._nodes().up or runtime.now() - self._last_queued.get(node, 0) < CONTROL_SECONDS
 
     async def _put(self, node: str, fragment: Fragment, data: memoryview) -> int | None:
         def heard(message: Message) -> None:
             if isinstance(message, Queued):
-                self._last_queued[node] = time.monotonic()
+                self._last_queued[node] = runtime.now()
 
         request = PutFragment(fragment)
         try:

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import socket
-import time
 from collections.abc import AsyncIterator, Callable
 from functools import cache
 from typing import Any, TypeVar
 
 import msgspec
 
+from shardline import runtime
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.wire.config import family_of, parse_address, parse_store
@@ -19,6 +19,7 @@ from shardline.wire.messages import Failure, Message, Payload, Proceed, Queued
 from shardline.wire.server import IDLE_SECONDS
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
+from shardline.wire.transport import TRANSPORT
 
 R = TypeVar("R", bound=Message)
 
@@ -80,7 +81,7 @@ class Client:
         if connection.unread or len(idle) >= _IDLE_CONNECTIONS_MAX:
             connection.close()
         else:
-            idle.append((connection, time.monotonic()))
+            idle.append((connection, runtime.now()))
 
     def as_job(self) -> "Client":
         """For agents. They hold only the job token, and their addresses are a job's word."""
@@ -97,7 +98,7 @@ class Client:
     def close_unused(self, seconds: float = IDLE_SECONDS / 2) -> None:
         """A restore leaves a connection to each of hundreds of peers, and a repair to each node."""
         for address, idle in list(self._idle.items()):
-            while idle and time.monotonic() - idle[0][1] > seconds:
+            while idle and runtime.now() - idle[0][1] > seconds:
                 idle.pop(0)[0].close()
             if not idle:
                 del self._idle[address]
@@ -106,12 +107,14 @@ class Client:
         idle = self._idle.get(address)
         while idle:
             connection, since = idle.pop()
-            if time.monotonic() - since < IDLE_SECONDS / 2 and not connection.is_stale():
+            if runtime.now() - since < IDLE_SECONDS / 2 and not connection.is_stale():
                 return connection
             connection.close()
         return None
 
     async def _connect(self, address: str, silence_seconds: float) -> Connection:
+        if transport := TRANSPORT.get():
+            return await transport.connect(address, self._token, silence_seconds)
         host, port = parse_address(address)
         sock = socket.socket(family_of(host))
         with contextlib.ExitStack() as on_failure:
@@ -142,7 +145,7 @@ class Leader:
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
         """`held_seconds` is how long the request asks the leader to hold its answer back."""
-        deadline, silence = time.monotonic() + self._patience, self._silence_seconds + held_seconds
+        deadline, silence = runtime.now() + self._patience, self._silence_seconds + held_seconds
         while True:
             troubles = []
             for address in list(self._addresses):
@@ -153,6 +156,6 @@ class Leader:
                 else:
                     self._addresses.sort(key=address.__ne__)
                     return reply
-            if time.monotonic() >= deadline:
+            if runtime.now() >= deadline:
                 raise UnavailableError(f"The store at {self._store} is unavailable: {'; '.join(troubles)}.")
             await asyncio.sleep(RETRY_SECONDS)

@@ -19,6 +19,7 @@ from shardline.wire.handshake import greet_client
 from shardline.wire.messages import Failure, Message, Queued
 from shardline.wire.tasks import Background, cancel_all
 from shardline.wire.tls import tls_from_environment
+from shardline.wire.transport import TRANSPORT
 
 log = logging.getLogger(__name__)
 
@@ -84,25 +85,30 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
     """`requests` is the union of the messages that `handle` takes. The job token allows only those in `for_jobs`."""
     decoder, tls = msgspec.msgpack.Decoder(requests), tls_from_environment()
 
+    async def attend(connection: Connection) -> None:
+        most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else JOB_REQUEST_BYTES_MAX
+        while True:
+            connection.silence_seconds = IDLE_SECONDS
+            request = await connection.receive(decoder, most_bytes)
+            connection.silence_seconds = TRANSFER_SECONDS
+            try:
+                if not connection.is_operator and not isinstance(request, for_jobs):
+                    raise AuthenticationError("This takes the operator's token, and SHARDLINE_TOKEN holds a job's.")
+                reply = await handle(request, connection)
+            except ShardlineError as error:
+                reply = Failure.of(error)
+            if reply is not None:
+                await connection.discard_payload()
+                await connection.send(reply)
+
     async def serve_one(sock: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
             await greet_client(connection, token, tls)
             admit()
-            most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else JOB_REQUEST_BYTES_MAX
-            while True:
-                connection.silence_seconds = IDLE_SECONDS
-                request = await connection.receive(decoder, most_bytes)
-                connection.silence_seconds = TRANSFER_SECONDS
-                try:
-                    if not connection.is_operator and not isinstance(request, for_jobs):
-                        raise AuthenticationError("This takes the operator's token, and SHARDLINE_TOKEN holds a job's.")
-                    reply = await handle(request, connection)
-                except ShardlineError as error:
-                    reply = Failure.of(error)
-                if reply is not None:
-                    await connection.discard_payload()
-                    await connection.send(reply)
+            await attend(connection)
 
+    if transport := TRANSPORT.get():
+        await transport.accept(listener, token, attend)
     await accept_forever(listener, serve_one)
 
 

@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-import secrets
 from collections.abc import AsyncIterator, Coroutine
 from typing import Any, TypeVar
 
+from shardline import runtime
 from shardline.errors import ShardlineError
 from shardline.format.records import check_run_name
 from shardline.wire.client import Leader
@@ -22,8 +22,8 @@ class Solo:
     """Put what is true in `news`, and keep calling `exchange`."""
 
     def __init__(self, leader: Leader, run: str, read_only: bool) -> None:
-        self._member = Member(secrets.randbits(63), 0, 1, read_only, keep_last=_KEEP_ALL)
-        self.news = Tell(LaunchId(check_run_name(run), secrets.token_hex(8)), 0, [self._member])
+        self._member = Member(runtime.new_id(), 0, 1, read_only, keep_last=_KEEP_ALL)
+        self.news = Tell(LaunchId(check_run_name(run), runtime.new_name(8)), 0, [self._member])
         self.unknown_layouts: list[bytes] = []
         self._leader = leader
         self._view: View | None = None

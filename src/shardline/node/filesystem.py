@@ -1,0 +1,95 @@
+"""Every call that a node makes to its file system. Each blocks, and raises OSError as the system call does.
+
+`Disk` uses nothing else, so that the simulator (tests/simulation) can give it a disk that hangs, fills up, or forgets
+what was not synced. A new method needs its twin there, and a test in tests/contract.
+"""
+
+import fcntl
+import os
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from shardline.files import sync_directory
+from shardline.node.direct import read_ranges, write_all
+
+
+class Usage(NamedTuple):
+    total: int
+    used: int
+    free: int
+
+
+class FileSystem:
+    def claim(self, folder: Path) -> None:
+        """Lock the folder until this process ends. Raise BlockingIOError if it is locked already."""
+        descriptor = os.open(folder, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError:
+            os.close(descriptor)
+            raise
+
+    def usage(self, folder: Path) -> Usage:
+        """As with `df`, blocks that are reserved for root count as neither used nor there."""
+        usage = shutil.disk_usage(folder)
+        return Usage(usage.used + usage.free, usage.used, usage.free)
+
+    def exists(self, path: Path) -> bool:
+        return os.path.exists(path)
+
+    def is_folder(self, path: Path) -> bool:
+        return path.is_dir()
+
+    def entries(self, folder: Path) -> list[str]:
+        """The names in the folder, in no particular order. A folder that is not there has none."""
+        try:
+            return os.listdir(folder)
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+
+    def folders_under(self, root: Path) -> list[Path]:
+        """At any depth, with `root` itself."""
+        return [Path(folder) for folder, _, _ in os.walk(root)]
+
+    def size(self, path: Path | str) -> int:
+        return os.stat(path).st_size
+
+    def changed_at(self, folder: Path) -> int:
+        """A number that changes when a name in the folder comes or goes."""
+        return folder.stat().st_mtime_ns
+
+    def read(self, path: Path) -> bytes:
+        return path.read_bytes()
+
+    def read_ranges(self, path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview]:
+        return read_ranges(path, ranges, buffer)
+
+    def write(self, path: Path, data: memoryview, sync: bool) -> None:
+        """Syncing makes the contents survive a power cut. The name does only after `sync_folder`."""
+        with path.open("wb", buffering=0) as file:
+            write_all(file.fileno(), data)
+            if sync:
+                os.fsync(file.fileno())
+
+    def sync_folder(self, folder: Path) -> None:
+        sync_directory(folder)
+
+    def make_folder(self, folder: Path) -> None:
+        """Its parent must exist. It may exist itself."""
+        folder.mkdir(mode=0o700, exist_ok=True)
+
+    def rename(self, old: Path, new: Path) -> None:
+        old.rename(new)
+
+    def remove_file(self, path: Path) -> None:
+        path.unlink(missing_ok=True)
+
+    def remove_folder(self, folder: Path) -> None:
+        """It must be empty."""
+        folder.rmdir()
+
+    def remove_tree(self, folder: Path) -> None:
+        """Remove as much as can be removed, and raise nothing."""
+        shutil.rmtree(folder, ignore_errors=True)
