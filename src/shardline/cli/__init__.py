@@ -1,9 +1,13 @@
 """The `shardline` command. Each verb is the function of that name in the file of that name."""
 
+import functools
 import importlib
 import keyword
 import os
+import re
 import sys
+from collections.abc import Callable
+from pathlib import Path
 
 import typer
 
@@ -51,7 +55,7 @@ def main() -> None:
     # A host starts its agent while a job waits, so load only the verb that is asked for.
     for verb in [verb for verb in _VERBS if verb in sys.argv[1:2]] or _VERBS:
         name = verb.replace("-", "_") + "_" * keyword.iskeyword(verb)
-        app.command(verb, epilog=exits)(getattr(importlib.import_module(f"shardline.cli.{name}"), name))
+        app.command(verb, epilog=exits)(_refusing_urls(getattr(importlib.import_module(f"shardline.cli.{name}"), name)))
     try:
         app(prog_name="shardline")
     except (ShardlineError, OSError) as error:
@@ -64,3 +68,19 @@ def main() -> None:
         if error.name != "torch":
             raise
         sys.exit("shardline: This needs PyTorch. Install it with `pip install 'shardline[torch]'`.")
+
+
+def _refusing_urls(verb: Callable[..., None]) -> Callable[..., None]:
+    """`Path` reads s3://bucket/x as a local folder named `s3:`, and the verb would report success for writing there."""
+
+    @functools.wraps(verb)
+    def checked(**arguments: object) -> None:
+        for value in arguments.values():
+            if isinstance(value, Path) and (url := re.fullmatch(r"([A-Za-z][\w+.:-]*):(?:/(.*))?", str(value))):
+                raise errors.InvalidInputError(
+                    f"{url[1]}://{url[2] or ''} is a URL, and this command takes only a path on this machine. "
+                    "Use a local or mounted folder, and copy it with another tool."
+                )
+        verb(**arguments)
+
+    return checked

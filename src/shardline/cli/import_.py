@@ -16,7 +16,7 @@ from shardline.wire.operator import converse
 
 
 def import_(
-    source: Annotated[Path, typer.Argument(exists=True, help="A DCP folder, or safetensors: file, index or folder.")],
+    source: Annotated[Path, typer.Argument(help="A DCP folder, or safetensors: file, index or folder.")],
     run: Run,
     store: Store,
     step: Annotated[int, typer.Option(help="The step to commit it as.", **STEP_BOUNDS)] = 0,
@@ -37,6 +37,8 @@ def import_(
 
 
 def _read(source: Path, trust_pickle: bool) -> list[Incoming]:
+    if not source.exists():
+        raise InvalidInputError(f"{source} does not exist.")
     if not (source / ".metadata").is_file():
         if files := safetensors.find_files(source):
             return safetensors.read_files(files)
