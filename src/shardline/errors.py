@@ -53,5 +53,9 @@ class DiskError(ShardlineError):
     """A storage node could not write or read its disk."""
 
 
+class InternalError(ShardlineError):
+    """An agent or a server met an exception that it did not expect. Its log has the traceback."""
+
+
 class CatalogLostError(ShardlineError):
     """The catalog knows less than the storage nodes, and must be recovered before it is believed."""

@@ -9,7 +9,7 @@ from shardline.agent.link import Link
 from shardline.agent.packing import Packing
 from shardline.agent.services import Services
 from shardline.agent.upload import PendingSave, Staging, Uploader
-from shardline.errors import ShardlineError
+from shardline.errors import InternalError, ShardlineError
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.timeline import NAME_LENGTH_MAX, Account
 from shardline.limits import RETRY_SECONDS
@@ -28,7 +28,7 @@ from shardline.wire.coordinator_api import (
     Watch,
     Watched,
 )
-from shardline.wire.messages import Failure
+from shardline.wire.messages import Failure, as_shardline_error
 from shardline.wire.tasks import Background, Pulse, cancel_all, wait_for_event
 
 log = logging.getLogger(__name__)
@@ -129,8 +129,8 @@ class HostLaunch:
             self._is_telling = True
             try:
                 await self._tell_once()
-            except ShardlineError as error:
-                self.trouble = error
+            except Exception as error:
+                self._note_trouble(error)
                 self.tell(urgently=False)
             self._is_telling = False
             self.changed.fire()
@@ -139,9 +139,9 @@ class HostLaunch:
         if len(self._refusals) > _REFUSALS_KEPT:
             self._refusals_told = max(0, self._refusals_told - len(self._refusals) + _REFUSALS_KEPT // 2)
             del self._refusals[: -_REFUSALS_KEPT // 2]
-        for save in self._saves.values():
-            if save.packing is None and self._has_everyone(save):
-                self._packing = save.pack(self._packing)
+        for save in list(self._saves.values()):
+            if save.packing is None and not save.is_refused and self._has_everyone(save):
+                self._pack(save)
         self._act()
         tell, refusals = self._describe(), len(self._refusals)
         self._asks_who_is_absent = False
@@ -155,6 +155,20 @@ class HostLaunch:
             self.workers[nonce].refusal = failure
         if told.unknown_layouts or self._refusals_told < refusals:
             self.tell(urgently=True)
+
+    def _pack(self, save: PendingSave) -> None:
+        try:
+            self._packing = save.pack(self._packing)
+        except Exception as error:
+            self._fail(save, f"The state of {name_ranks(save.stagings)} was not packed. {_explain(error)}")
+
+    def _note_trouble(self, error: Exception) -> None:
+        """An outage passes, so saves wait for it. An unexpected exception would only come again until the deadline."""
+        self.trouble = trouble = _explain(error)
+        if isinstance(trouble, InternalError):
+            for save in list(self._saves.values()):
+                if not save.may_have_reported:
+                    self._fail(save, f"Step {save.attempt.step} was given up. {trouble}")
 
     def _describe(self) -> Tell:
         members = [worker.member for worker in self.workers.values() if not worker.refusal]
@@ -185,16 +199,15 @@ class HostLaunch:
             watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive)
             try:
                 view = (await self._services.leader.call(watch, Watched, held_seconds=hold)).view
-            except ShardlineError as error:
-                self.trouble = error
-                await asyncio.sleep(RETRY_SECONDS)
-            else:
                 self.view, self.trouble = view or old, None
                 if view:
                     self._pass_on_missed_attempts(old, view)
                 self._act()
                 if self._must_tell_again():
                     self.tell(urgently=True)
+            except Exception as error:
+                self._note_trouble(error)
+                await asyncio.sleep(RETRY_SECONDS)
             self.changed.fire()
 
     def _must_tell_again(self) -> bool:
@@ -230,8 +243,8 @@ class HostLaunch:
         async def run(stagings: list[Staging]) -> None:
             try:
                 save.report = await self._uploader.upload(upload, packing, stagings, save.stopwatch)
-            except ShardlineError as error:
-                self._fail(save, f"The upload of {name_ranks(save.stagings)} failed. {error}")
+            except Exception as error:
+                self._fail(save, f"The upload of {name_ranks(save.stagings)} failed. {_explain(error)}")
             else:
                 save.may_have_reported = True
                 self.tell(urgently=True)
@@ -248,7 +261,7 @@ class HostLaunch:
                 self._fail(save, f"Step {save.attempt.step} passed its deadline. {self.trouble}")
 
     def _fail(self, save: PendingSave, reason: str) -> None:
-        verdict = Verdict(save.attempt, "failed", reason)
+        verdict, save.is_refused = Verdict(save.attempt, "failed", reason), True
         self.refuse(verdict)
         if not save.may_have_reported:  # otherwise only the coordinator can know
             self._conclude(save, verdict)
@@ -278,3 +291,7 @@ class HostLaunch:
         last_hope = max([self._last_worker_left, *(save.deadline for save in self._saves.values())])
         is_settled = not self._saves and not self._has_news.is_set() and not self._is_telling
         return is_settled or runtime.now() > last_hope + _ABANDON_SECONDS
+
+
+def _explain(error: Exception) -> ShardlineError:
+    return as_shardline_error(error, "agent")

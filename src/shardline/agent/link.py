@@ -22,7 +22,7 @@ class Link:
         self._channel = Channel(sock, _DECODER)
         self._fd = sock.fileno()
         self._loop = asyncio.get_running_loop()
-        self._is_open = True
+        self.is_open = True
 
     async def messages(self) -> AsyncIterator[tuple[FromWorker, SharedMemory | None]]:
         """Yield until the worker has gone, and all that it sent before is read."""
@@ -38,14 +38,14 @@ class Link:
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> None:
         """A worker that has gone is noticed by `messages`, so there is nothing to raise here."""
-        if self._is_open:
+        if self.is_open:
             with contextlib.suppress(OSError):
                 self._channel.send(message, memory)
                 if self._channel.outbox:
                     self._loop.add_writer(self._fd, self._flush)
 
     def close(self) -> None:
-        self._is_open = False
+        self.is_open = False
         self._loop.remove_reader(self._fd)
         self._loop.remove_writer(self._fd)
 

@@ -11,7 +11,7 @@ from shardline.agent.link import Call
 from shardline.agent.services import Services
 from shardline.agent.source import Source, asking_others_to_wait, look_up
 from shardline.agent.stopwatch import Stopwatch
-from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.errors import DataLossError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SEGMENT_BYTES
@@ -22,7 +22,7 @@ from shardline.storage.reader import EXTENTS_AT_ONCE
 from shardline.wire.agent_api import Fill, Filled, Placed, Plan
 from shardline.wire.coordinator_api import RestoreId
 from shardline.wire.local import SharedMemory
-from shardline.wire.messages import Failure
+from shardline.wire.messages import Failure, as_shardline_error
 from shardline.wire.tasks import Pulse, run_all
 
 T = TypeVar("T")
@@ -93,8 +93,8 @@ class Delivery:
             if not all(reader.is_finished for reader in self._readers):  # or they have given up
                 self._stopwatch.finish()
             ending: Filled | Failure = Filled()
-        except ShardlineError as error:
-            ending = Failure.of(error)
+        except Exception as error:
+            ending = Failure.of(as_shardline_error(error, "agent"))
         for reader in self._readers:
             if not reader.is_finished:
                 reader.call.answer(ending)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import socket
 from collections.abc import Iterator
@@ -13,13 +14,13 @@ from shardline.agent.link import Call, Link
 from shardline.agent.restore import Reader
 from shardline.agent.services import Services
 from shardline.agent.upload import Staging
-from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
-from shardline.format.records import SaveId
+from shardline.errors import AuthenticationError, UnavailableError
+from shardline.format.records import SaveId, Verdict
 from shardline.wire import agent_api as api
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import LaunchId, RestoreId
 from shardline.wire.local import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
-from shardline.wire.messages import Done, Failure, Message
+from shardline.wire.messages import Done, Failure, Message, as_shardline_error
 from shardline.wire.metrics import Metric
 from shardline.wire.peer_api import GetBlocks, IsKept, Kept
 from shardline.wire.server import accept_forever, admit, serve
@@ -128,10 +129,13 @@ class Conversation:
     def hear(self, message: api.FromWorker, memory: SharedMemory | None) -> None:
         launch, worker = self._launch, self._worker
         match message:
-            case api.Staged() if memory:
-                if self._arena is None or self._arena.inode != memory.inode:  # a new mapping faults every page again
-                    self._arena = Arena.of(memory)
-                launch.stage(worker, Staging(worker.link, message, self._arena))
+            case api.Staged():
+                try:
+                    arena = self._map(memory)
+                except Exception as error:
+                    self._background.spawn(self._turn_down(message, error))
+                else:
+                    launch.stage(worker, Staging(worker.link, message, arena))
             case api.Refused(verdict):
                 launch.refuse(verdict)
             case api.Copied(number) if self._reader and self._reader.call.number == number:
@@ -168,8 +172,31 @@ class Conversation:
                 case api.LetGo():
                     self._services.keeper.forget_orphans()
                     call.answer(Done())
-        except ShardlineError as error:
-            call.answer(Failure.of(error))
+        except Exception as error:
+            call.answer(Failure.of(as_shardline_error(error, "agent")))
+
+    def _map(self, memory: SharedMemory | None) -> Arena:
+        if memory is None:  # the kernel drops a descriptor for which the receiver has no room
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+        if self._arena is None or self._arena.inode != memory.inode:  # a new mapping faults every page again
+            self._arena = Arena.of(memory)
+        return self._arena
+
+    async def _turn_down(self, staged: api.Staged, error: Exception) -> None:
+        """Fail a save whose arena this agent cannot read."""
+        launch, link = self._launch, self._worker.link
+        reason = f"The copy of rank {self._worker.member.rank} cannot be read. {as_shardline_error(error, 'agent')}"
+        verdict = Verdict(staged.attempt, "failed", reason)
+        launch.refuse(verdict)
+
+        def decided() -> Verdict | None:
+            view = launch.view
+            known = (each for each in view.verdicts if each.attempt == staged.attempt) if view else iter(())
+            return next(known, verdict if view and view.fenced else None)
+
+        if staged.repeated:  # an earlier agent may have reported it, so only the coordinator can know
+            await launch.changed.until(lambda: decided() or not link.is_open, None)
+        link.send(api.Decided(decided() or verdict))
 
     def _stop_answering(self) -> None:
         if self._answering:

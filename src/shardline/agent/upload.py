@@ -40,6 +40,7 @@ class PendingSave:
         self.stopwatch = Stopwatch()
         self.may_have_reported = False
         """Until then the save cannot commit, so this host may fail it without asking anyone."""
+        self.is_refused = False
 
     @property
     def deadline(self) -> float:

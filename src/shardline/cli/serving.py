@@ -16,6 +16,7 @@ from typing import Annotated, Any
 
 import typer
 
+from shardline.native.library import isal
 from shardline.wire.config import parse_address
 from shardline.wire.metrics import Metric, serve_metrics
 from shardline.wire.server import listen
@@ -72,6 +73,7 @@ def run_server(
     sys.setswitchinterval(0.001)  # the event loop needs the GIL back after every system call
 
     async def run() -> None:
+        isal()  # a server that lacks it must fail now, and not at its first save
         asyncio.get_running_loop().call_later(_COLLECTION_SECONDS, _collect_garbage)
         _serving = asyncio.create_task(serve_metrics(metrics_listener, describe)) if metrics_listener else None
         await main()

@@ -1,5 +1,6 @@
 """Answers the requests that need a leader which is serving."""
 
+import asyncio
 import contextlib
 import logging
 from collections import Counter
@@ -21,7 +22,7 @@ from shardline.format.records import Attempt, check_run_name
 from shardline.format.timeline import pack_timeline
 from shardline.wire import coordinator_api as api
 from shardline.wire import operator_api
-from shardline.wire.messages import Done, Message
+from shardline.wire.messages import Done, Failure, Message, as_shardline_error
 
 T = TypeVar("T")
 
@@ -37,6 +38,9 @@ _OfOperator = (
 JobRequest = _OfLaunch | _OfManifest | _Listing
 Request = JobRequest | _OfOperator
 
+_CRASHED_SECONDS = 3.0
+"""How long the hosts of a launch are told why its session has crashed, before a new session takes its place."""
+
 
 class Desk:
     def __init__(self, services: Services, repair: Repair, address: str, pin_seconds: float) -> None:
@@ -44,6 +48,7 @@ class Desk:
         self._ledger, self._fleet, self._library = services.ledger, services.fleet, services.library
         self._pin_seconds = pin_seconds
         self._sessions: dict[api.LaunchId, Session] = {}
+        self._crashes: dict[api.LaunchId, Failure] = {}
         self.overview = Overview(services, repair, self._sessions, address)
 
     def resume_launches(self) -> None:
@@ -136,6 +141,8 @@ class Desk:
         return gathering.chronicle if gathering else None
 
     def _session(self, launch: api.LaunchId) -> Session:
+        if crash := self._crashes.get(launch):
+            raise crash.error()
         if launch not in self._sessions:
             check_run_name(launch.run)
             self._sessions[launch] = session = Session(launch, self._sessions, self._services, self._pin_seconds)
@@ -146,8 +153,16 @@ class Desk:
         try:
             with contextlib.suppress(UnavailableError):  # the mandate has ended, and the reign is about to
                 await session.run()
+        except Exception as error:
+            self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
         finally:
             del self._sessions[launch]
+        if launch in self._crashes:
+            await asyncio.sleep(_CRASHED_SECONDS)
+            del self._crashes[launch]
+            record = rules.find_launch(self._ledger.run(launch.run), launch.token)
+            if record and (record.open or record.pins):  # these must end in time even if no host ever asks again
+                self._session(launch)
 
 
 def _pick(parts: list[T], numbers: list[int]) -> list[T]:

@@ -56,6 +56,9 @@ class Mandate:
         self._ended.set()
         raise UnavailableError("this coordinator no longer leads")
 
+    def end(self) -> None:
+        self._ended.set()
+
     async def confirm(self) -> None:
         """Raise unless what this leader knows is still the newest."""
         await in_thread(self._confirm)

@@ -148,6 +148,14 @@ class Ledger:
         return Note(self._fleet.store_id, key, version, body, run.next_serial, live, committed)
 
     async def _record(self, note: Note, is_commit: bool) -> None:
+        try:
+            await self._write_and_witness(note, is_commit)
+        except Exception:
+            # The catalog may have a change that this leader has not shown. Going on, it could abort a committed save.
+            self._mandate.end()
+            raise
+
+    async def _write_and_witness(self, note: Note, is_commit: bool) -> None:
         await self._write(note)
         self._fleet.publish(note)
         # A commit waits for its witnesses however long that takes. Restores must work with fewer nodes.

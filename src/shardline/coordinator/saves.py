@@ -12,7 +12,7 @@ from shardline.coordinator import rules
 from shardline.coordinator.gathering import Gathering
 from shardline.coordinator.roster import Roster
 from shardline.coordinator.services import Services
-from shardline.errors import DataLossError, InvalidInputError, ShardlineError, UnavailableError
+from shardline.errors import DataLossError, InvalidInputError, UnavailableError
 from shardline.format.manifest import Index, Manifest, build_index
 from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdict
 from shardline.format.segments import Segment
@@ -21,6 +21,7 @@ from shardline.format.timeline import pack_timeline
 from shardline.plan.boxes import Tensor
 from shardline.plan.save import Share, Twins, compare_copies, plan_save
 from shardline.wire.coordinator_api import GetShare, HostShare, LaunchId, Occasion, Report, Tell, Upload
+from shardline.wire.messages import as_shardline_error
 from shardline.wire.tasks import in_thread
 
 log = logging.getLogger(__name__)
@@ -106,8 +107,8 @@ class Saves:
             if gathering.attempt in self.gatherings:
                 try:
                     verdict = gathering.refusal or await self._advance(gathering)
-                except ShardlineError as error:
-                    verdict = Verdict(gathering.attempt, "failed", str(error))
+                except Exception as error:
+                    verdict = Verdict(gathering.attempt, "failed", str(as_shardline_error(error, "coordinator")))
                 if verdict:
                     await self._abort(verdict.abridged())
 

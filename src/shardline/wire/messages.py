@@ -1,11 +1,15 @@
 """What all messages have in common, and how errors cross the wire."""
 
+import logging
+import socket
 from typing import Self
 
 import msgspec
 
 from shardline import errors
-from shardline.errors import ShardlineError
+from shardline.errors import InternalError, ShardlineError
+
+log = logging.getLogger(__name__)
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):
@@ -40,3 +44,12 @@ class Failure(Message):
         kind = getattr(errors, self.kind, None)
         is_ours = isinstance(kind, type) and issubclass(kind, ShardlineError)
         return kind(self.text) if kind and is_ours else ShardlineError(self.text)
+
+
+def as_shardline_error(error: Exception, role: str) -> ShardlineError:
+    """Return an error that can be sent to whoever waits, so that they do not wait for work that has crashed."""
+    if isinstance(error, ShardlineError):
+        return error
+    log.error("An unexpected error", exc_info=error)
+    cause = f"{type(error).__name__}: {error}"[:500].rstrip(".: ")
+    return InternalError(f"The {role} on {socket.gethostname()} met {cause}. Its log has the traceback.")

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import resource
 import socket
+import ssl
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any, NoReturn
@@ -16,7 +17,7 @@ from shardline.limits import JOB_REQUEST_BYTES_MAX, MESSAGE_BYTES_MAX, QUEUED_SE
 from shardline.wire.config import family_of, parse_address
 from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_client
-from shardline.wire.messages import Failure, Message, Queued
+from shardline.wire.messages import Failure, Message, Queued, as_shardline_error
 from shardline.wire.tasks import Background, cancel_all
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.transport import TRANSPORT
@@ -27,6 +28,7 @@ Handler = Callable[[Any, Connection], Awaitable[Message | None]]
 """Returns the reply, or None if it has sent one itself, with a payload."""
 
 IDLE_SECONDS = 120.0
+_CONNECTION_ERRORS = ConnectionError, TimeoutError, ssl.SSLError
 _ACCEPTS_PER_TURN = 64
 _STRANGER_SECONDS = TRANSFER_SECONDS
 _STRANGERS_MAX = 8192
@@ -95,8 +97,10 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
                 if not connection.is_operator and not isinstance(request, for_jobs):
                     raise AuthenticationError("This takes the operator's token, and SHARDLINE_TOKEN holds a job's.")
                 reply = await handle(request, connection)
-            except ShardlineError as error:
-                reply = Failure.of(error)
+            except Exception as error:
+                if isinstance(error, _CONNECTION_ERRORS) and not isinstance(error, ShardlineError):
+                    raise
+                reply = Failure.of(as_shardline_error(error, "server"))
             if reply is not None:
                 await connection.discard_payload()
                 await connection.send(reply)

@@ -108,6 +108,10 @@ class Background:
         task.add_done_callback(self._reap)
         return task
 
+    @property
+    def is_idle(self) -> bool:
+        return all(task.done() for task in self._tasks)
+
     async def close(self) -> None:
         await cancel_all(self._tasks)
 
