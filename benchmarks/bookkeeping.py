@@ -1,9 +1,10 @@
 """What it costs the leader to know where the fragments of a checkpoint of full size are.
 
-    python benchmarks/bookkeeping.py --terabytes 5 --nodes 64
+    python benchmarks/bookkeeping.py --terabytes 5 --nodes 64 --disks 1
 
 No disks and no network: the leader's own code, on made-up listings. Prints a line of JSON, in seconds. A `pause` is the
-longest that its event loop stood still; after one of a second, a standby would take over.
+longest that its event loop stood still; after one of a second, a standby would take over. `--disks` nodes share a
+failure domain, and `--crowded` places the fragments without regard to that, as releases before domains did.
 """
 
 import asyncio
@@ -34,15 +35,19 @@ HOSTS = 384
 """Each wants a quarter of the weights, and its share of the rest."""
 
 
-def fleet_holding(segments: list[Segment], nodes: int) -> Fleet:
+def fleet_holding(segments: list[Segment], nodes: int, disks: int, is_crowded: bool) -> Fleet:
     listings: list[list[tuple[int, int, bool]]] = [[] for _ in range(nodes)]
     for segment in segments:
-        for index, listing in enumerate(random.sample(listings, segment.width)):
-            listing.append((segment.id, index, True))
+        spread = [
+            disks * domain + random.randrange(disks) for domain in random.sample(range(nodes // disks), segment.width)
+        ]
+        for index, number in enumerate(random.sample(range(nodes), segment.width) if is_crowded else spread):
+            listings[number].append((segment.id, index, True))
     fleet = Fleet(Client(""), Background())
     for number, listing in enumerate(listings):
         holdings = {SAVE: Holding("", pack_holding(listing))}
-        fleet.nodes[str(number)] = NodeState(str(number), f"10.0.0.{number}:7100", up=True, holdings=holdings)
+        name, address, domain = str(number), f"10.0.0.{number}:7100", f"server{number // disks}"
+        fleet.nodes[name] = NodeState(name, address, up=True, holdings=holdings, domain=domain)
     return fleet
 
 
@@ -56,9 +61,9 @@ async def timed(name: str, work: Awaitable[object]) -> dict[str, float]:
     return {name: time.monotonic() - started, f"{name}_pause": pause}
 
 
-async def measure(size: float, nodes: int) -> dict[str, float]:
+async def measure(size: float, nodes: int, disks: int, is_crowded: bool) -> dict[str, float]:
     segments = [Segment(random.getrandbits(63), SEGMENT_BYTES, 8, 2) for _ in range(int(size / SEGMENT_BYTES))]
-    fleet = fleet_holding(segments, nodes)
+    fleet = fleet_holding(segments, nodes, disks, is_crowded)
     up = fleet.up()
 
     weights, optimizer = segments[: len(segments) * 16 // 100], segments[len(segments) * 16 // 100 :]
@@ -75,10 +80,11 @@ async def measure(size: float, nodes: int) -> dict[str, float]:
     )
 
 
-def main(terabytes: float = 5, nodes: int = 64) -> None:
+def main(terabytes: float = 5, nodes: int = 64, disks: int = 1, crowded: bool = False) -> None:
     gc.set_threshold(1_000_000)  # both as in a server
     sys.setswitchinterval(0.001)
-    print(json.dumps({name: round(value, 3) for name, value in asyncio.run(measure(terabytes * 1e12, nodes)).items()}))
+    figures = asyncio.run(measure(terabytes * 1e12, nodes, disks, crowded))
+    print(json.dumps({name: round(value, 3) for name, value in figures.items()}))
 
 
 if __name__ == "__main__":

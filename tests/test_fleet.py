@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import shutil
+from collections import Counter
 from collections.abc import AsyncIterator
+from itertools import combinations, product
 from pathlib import Path
 
 from harness import PATIENCE
@@ -17,7 +19,6 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.node.server import Node
 from shardline.storage.holding import Holding, pack_holding
-from shardline.storage.placement import distinct_holders
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet
@@ -79,27 +80,50 @@ def test_what_a_node_has_lost_is_neither_confirmed_nor_located(tmp_path: Path) -
 
 
 SEGMENTS = [Segment(each, 1, k, 2) for each, k in [((1 << 63) - 1, 1), (7, 2), (0, 8), (1 << 40, 1)]]
+DOMAINS = "abcdef"
 fragments = st.dictionaries(
     st.tuples(st.sampled_from([*(each.id for each in SEGMENTS), 8]), st.sampled_from([0, 1, 2, 9])), st.booleans()
 )
 
 
-@given(st.lists(st.tuples(st.booleans(), fragments), max_size=6))
-def test_a_census_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[int, int], bool]]]) -> None:
-    nodes = [NodeState(str(number), str(number), up) for number, (up, _) in enumerate(listings)]
+def tolerated_by_trying(held: list[tuple[int, str]], k: int) -> int:
+    """`held` has pairs of fragment index and domain."""
+
+    def surplus(lost: tuple[str, ...]) -> int:
+        return len({index for index, domain in held if domain not in lost}) - k
+
+    survives = [all(surplus(lost) >= 0 for lost in combinations(DOMAINS, count)) for count in (1, 2)]
+    return min(surplus(()), 0) + sum(survives)
+
+
+def most_in_place(held: list[tuple[int, str]], limit: int) -> int:
+    choices = [{"", *(domain for index, domain in held if index == each)} for each in {index for index, _ in held}]
+    tallies = (Counter(filter(None, choice)) for choice in product(*choices))
+    return max(tally.total() for tally in tallies if max(tally.values(), default=0) <= limit)
+
+
+@given(st.lists(st.tuples(st.booleans(), fragments, st.sampled_from(DOMAINS)), max_size=6))
+def test_a_census_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[int, int], bool], str]]) -> None:
+    nodes = [NodeState(str(number), str(number), up, domain=at) for number, (up, _, at) in enumerate(listings)]
     plain = []
-    for node, (_, held) in zip(nodes, listings, strict=True):
+    for node, (_, held, _) in zip(nodes, listings, strict=True):
         if held:
             node.holdings[SAVE] = Holding("", pack_holding((*key, is_intact) for key, is_intact in held.items()))
         plain += [(id_, not node.up, not is_intact, index, node.address) for (id_, index), is_intact in held.items()]
 
     census = Census.take(nodes, SAVE, SEGMENTS)
     ranked = [sorted(row[1:] for row in plain if row[0] == segment.id) for segment in SEGMENTS]
-    intact = [distinct_holders(sorted(row[2:] for row in rows if not row[1])) for rows in ranked]
+    intact = census.intact()
     assert census.copies() == [[row[2:] for row in rows] for rows in ranked]
-    assert census.intact() == intact
+    for segment, rows, chosen, tolerated in zip(SEGMENTS, ranked, intact, census.tolerances(), strict=True):
+        holders, limit = [row[2:] for row in rows if not row[1]], census.limits[segment.width]
+        by_domain = [(index, nodes[int(address)].domain) for index, address in holders]
+        assert chosen.items() <= set(holders) and len(chosen) == most_in_place(by_domain, limit)
+        assert max(Counter(nodes[int(each)].domain for each in chosen.values()).values(), default=0) <= limit
+        assert tolerated == tolerated_by_trying(by_domain, segment.k)
+    assert census.readable() == [{row[2] for row in rows if not row[1]} for rows in ranked]
     assert census.damaged() == [dict(sorted(row[2:] for row in rows if row[1])) for rows in ranked]
     assert census.has_damage().tolist() == [any(row[1] for row in rows) for rows in ranked]
     assert census.lacking().tolist() == [each.width - len(held) for each, held in zip(SEGMENTS, intact, strict=True)]
-    assert census.tolerance() == min(len(held) - each.k for each, held in zip(SEGMENTS, intact, strict=True))
+    assert census.tolerance() == min(census.tolerances())
     assert census.among(nodes[1:]).copies() == Census.take(nodes[1:], SAVE, SEGMENTS).copies()

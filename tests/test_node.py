@@ -37,7 +37,7 @@ def fragment_of(serial: int) -> tuple[Fragment, memoryview]:
 
 def held(disk: Disk) -> set[int]:
     """The serials of the saves of which some fragment is listed as intact."""
-    ids = np.array([fragment.segment.id for fragment in disk.all_fragments()], np.int64)
+    ids = np.array(sorted(fragment.segment.id for fragment in disk.all_fragments()), np.int64)
     bits = {shelf.save.serial: Holding("", shelf.holding or b"").of(ids) for shelf in disk.shelves([])}
     return {serial for serial, each in bits.items() if (each % (1 << DAMAGED)).any()}
 

@@ -169,9 +169,9 @@ def test_rot_beyond_repair_is_an_error_and_never_wrong_bytes(cluster: Cluster) -
 
 
 def test_a_damaged_copy_is_overwritten_in_place_and_no_node_gets_two() -> None:
-    held = {0: "a", 1: "b", 2: "c", 4: "d"}
-    assert assign(Segment(0, 1, 4, 2), held, {5: "e"}, list("abcdefg")) == {5: "e", 3: "f"}
-    assert assign(Segment(0, 1, 4, 2), held, {5: "a"}, list("abcde")) == {5: "e"}
+    held, domains = {0: "a", 1: "b", 2: "c", 4: "d"}, {node: node for node in "abcdefg"}
+    assert assign(Segment(0, 1, 4, 2), held, {5: "e"}, list(domains), domains) == {5: "e", 3: "f"}
+    assert assign(Segment(0, 1, 4, 2), held, {5: "a"}, list("abcde"), domains) == {5: "e"}
 
 
 @pytest.fixture

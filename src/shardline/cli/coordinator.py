@@ -17,7 +17,7 @@ def coordinator(
     dir: Annotated[Path, typer.Option(help="Where the embedded catalog goes.", file_okay=False)],
     listen: Listen = "127.0.0.1:7000",
     advertise: Advertise = None,
-    nodes: Annotated[int, typer.Option(min=2, help="How many storage nodes the store is meant to have.")] = 2,
+    nodes: Annotated[int, typer.Option(min=2, help="How many storage nodes it should have, in all domains.")] = 2,
     etcd: Annotated[str | None, typer.Option(help="etcd's client URLs, with commas. Needed for a standby.")] = None,
     pin_seconds: Annotated[float, typer.Option(min=1, help="How long a silent reader keeps its checkpoint.")] = 600,
     metrics: Metrics = None,

@@ -10,7 +10,7 @@ from shardline.wire.operator import checkpoints
 
 
 def ls(store: Store, json: Json = False, timeout: Timeout = 10) -> None:
-    """List the committed checkpoints, each run's latest last, and how many more nodes each can lose."""
+    """List the committed checkpoints, each run's latest last, and how many more failure domains each can lose."""
     found = checkpoints(store, token_from_environment(), timeout)
     table = Table("run", "step", "size", "workers", "tolerates", "", box=None)
     for each in found:

@@ -25,11 +25,13 @@ def _describe(status: Status) -> Iterator[RenderableType]:
     up = sum(node.up for node in status.nodes)
     yield f"Leader: {status.leader}."
     yield f"{up} of {len(status.nodes)} nodes are up, with {decimal(free)} free of {decimal(total)}."
-    table = Table("node", "address", "state", "free", "used", box=None)
+    if status.refusal:
+        yield f"NO SAVE CAN COMMIT. {status.refusal}"
+    table = Table("node", "domain", "address", "state", "free", "used", box=None)
     for node in status.nodes:
         state = ("up" if node.up else "DOWN") + ", draining" * node.draining
         used = f"{1 - node.free_bytes / node.total_bytes:.0%}" if node.total_bytes else ""
-        table.add_row(node.name, node.address, state, decimal(node.free_bytes), used)
+        table.add_row(node.name, node.domain, node.address, state, decimal(node.free_bytes), used)
     yield table
     for save in status.saves:
         yield f"Saving: step {save.step} of {save.run}, for {save.seconds:.1f} s."
@@ -48,4 +50,4 @@ def _describe_repair(repair: RepairInfo) -> str:
         work += f", and {repair.homeless} of them wait for a node to go to"
     if repair.tolerates < 0:
         return f"{work}. SOME CHECKPOINTS CANNOT BE READ NOW: see `shardline ls`."
-    return f"{work}. Every checkpoint can lose {repair.tolerates} more of the nodes."
+    return f"{work}. Every checkpoint can lose {repair.tolerates} more of the failure domains."

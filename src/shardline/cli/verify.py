@@ -1,10 +1,12 @@
 """`shardline verify`"""
 
 import asyncio
-from collections import Counter
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from functools import lru_cache
 
 import msgspec
+import numpy as np
 from rich.filesize import decimal
 
 from shardline.cli.options import Json, Run, Step, Store, Timeout
@@ -12,13 +14,13 @@ from shardline.cli.output import progress_bar, say
 from shardline.errors import DataLossError, NotFoundError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import TRANSFER_SECONDS
-from shardline.storage.placement import distinct_holders
+from shardline.storage.redundancy import tolerated_losses
 from shardline.wire.client import Client, Leader
 from shardline.wire.config import token_from_environment
 from shardline.wire.coordinator_api import Find, Found, Placement, Placements
 from shardline.wire.node_api import Fragment, Inspect, Inspected
 from shardline.wire.operator import converse
-from shardline.wire.operator_api import LocateAll
+from shardline.wire.operator_api import GetStatus, LocateAll, Status
 from shardline.wire.solo import Solo
 from shardline.wire.tasks import run_all
 
@@ -48,13 +50,13 @@ def verify(run: Run, store: Store, step: Step = None, json: Json = False, timeou
     lines += [f"{count} fragments are damaged on {node}." for node, count in sorted(found.damaged.items())]
     lines += [f"{node} did not answer." for node in sorted(found.silent)]
     if not found.lacking and not found.damaged:
-        return say(json, found, *lines, f"All is intact. It can lose {found.tolerates} of the nodes.")
+        return say(json, found, *lines, f"All is intact. It can lose {found.tolerates} of the failure domains.")
     say(json, found, *lines)
     if found.tolerates < 0:
         raise DataLossError("This step may not be restorable. Bring back any node that is down, or use another step.")
     raise DataLossError(
-        f"It lacks {found.lacking} fragments, but can be restored, and can lose {found.tolerates} more of the nodes. "
-        "Repair is automatic: `shardline status` shows it."
+        f"It lacks {found.lacking} fragments, but can be restored, and can lose {found.tolerates} more of the failure "
+        "domains. Repair is automatic: `shardline status` shows it."
     )
 
 
@@ -69,17 +71,20 @@ async def _verify(leader: Leader, run: str, step: int | None, progress: Callable
             raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
         save, findings = SaveId(run, checkpoint.serial), Findings(run, checkpoint.step)
         placements = (await leader.call(LocateAll(save), Placements)).placements
+        domains = {node.address: node.domain for node in (await leader.call(GetStatus(), Status)).nodes}
         total = sum(each.segment.fragment_size * len(each.holders) for each in placements)
 
         async def check(placement: Placement) -> None:
-            await _check_segment(leader.client, save, placement, findings)
+            await _check_segment(leader.client, save, placement, domains, findings)
             progress(findings.bytes_read, total)
 
         await solo.during(run_all(map(check, placements), _SEGMENTS_AT_ONCE))
     return findings
 
 
-async def _check_segment(client: Client, save: SaveId, placement: Placement, findings: Findings) -> None:
+async def _check_segment(
+    client: Client, save: SaveId, placement: Placement, domains: Mapping[str, str], findings: Findings
+) -> None:
     segment = placement.segment
 
     async def is_intact(index: int, node: str) -> bool:
@@ -97,6 +102,14 @@ async def _check_segment(client: Client, save: SaveId, placement: Placement, fin
         return reply.is_intact
 
     verdicts = await asyncio.gather(*(is_intact(*holder) for holder in placement.holders))
-    intact = len(distinct_holders(holder for holder, is_so in zip(placement.holders, verdicts, strict=True) if is_so))
-    findings.lacking += segment.width - intact
-    findings.tolerates = min(findings.tolerates, intact - segment.k)
+    intact = [holder for holder, is_so in zip(placement.holders, verdicts, strict=True) if is_so]
+    held = defaultdict[str, int](int)
+    for index, node in intact:
+        held[domains.get(node, node)] |= 1 << index
+    findings.lacking += segment.width - len({index for index, _ in intact})
+    findings.tolerates = min(findings.tolerates, _tolerates(tuple(sorted(held.values())), segment.k))
+
+
+@lru_cache(1024)
+def _tolerates(held_by_domain: tuple[int, ...], k: int) -> int:
+    return int(tolerated_losses(np.array(held_by_domain, np.uint32)[:, None], np.array([k]))[0])

@@ -17,7 +17,7 @@ from shardline.coordinator.overview import Overview
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
 from shardline.coordinator.session import Session
-from shardline.errors import NotFoundError, UnavailableError
+from shardline.errors import NotFoundError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, check_run_name
 from shardline.format.timeline import pack_timeline
 from shardline.wire import coordinator_api as api
@@ -132,6 +132,8 @@ class Desk:
             case operator_api.Keep(run, step, is_kept):
                 await self._ledger.update(run, lambda record: rules.set_kept(record, step, is_kept))
             case operator_api.Drain(node, is_draining):
+                if is_draining and (reason := self._fleet.why_saves_are_refused()):
+                    raise RefusedError(f"No node can be drained yet. {reason}")
                 await self._ledger.update_store(lambda store: set_draining(store, node, is_draining))
         return Done()
 

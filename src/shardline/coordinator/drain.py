@@ -7,13 +7,16 @@ A drained name never comes back, so whoever tells the node to empty itself canno
 """
 
 import logging
+from collections.abc import Collection
+from functools import partial
 
 from shardline.coordinator import rules
 from shardline.coordinator.census import Census
 from shardline.coordinator.fleet import Fleet, consult
-from shardline.coordinator.ledger import WITNESSES_MIN, Ledger
+from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.witnesses import WITNESSES_MIN, are_on_two_domains
 from shardline.errors import NotFoundError, RefusedError
 from shardline.format.records import SaveId, Store
 from shardline.storage.placement import choose_code
@@ -31,9 +34,12 @@ def set_draining(store: Store, name: str, is_draining: bool) -> None:
     if not is_draining:
         store.draining.remove(name)
         return
-    now = len(store.nodes) - len(store.draining)
-    if now <= WITNESSES_MIN or choose_code(now - 1, now - 1)[1] < choose_code(now, now)[1]:
-        raise RefusedError(f"With {now - 1} nodes, new saves would have less redundancy. Add a node first.")
+    in_service = store.nodes.keys() - store.draining
+    now, then = (len(set(map(store.domain_of, names))) for names in (in_service, in_service - {name}))
+    if then < WITNESSES_MIN or choose_code(then, then)[1] < choose_code(now, now)[1]:
+        raise RefusedError(
+            f"With {then} failure domains, new saves would have less redundancy. Add a node in a new domain first."
+        )
     store.draining.append(name)
 
 
@@ -52,7 +58,7 @@ class Drain:
         for save in (each for each in saves if each not in self._whole):
             segments = await self._library.segments(save)
             looks = self._looks(save)
-            if not (await consult(self._fleet.staying(), save, segments, Census.lacking) > 0).any():
+            if await consult(self._fleet.nodes.values(), save, segments, partial(_is_all_on, self._fleet.staying())):
                 self._whole[save] = looks
         await self._ledger.update_store(self._let_go)
 
@@ -62,6 +68,7 @@ class Drain:
             for name in [name for name in store.draining if not self._holds_open_save(self._fleet.nodes[name])]:
                 self._fleet.dismiss(name)
                 del store.nodes[name]
+                store.domains.pop(name, None)
                 store.draining.remove(name)
                 store.drained.append(name)
                 log.info("%s is drained", name)
@@ -76,5 +83,9 @@ class Drain:
         return any(save.serial in rules.open_serials(self._ledger.run(save.run)) for save in node.holdings)
 
 
+def _is_all_on(nodes: Collection[NodeState], census: Census) -> bool:
+    return not (census.among(nodes).lacking() > 0).any()
+
+
 def _are_witnessed(fleet: Fleet) -> bool:
-    return all(sum(node.holds(note) for node in fleet.staying()) >= WITNESSES_MIN for note in fleet.notes.values())
+    return are_on_two_domains(fleet.notes.values(), fleet.staying())

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from shardline import runtime
 from shardline.coordinator.census import Census
-from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState
+from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState, count_domains
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import STORE_KEY, Note, SaveId
 from shardline.format.segments import Segment
@@ -69,16 +69,27 @@ class Fleet:
     def staying(self) -> list[NodeState]:
         return [node for node in self.up() if not node.is_draining]
 
+    def in_service(self) -> list[NodeState]:
+        return [node for node in self.nodes.values() if not node.is_draining]
+
     def node_set(self, total: int) -> NodeSet:
-        return NodeSet(tuple(node.address for node in self.staying()), total)
+        nodes = self.staying()
+        return NodeSet(tuple(node.address for node in nodes), total, tuple(node.domain for node in nodes))
+
+    def why_saves_are_refused(self) -> str:
+        """Nodes that are down count, since a save waits a little for them, and then fails with its own reason."""
+        if count_domains(nodes := self.in_service()) != 1:
+            return ""
+        return (
+            f"All storage nodes are in one failure domain, {nodes[0].domain!r}, and no checkpoint would survive its "
+            "loss, so the store commits none. Add a node on another machine. To run a store on one machine anyway, "
+            "start each node with a --domain of its own."
+        )
 
     def publish(self, note: Note) -> None:
         self.notes[note.key] = note
         for node in self.nodes.values():
             node.has_news.set()
-
-    async def until_witnessed(self, note: Note, count: int, seconds: float | None) -> None:
-        await self.changed.until(lambda: sum(node.holds(note) for node in self.nodes.values()) >= count, seconds)
 
     async def until_all_hold(self, note: Note, seconds: float) -> None:
         def is_nobody_worth_waiting_for() -> bool:
@@ -106,7 +117,7 @@ class Fleet:
             await asyncio.wait(surveys, timeout=SURVEY_SECONDS)
 
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
-        """Ask the nodes anew whether every segment would survive the loss of one of them."""
+        """Ask the nodes anew whether every segment would survive the loss of one of their domains."""
         self._is_uploading[save] = False
         surveys = {self._background.spawn(self.survey(node)): node for node in self.nodes.values()}
         pending = set(surveys)
@@ -137,7 +148,9 @@ class Fleet:
 
     def _take_in(self, node: NodeState, inventory: Inventory) -> None:
         if not node.up:
-            log.info("%s is up", node.name)
+            log.info("%s is up, in failure domain %s", node.name, inventory.domain)
+        if node.inventory and node.domain != inventory.domain:
+            log.warning("%s has moved from failure domain %s to %s", node.name, node.domain, inventory.domain)
         node.up, node.last_seen, node.inventory = True, runtime.now(), inventory
         node.holdings = {
             shelf.save: node.holdings[shelf.save] if shelf.holding is None else Holding(shelf.stamp, shelf.holding)

@@ -19,6 +19,12 @@ from shardline.coordinator import rules
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.witnesses import (
+    domains_to_record,
+    is_commit_witnessed,
+    is_witnessed_as_far_as_possible,
+    meets_every_witness,
+)
 from shardline.errors import UnavailableError, VersionError
 from shardline.format import FORMAT_VERSION
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Store
@@ -30,17 +36,10 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-WITNESSES_MIN = 2
 _PREFIX = "records/"
 _TERM_SHIFT = 32
 """A version is the leader's term above a count, so that no two leaders can issue the same one."""
 _LAST_WITNESS_SECONDS = 0.5
-
-
-def meets_every_witness(store: Store, heard: Collection[NodeState]) -> bool:
-    """Emptied nodes know nothing, so they do not count. But if all have answered, waiting can teach no more."""
-    vouched = {node.name for node in heard if STORE_KEY in node.note_versions}
-    return len(store.nodes.keys() - vouched) < WITNESSES_MIN or store.nodes.keys() <= {node.name for node in heard}
 
 
 def copy_of(record: T) -> T:
@@ -89,12 +88,16 @@ class Ledger:
             self._fleet.publish(note)
         # The last leader may have died between a commit and its witnesses.
         for note in list(self._notes.values()):
-            await self._fleet.until_witnessed(note, min(WITNESSES_MIN, len(self._fleet.up())), None)
+            await self._until(is_witnessed_as_far_as_possible, note, None)
         await self.enrol(node for node in self._fleet.nodes.values() if node.up)
+
+    def has_outdated_domains(self) -> bool:
+        return self._domains_to_record(self.store) != self.store.domains
 
     async def enrol(self, nodes: Iterable[NodeState]) -> None:
         def add(store: Store) -> None:
             store.nodes |= {node.name: node.address for node in nodes if node.name not in store.drained}
+            store.domains = self._domains_to_record(store)
 
         await self.update_store(add, even_if_unchanged=True)
 
@@ -159,11 +162,20 @@ class Ledger:
         await self._write(note)
         self._fleet.publish(note)
         # A commit waits for its witnesses however long that takes. Restores must work with fewer nodes.
-        witnesses = WITNESSES_MIN if is_commit else min(WITNESSES_MIN, len(self._fleet.up()))
-        await self._fleet.until_witnessed(note, witnesses, None if is_commit else CONTROL_SECONDS)
         if is_commit:
+            await self._until(is_commit_witnessed, note, None)
             await self._fleet.until_all_hold(note, _LAST_WITNESS_SECONDS)
+        else:
+            await self._until(is_witnessed_as_far_as_possible, note, CONTROL_SECONDS)
         self._show(note)
+
+    async def _until(
+        self, is_witnessed: Callable[[Note, Store, Collection[NodeState]], bool], note: Note, seconds: float | None
+    ) -> None:
+        await self._fleet.changed.until(lambda: is_witnessed(note, self.store, self._fleet.nodes.values()), seconds)
+
+    def _domains_to_record(self, store: Store) -> dict[str, str]:
+        return domains_to_record(store, self._notes.values(), self._fleet.nodes.values())
 
     async def _write(self, note: Note) -> None:
         old_revision, value = self._revisions.get(note.key, ABSENT), seal(msgspec.msgpack.encode(note))
@@ -184,6 +196,8 @@ class Ledger:
                 self._fleet.dismiss(name)
             for node in self._fleet.nodes.values():
                 node.is_draining = node.name in self.store.draining
+                if not node.inventory:
+                    node.domain = self.store.domain_of(node.name)
         else:
             run = msgspec.msgpack.decode(note.body, type=Run)
             self.runs[run.name] = run

@@ -8,12 +8,13 @@ from shardline.coordinator import rules
 from shardline.coordinator.census import Census
 from shardline.coordinator.fleet import Fleet, consult
 from shardline.coordinator.ledger import Ledger
+from shardline.coordinator.node_state import domain_sizes
 from shardline.errors import PinExpiredError, ShardlineError
 from shardline.format.manifest import Manifest, pack_manifest, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.limits import SEGMENT_BYTES
-from shardline.storage.placement import nodes_to_code_for
+from shardline.storage.placement import stripe_width
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.client import Client
@@ -35,8 +36,7 @@ class Library:
         self._loading: defaultdict[SaveId, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def nodes(self) -> NodeSet:
-        in_service = len(self._ledger.store.nodes) - len(self._ledger.store.draining)
-        return self._fleet.node_set(nodes_to_code_for(in_service, self._nodes_planned))
+        return self._fleet.node_set(stripe_width(domain_sizes(self._fleet.in_service()), self._nodes_planned))
 
     def checkpoints(self) -> Iterator[tuple[SaveId, Checkpoint]]:
         for run in list(self._ledger.runs.values()):

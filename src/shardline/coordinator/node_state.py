@@ -1,6 +1,8 @@
 """What the leader knows of one storage node."""
 
 import asyncio
+from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from shardline import runtime
@@ -45,3 +47,12 @@ class NodeState:
 
     def holds(self, note: Note) -> bool:
         return self.note_versions.get(note.key, 0) >= note.version
+
+
+def domain_sizes(nodes: Iterable[NodeState]) -> tuple[int, ...]:
+    """How many of the nodes each failure domain has."""
+    return tuple(Counter(node.domain for node in nodes).values())
+
+
+def count_domains(nodes: Iterable[NodeState]) -> int:
+    return len({node.domain for node in nodes})

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from typing import get_args
 
 from shardline import runtime
-from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.node_state import NodeState, count_domains
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
 from shardline.coordinator.session import Session
@@ -34,7 +34,7 @@ class Overview:
             for each in session.saves.gatherings.values()
         ]
         writes, drained = self._services.mandate.writes, self._ledger.store.drained
-        return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained)
+        return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, self._refusal())
 
     def metrics(self) -> Iterator[Metric]:
         runs, outcomes, repairs = self._ledger.runs, self._services.outcomes, self._repairs()
@@ -50,6 +50,7 @@ class Overview:
         committed_at = {run: each.committed_at for run, each in latest.items()}
 
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")
+        yield Metric("domains_up", "Failure domains that take saves.", count_domains(self._fleet.staying()))
         yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
         yield Metric("saves_in_flight", "Saves that have no outcome yet.", in_flight)
         yield Metric("writers", "Ranks that may save.", writers, "run")
@@ -57,10 +58,15 @@ class Overview:
         yield Metric("last_commit_timestamp_seconds", "By the clock of the leader then.", committed_at, "run")
         yield Metric("last_commit_step", "The latest step.", {run: each.step for run, each in latest.items()}, "run")
         yield Metric("last_commit_bytes", "Without parity.", {run: each.size for run, each in latest.items()}, "run")
-        yield Metric("tolerated_node_losses", "Of the run's least safe checkpoint.", tolerates, "run")
+        yield Metric("tolerated_node_losses", "Domains that the least safe checkpoint can lose.", tolerates, "run")
         yield Metric("pins", "Restores that hold a checkpoint.", len(self._pins()))
         yield Metric("fragments_lacking", "Fragments that repair has yet to make.", repairs.lacking)
         yield Metric("fragments_rebuilt_total", "Fragments that repair has made.", repairs.rebuilt)
+
+    def _refusal(self) -> str:
+        if (reason := self._fleet.why_saves_are_refused()) or count_domains(self._fleet.staying()) >= 2:
+            return reason
+        return "Fewer than two failure domains have a node that is up, so saves fail. Start the nodes that are down."
 
     def _describe(self, node: NodeState) -> NodeInfo:
         inventory = node.inventory or _UNHEARD

@@ -9,6 +9,7 @@ from typing import Any
 from shardline import runtime
 from shardline.coordinator import desk
 from shardline.coordinator.election import Mandate
+from shardline.coordinator.node_state import count_domains
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
 from shardline.errors import CatalogLostError, UnavailableError
@@ -26,6 +27,8 @@ Request = desk.Request | api.Announce | api.IsLeading | operator_api.Recover
 
 _CUT_OFF_SECONDS = 5.0
 _FIRST_SURVEYS_SECONDS = 1.0
+_ONE_DOMAIN_SECONDS = 3.0
+"""How long a blank catalog waits for a second failure domain, before it serves only to say that it has one."""
 _LOOK_SECONDS = 0.1
 
 
@@ -103,7 +106,8 @@ class Reign:
             if not self._is_behind():
                 await self._begin()
         while not self._is_behind():
-            if newcomers := [node for node in fleet.up() if ledger.store.nodes.get(node.name) != node.address]:
+            newcomers = [node for node in fleet.up() if ledger.store.nodes.get(node.name) != node.address]
+            if newcomers or ledger.has_outdated_domains():
                 await ledger.enrol(newcomers)
             await asyncio.sleep(_LOOK_SECONDS)
         if not self._is_serving:
@@ -135,6 +139,10 @@ class Reign:
         self._background.spawn(job).add_done_callback(lambda _: self._ended.set())
 
     def _may_begin(self) -> bool:
+        # If `--nodes` is too low, the emptied disks of one server must not pass for a whole new store.
+        is_early = runtime.now() - self._began < _ONE_DOMAIN_SECONDS
+        if self._ledger.is_blank and is_early and count_domains(self._fleet.up()) < 2:
+            return False
         return self._ledger.has_heard_enough(self._settings.nodes)
 
     def _is_behind(self) -> bool:

@@ -1,9 +1,13 @@
-"""Brings committed checkpoints back to full width. The nodes move the bytes; this decides which, and how fast."""
+"""Brings committed checkpoints back to full width, spread over the failure domains.
+
+The nodes move the bytes; this decides which, and how fast.
+"""
 
 import asyncio
 import contextlib
 import logging
-from collections import defaultdict
+import zlib
+from collections import Counter, defaultdict
 from collections.abc import Container, Iterator, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -15,11 +19,12 @@ from shardline.coordinator.drain import Drain
 from shardline.coordinator.fleet import Fleet, consult
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
-from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.node_state import NodeState, domain_sizes
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import MIB, TRANSFER_SECONDS
+from shardline.storage.redundancy import room_for
 from shardline.wire.client import Client
 from shardline.wire.messages import Done
 from shardline.wire.node_api import Fragment, Rebuild
@@ -34,6 +39,7 @@ _BUSY_PAUSE_RATIO, _PAUSE_SECONDS_MAX = 4, 30.0
 _ROUND_SECONDS = 5.0
 _PAUSE_SECONDS = 0.5
 _RETRY_SECONDS = 5.0
+_PRIME = (1 << 31) - 1
 
 
 class Job(NamedTuple):
@@ -53,23 +59,30 @@ def assign(
     held: Mapping[int, str],
     damaged: Mapping[int, str],
     nodes: Sequence[str],
+    domains: Mapping[str, str],
+    limit: int = 1,
     readable: Container[int] = (),
     away: Container[int] = (),
 ) -> dict[int, str]:
-    """Find a node for each fragment that is not `held`: where a damaged copy is, else any that has none.
+    """Find a node for each fragment that is not `held`, in a domain that has fewer than `limit` of them.
 
-    If nodes are short, those that are still `readable` on a draining node wait: a second copy adds no margin.
-    Nor would it once a node is back, so those that are only `away` come after those that are lost.
+    That is where a damaged copy is, or else any node that has none. If room is short, those that are still `readable`,
+    on a draining node or in a crowded domain, wait: a second copy adds no margin. Nor would it once a node is back, so
+    those that are only `away` come after those that are lost.
     """
-    first = segment.id % max(len(nodes), 1)
-    free = [node for node in (*nodes[first:], *nodes[:first]) if node not in held.values()]
-    assigned = {}
+    used, assigned = Counter(domains[node] for node in held.values()), dict[int, str]()
     lacking = set(range(segment.width)) - held.keys()
     for index in sorted(lacking, key=lambda index: (index in readable, index in away, index not in damaged, index)):
-        if free:
-            assigned[index] = damaged[index] if damaged.get(index) in free else free[0]
-            free.remove(assigned[index])
+        taken = {*held.values(), *assigned.values()}
+        if free := [node for node in nodes if used.get(domains[node], 0) < limit and node not in taken]:
+            assigned[index] = damaged[index] if damaged.get(index) in free else _pick(segment, free)
+            used[domains[assigned[index]]] += 1
     return assigned
+
+
+def _pick(segment: Segment, nodes: Sequence[str]) -> str:
+    """Rendezvous hashing: all nodes get equal shares, and a segment gets the same node in every round."""
+    return min(nodes, key=lambda node: segment.id * zlib.crc32(node.encode()) % _PRIME)
 
 
 def pause_after(size: int, seconds: float, is_store_busy: bool) -> float:
@@ -171,7 +184,8 @@ def examine(
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
     reachable = census.among(up)
     lacking, tolerates = census.among(staying).lacking(), reachable.tolerance()
-    homeless = sum(max(segment.width - len(staying), 0) for segment in census.segments)
+    sizes, widths = domain_sizes(staying), Counter(segment.width for segment in census.segments)
+    homeless = sum(count * max(width - room_for(census.limits[width], sizes), 0) for width, count in widths.items())
     health = Health(tolerates, int(lacking.sum()), homeless if tolerates >= 0 else int(lacking.sum()))
     return list(_needs(save, census.only((lacking > 0) | reachable.has_damage()), up, staying, awaited)), health
 
@@ -180,15 +194,16 @@ def _needs(
     save: SaveId, census: Census, up: Sequence[NodeState], staying: Sequence[NodeState], awaited: Sequence[NodeState]
 ) -> Iterator[tuple[str, Job]]:
     down = [node for node in census.nodes if node not in up]
-    addresses = [node.address for node in staying]
-    holders = (census.among(nodes).intact() for nodes in (up, staying, awaited, down))
-    rows = zip(census.segments, census.among(up).damaged(), *holders, strict=True)
-    for segment, damaged, reachable, in_place, hoped_for, away in rows:
-        margin = len(reachable) - segment.k
-        held = hoped_for if margin > 0 else in_place
-        if len(reachable.keys() | damaged.keys()) >= segment.k:
+    addresses, reachable = [census.places[node][0] for node in staying], census.among(up)
+    domains = census.domains | reachable.domains  # a node that is down may have left its address to another
+    holders = (census.among(nodes).intact() for nodes in (staying, awaited))
+    indexes = reachable.readable(), census.among(down).readable()
+    rows = zip(census.segments, reachable.tolerances().tolist(), reachable.damaged(), *holders, *indexes, strict=True)
+    for segment, margin, damaged, in_place, hoped_for, readable, away in rows:
+        held, limit = hoped_for if margin > 0 else in_place, census.limits[segment.width]
+        if len(readable | damaged.keys()) >= segment.k:
             # At full width, what is damaged is a spare. Readers would still be sent to it.
             is_full = len(held) >= segment.width
-            targets = damaged if is_full else assign(segment, held, damaged, addresses, reachable, away)
+            targets = damaged if is_full else assign(segment, held, damaged, addresses, domains, limit, readable, away)
             for index, node in targets.items():
                 yield node, Job(margin, Fragment(save, segment, index))

@@ -12,7 +12,7 @@ from shardline.coordinator import rules
 from shardline.coordinator.gathering import Gathering
 from shardline.coordinator.roster import Roster
 from shardline.coordinator.services import Services
-from shardline.errors import DataLossError, InvalidInputError, UnavailableError
+from shardline.errors import DataLossError, InvalidInputError, RefusedError, UnavailableError
 from shardline.format.manifest import Index, Manifest, build_index
 from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdict
 from shardline.format.segments import Segment
@@ -121,6 +121,8 @@ class Saves:
         return gathering.why_hopeless(runtime.now(), self._roster.departed)
 
     async def _open(self, gathering: Gathering) -> None:
+        if reason := self._services.fleet.why_saves_are_refused():
+            raise RefusedError(reason)
         if not gathering.has_layouts_among(self._layouts.keys()):
             return
         digests, plan_digest = gathering.layout_digests(), gathering.plan_digest()
@@ -176,7 +178,9 @@ class Saves:
             if await self._services.fleet.confirm(save, segments):
                 return
             await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
-        raise DataLossError("Storage nodes were lost during the save, and it could not survive the loss of another.")
+        raise DataLossError(
+            "Storage nodes were lost during the save, and it could not survive the loss of another failure domain."
+        )
 
     async def _abort(self, verdict: Verdict) -> None:
         # If a commit's own outcome was in doubt, the mandate has ended and this raises: nobody hears "failed".

@@ -32,6 +32,12 @@ class Holding:
         self._bits = np.append(rows["bits"], np.uint32(0))
 
     def of(self, segment_ids: Ints) -> Bits:
+        """The ids must rise. The shorter list is looked up in the longer, as a node holds few of a save's segments."""
+        if len(segment_ids) > len(self._segment_ids):
+            places = np.minimum(segment_ids.searchsorted(self._segment_ids[:-1]), len(segment_ids) - 1)
+            is_held, found = segment_ids[places] == self._segment_ids[:-1], np.zeros(len(segment_ids), np.uint32)
+            found[places[is_held]] = self._bits[:-1][is_held]
+            return found
         rows = self._segment_ids.searchsorted(segment_ids)
         bits: Bits = self._bits[rows] * (self._segment_ids[rows] == segment_ids)
         return bits

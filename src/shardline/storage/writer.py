@@ -14,7 +14,7 @@ from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Segment, checks
 from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
 from shardline.plan.boxes import Ints
 from shardline.storage.buffers import Buffers, carve
-from shardline.storage.placement import choose_code
+from shardline.storage.placement import choose_code, one_in_each_domain, placement_order
 from shardline.storage.tally import Tally
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet
@@ -30,7 +30,6 @@ _SHUN_SECONDS = 10.0
 _OUTAGE_SECONDS = 5.0
 """How long too few nodes are borne with: enough for them to restart."""
 _LOOK_SECONDS = 0.25
-_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class Written(NamedTuple):
@@ -62,50 +61,57 @@ class SegmentWriter:
         self._slow_until.update(dict.fromkeys(nodes, runtime.now() + _SHUN_SECONDS))
 
     async def write(self, spans: Ints, number: int) -> Written:
-        """Return once the segment would survive the loss of any node. `number` rotates its placement."""
+        """Return once the segment would survive the loss of any failure domain. `number` rotates its placement."""
         give_up = None
         async with self._buffers.borrow() as buffer:
             while True:
-                nodes = self._candidates(number)
-                if len(nodes) >= 2:
-                    code = choose_code(self._nodes().total, len(nodes))
+                domains = self._candidates()
+                if (code := self._code_for(domains))[0] >= 1:
                     segment = Segment(runtime.new_id(), int(spans[:, 1].sum()), *code)
                     fragments = carve(buffer, segment.width, segment.fragment_size)
                     await in_thread(encode, segment, spans, fragments)
-                    if await self._spread(segment, fragments, nodes):
+                    if await self._spread(segment, fragments, domains, number):
                         return Written(segment, checksums_in(segment, fragments[0]))
                     continue  # with fewer nodes than before
                 give_up = give_up or runtime.now() + _OUTAGE_SECONDS
                 if runtime.now() > give_up:
                     troubles = "".join(f"; {trouble}" for trouble in list(self._failed.values())[:3])
-                    raise UnavailableError(f"Fewer than two storage nodes take writes{troubles}")
+                    raise UnavailableError(
+                        f"Fewer than two storage nodes in different failure domains take writes{troubles}"
+                    )
                 await asyncio.sleep(4 * _LOOK_SECONDS)
                 if runtime.now() < give_up:
                     self._failed.clear()
 
-    def _candidates(self, number: int) -> list[str]:
-        usable = [node for node in self._nodes().up if node not in self._failed]
-        prompt = [node for node in usable if self._slow_until.get(node, 0) < runtime.now()]
+    def _candidates(self) -> dict[str, str]:
+        """The nodes to write to, with their domains."""
+        usable = {node: domain for node, domain in self._nodes().domains_by_node().items() if node not in self._failed}
+        prompt = {node: domain for node, domain in usable.items() if self._slow_until.get(node, 0) < runtime.now()}
         # Slow nodes are left out only while that does not narrow the stripe.
-        total = self._nodes().total
-        nodes = prompt if choose_code(total, len(prompt)) == choose_code(total, len(usable)) else usable
-        # Steps of the golden ratio spread both all segments and any few in a row evenly, on any number of nodes.
-        first = int((number + self._save.serial) * _GOLDEN_RATIO % 1 * len(nodes))
-        return nodes[first:] + nodes[:first]
+        return prompt if self._code_for(prompt) == self._code_for(usable) else usable
 
-    async def _spread(self, segment: Segment, fragments: list[memoryview], nodes: list[str]) -> bool:
-        """Put each fragment on a node of its own, and say whether more than k of them are durable."""
-        started, missing = runtime.now(), set(range(segment.width))
-        while missing and nodes:
+    def _code_for(self, domains: dict[str, str]) -> tuple[int, int]:
+        return choose_code(self._nodes().total, len(set(domains.values())))
+
+    async def _spread(
+        self, segment: Segment, fragments: list[memoryview], domains: dict[str, str], number: int
+    ) -> bool:
+        """Put each fragment in a domain of its own, and say whether more than k of them are durable."""
+        started, missing, taken = runtime.now(), set(range(segment.width)), set[str]()
+        untried = placement_order(domains, number + self._save.serial)
+        while missing and (nodes := one_in_each_domain(untried, domains, taken)[: len(missing)]):
             puts = {
                 asyncio.create_task(self._put(node, Fragment(self._save, segment, index), fragments[index])): node
                 for index, node in zip(sorted(missing), nodes, strict=False)
             }
-            nodes = nodes[len(puts) :]
+            untried = [node for node in untried if node not in nodes]
             try:
                 await self._await_puts(puts, segment, started, durable_before=segment.width - len(missing))
                 missing -= {put.result() for put in puts if put.done()}
                 self._tally.outrun(node for put, node in puts.items() if not put.done())
+                taken |= {domains[node] for put, node in puts.items() if put.done() and put.result() is not None}
+                if len(missing) < segment.m:  # a spare fragment does not wait for each disk of a slow server in turn
+                    taken |= {domains[node] for put, node in puts.items() if not put.done()}
             finally:
                 await cancel_all(puts)
         return len(missing) < segment.m

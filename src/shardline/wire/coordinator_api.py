@@ -127,7 +127,12 @@ class Watch(Message):
 class NodeSet(msgspec.Struct, frozen=True):
     up: tuple[str, ...]
     total: int
-    """How many nodes the code is chosen for. More may be up, or fewer."""
+    """How many failure domains the code is chosen for. More may be up, or fewer."""
+    domains: tuple[str, ...] = ()
+    """One for each node that is `up`. Without them, each node is its own."""
+
+    def domains_by_node(self) -> dict[str, str]:
+        return dict(zip(self.up, self.domains or self.up, strict=True))
 
 
 class View(msgspec.Struct):

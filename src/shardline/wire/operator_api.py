@@ -40,12 +40,12 @@ class PinInfo(msgspec.Struct):
 
 class RepairInfo(msgspec.Struct):
     lacking: int
-    """Fragments that are not intact on a node that is up and not draining."""
+    """Fragments that are not intact on a node that is up and not draining, or that crowd a failure domain."""
     homeless: int
     """Those of them that have no node to go to."""
     rebuilt: int
     tolerates: int | None
-    """Of the least safe checkpoint."""
+    """How many failure domains the least safe checkpoint can lose."""
 
 
 class Status(Message):
@@ -56,6 +56,8 @@ class Status(Message):
     pins: list[PinInfo]
     repair: RepairInfo
     drained: list[str]
+    refusal: str
+    """Why no save can commit now, if the failure domains are the cause."""
 
 
 class Recover(Message):

@@ -1,0 +1,78 @@
+"""How safe a segment is, given which failure domains hold its fragments. Pure.
+
+A segment is written with one fragment in each domain, but need not be found that way. It may have been written before
+the store knew of domains, a node may have moved to another domain, and repair leaves spare copies behind.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from itertools import combinations, count
+
+import numpy as np
+
+from shardline.format.segments import M_MAX
+from shardline.plan.boxes import Ints
+from shardline.storage.holding import Bits
+
+
+def tolerated_losses(held: Bits, k: Ints) -> Ints:
+    """How many domains each segment can lose, whichever they are. Negative if it lacks that many fragments already.
+
+    `held` has a row for each domain and a column for each segment, with a bit for each intact fragment. No more than
+    `M_MAX` losses are tried, since no code promises more.
+    """
+    rows = np.sort(held, axis=0)  # brings the few domains that hold anything of a segment to the same few rows
+    rows = rows[rows.any(axis=1)]
+
+    def surplus_without(lost: Collection[int]) -> Ints:
+        left = np.bitwise_or.reduce(rows[[row for row in range(len(rows)) if row not in lost]])
+        surplus: Ints = np.bitwise_count(left).astype(np.int64) - k
+        return surplus
+
+    tolerated = np.minimum(surplus_without(()), 0)
+    for losses in range(1, min(M_MAX + 1, len(rows))):
+        tolerated += np.all([surplus_without(lost) >= 0 for lost in combinations(range(len(rows)), losses)], axis=0)
+    return tolerated
+
+
+def fragments_per_domain(width: int, domain_sizes: Collection[int]) -> int:
+    """The most that one domain must hold of a stripe that is spread as well as it can be, with one on a node.
+
+    That is one, unless the stripe is wider than the store has domains.
+    """
+    return next(limit for limit in count(1) if room_for(limit, domain_sizes) >= min(width, sum(domain_sizes)))
+
+
+def room_for(limit: int, domain_sizes: Iterable[int]) -> int:
+    return sum(min(limit, size) for size in domain_sizes)
+
+
+def well_placed(holders: Collection[tuple[int, str]], domains: Mapping[str, str], limit: int) -> dict[int, str]:
+    """Keep the most pairs of fragment index and node that have no index twice, and at most `limit` in any domain.
+
+    Taking the first that fit would not do: it can overlook the very copy that repair has made to spread the segment.
+    """
+    chosen = dict(holders)
+    if len(chosen) == len(holders) == len({domains[node] for node in chosen.values()}):
+        return chosen
+    copies, chosen, used = defaultdict(list), {}, Counter[str]()
+    for index, node in holders:
+        copies[index].append(node)
+
+    def place(index: int, tried: set[str]) -> bool:
+        """Count one of the fragment's copies, if need be by counting another fragment elsewhere than before."""
+        for node in sorted(copies[index], key=lambda node: used[domains[node]] >= limit):
+            if (domain := domains[node]) in tried:
+                continue
+            tried.add(domain)
+            if used[domain] < limit:
+                used[domain] += 1
+            elif not any(place(other, tried) for other, held in list(chosen.items()) if domains[held] == domain):
+                continue
+            chosen[index] = node
+            return True
+        return False
+
+    for index in copies:
+        place(index, set())
+    return chosen
