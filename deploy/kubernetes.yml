@@ -3,6 +3,7 @@
 #     kubectl create secret generic shardline-job --from-env-file /etc/shardline/job.env
 #
 # A trainer's pod needs the four settings marked "same" too, or it starts an agent of its own, which dies with it.
+# Give the trainers SHARDLINE_REQUIRE_SERVICE=1, so that they fail with the reason instead.
 # For TLS, mount the certificates where SHARDLINE_TLS says, in both.
 apiVersion: apps/v1
 kind: DaemonSet

@@ -10,6 +10,7 @@ set -eu
 set -a
 . /etc/shardline/job.env
 set +a
+export SHARDLINE_REQUIRE_SERVICE=1 # fail with the reason, instead of starting an agent that dies with the job
 
 first=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | head -n 1)
 srun torchrun --nnodes "$SLURM_NNODES" --nproc-per-node 8 \

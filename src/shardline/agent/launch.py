@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from shardline import runtime
 from shardline.agent.link import Link
@@ -52,6 +52,8 @@ class Worker:
     """The number and step of the restore that it waits to have resolved."""
     last_resolved: int = -1
     last_read: int = -1
+    calls: Background = field(default_factory=Background)
+    """The tasks that owe it an answer."""
 
     def is_about_to_read(self, number: int) -> bool:
         return self.last_read < number == self.last_resolved == self.member.restores_done
@@ -69,10 +71,10 @@ class HostLaunch:
         self.changed = Pulse()
         self._services = services
         self._uploader = Uploader(services, launch, lambda: self.view.nodes if self.view else NodeSet((), 0))
-        self._background = Background()
+        self._background, self._concluding = Background(), Background()
         self._saves: dict[Attempt, PendingSave] = {}
         self._packing: Packing | None = None
-        self._refusals: list[Verdict] = []
+        self.refusals: list[Verdict] = []
         self._refusals_told = 0
         self._told = Told(session=0, epoch=0)
         self._asks_who_is_absent = False
@@ -83,6 +85,14 @@ class HostLaunch:
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
 
+    def is_at_rest(self) -> bool:
+        """Whether another agent could take the workers over without anything being lost or done twice."""
+        is_departure_untold = len(self.present()) < len(self.workers) and (self._has_news.is_set() or self._is_telling)
+        is_busy = any(
+            not each.member.epoch or not each.calls.is_idle or each.link.is_backed_up for each in self.present()
+        )
+        return not (self._saves or is_busy or is_departure_untold) and self._concluding.is_idle
+
     async def run(self) -> None:
         """Return once the workers have gone, their last save has a verdict, and the coordinator knows."""
         self._background.spawn(self._keep_telling())
@@ -92,6 +102,7 @@ class HostLaunch:
 
     async def close(self) -> None:
         await self._background.close()
+        await self._concluding.close()
 
     def add(self, member: Member, link: Link) -> Worker:
         self.workers[member.nonce] = worker = Worker(member, link)
@@ -111,7 +122,7 @@ class HostLaunch:
         self._act()
 
     def refuse(self, verdict: Verdict) -> None:
-        self._refusals.append(verdict)
+        self.refusals.append(verdict)
         self.tell(urgently=True)
 
     def tell(self, urgently: bool, asking_who_is_absent: bool = False) -> None:
@@ -136,14 +147,14 @@ class HostLaunch:
             self.changed.fire()
 
     async def _tell_once(self) -> None:
-        if len(self._refusals) > _REFUSALS_KEPT:
-            self._refusals_told = max(0, self._refusals_told - len(self._refusals) + _REFUSALS_KEPT // 2)
-            del self._refusals[: -_REFUSALS_KEPT // 2]
+        if len(self.refusals) > _REFUSALS_KEPT:
+            self._refusals_told = max(0, self._refusals_told - len(self.refusals) + _REFUSALS_KEPT // 2)
+            del self.refusals[: -_REFUSALS_KEPT // 2]
         for save in list(self._saves.values()):
             if save.packing is None and not save.is_refused and self._has_everyone(save):
                 self._pack(save)
         self._act()
-        tell, refusals = self._describe(), len(self._refusals)
+        tell, refusals = self._describe(), len(self.refusals)
         self._asks_who_is_absent = False
         before, told = self._told, await self._services.leader.call(tell, Told)
         self._told, self.trouble, self.absent = told, None, told.absent or self.absent
@@ -178,7 +189,7 @@ class HostLaunch:
             max([self._told.epoch, *(member.epoch for member in members)]),
             members,
             saves=[save.describe(self._account(save)) for save in self._saves.values()],
-            refusals=self._refusals[self._refusals_told :],
+            refusals=self.refusals[self._refusals_told :],
             restores=dict(worker.restore for worker in self.workers.values() if worker.restore),
             layouts={each.digest: each.layout for each in packings if each.digest in self._told.unknown_layouts},
             asks_who_is_absent=self._asks_who_is_absent,
@@ -273,6 +284,7 @@ class HostLaunch:
                 self._services.keeper.settle(SaveId(self.id.run, save.report.upload.serial), verdict)
             for staging in save.stagings.values():
                 staging.link.send(Decided(verdict))
+            self.changed.fire()  # a job that saves back to back is at rest only now
             if verdict.status == "failed" and (account := self._account(save)):
                 occasion = Occasion(self.id, "failed save", save.attempt.step, save.attempt.number)
                 self._services.recount(Recount(occasion, account))
@@ -280,7 +292,7 @@ class HostLaunch:
         if self._saves.get(save.attempt) is save:
             del self._saves[save.attempt]
             log.info("Step %d of %r: %s. %s", save.attempt.step, self.id.run, verdict.status, verdict.reason)
-            self._background.spawn(hand_arenas_back())
+            self._concluding.spawn(hand_arenas_back())
 
     def _has_everyone(self, save: PendingSave) -> bool:
         return all(worker.member.rank in save.stagings for worker in self.present() if worker.member.epoch)

@@ -13,6 +13,8 @@ from shardline.wire.agent_api import Answer, Content, FromWorker, Waiting
 from shardline.wire.local import Channel, SharedMemory
 from shardline.wire.messages import Failure, Message
 
+Messages = AsyncIterator[tuple[FromWorker, SharedMemory | None]]
+
 _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 
 
@@ -20,19 +22,19 @@ class Link:
     def __init__(self, sock: socket.socket) -> None:
         self.last_heard = runtime.now()
         self._channel = Channel(sock, _DECODER)
-        self._fd = sock.fileno()
+        self.fd = sock.fileno()
         self._loop = asyncio.get_running_loop()
+        self._readable = asyncio.Event()
         self.is_open = True
 
-    async def messages(self) -> AsyncIterator[tuple[FromWorker, SharedMemory | None]]:
-        """Yield until the worker has gone, and all that it sent before is read."""
-        readable = asyncio.Event()
-        self._loop.add_reader(self._fd, readable.set)
+    async def messages(self) -> Messages:
+        """Yield until the worker has gone, and all that it sent before is read, or until `close`."""
+        self._loop.add_reader(self.fd, self._readable.set)
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            while True:
-                await readable.wait()
-                readable.clear()
-                while received := self._channel.receive():
+            while self.is_open:
+                await self._readable.wait()
+                self._readable.clear()
+                while self.is_open and (received := self._channel.receive()):
                     self.last_heard = runtime.now()
                     yield received
 
@@ -42,12 +44,13 @@ class Link:
             with contextlib.suppress(OSError):
                 self._channel.send(message, memory)
                 if self._channel.outbox:
-                    self._loop.add_writer(self._fd, self._flush)
+                    self._loop.add_writer(self.fd, self._flush)
 
     def close(self) -> None:
         self.is_open = False
-        self._loop.remove_reader(self._fd)
-        self._loop.remove_writer(self._fd)
+        self._readable.set()
+        self._loop.remove_reader(self.fd)
+        self._loop.remove_writer(self.fd)
 
     @property
     def is_backed_up(self) -> bool:
@@ -59,7 +62,7 @@ class Link:
         except OSError:
             self._channel.outbox.clear()
         if not self._channel.outbox:
-            self._loop.remove_writer(self._fd)
+            self._loop.remove_writer(self.fd)
 
 
 class Call:

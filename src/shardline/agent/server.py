@@ -3,19 +3,21 @@
 import asyncio
 import contextlib
 import errno
+import logging
 import os
 import socket
 from collections.abc import Iterator
 
 from shardline import runtime
-from shardline.agent import calls
+from shardline.agent import calls, handover
 from shardline.agent.launch import HostLaunch, Worker
-from shardline.agent.link import Call, Link
+from shardline.agent.link import Call, Link, Messages
 from shardline.agent.restore import Reader
 from shardline.agent.services import Services
 from shardline.agent.upload import Staging
 from shardline.errors import AuthenticationError, UnavailableError
 from shardline.format.records import SaveId, Verdict
+from shardline.limits import RETRY_SECONDS
 from shardline.wire import agent_api as api
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import LaunchId, RestoreId
@@ -24,27 +26,33 @@ from shardline.wire.messages import Done, Failure, Message, as_shardline_error
 from shardline.wire.metrics import Metric
 from shardline.wire.peer_api import GetBlocks, IsKept, Kept
 from shardline.wire.server import accept_forever, admit, serve
+from shardline.wire.service import service_address
 from shardline.wire.tasks import Background
+
+log = logging.getLogger(__name__)
 
 Request = GetBlocks | IsKept
 
 
-def claim_host(store: str, host: str, token: str) -> socket.socket:
+def claim_host(store: str, host: str, token: str, is_service: bool = False) -> socket.socket:
     if inherited := os.environ.pop(LISTENER_VARIABLE, None):
         listener = socket.socket(fileno=int(inherited))
     else:
         listener = unix_socket()
         try:
-            listener.bind(agent_address(store, host, token))
+            listener.bind((service_address if is_service else agent_address)(store, host, token))
         except OSError as error:
-            raise UnavailableError(f"Host {host!r} has an agent for this store already.") from error
+            listener.close()
+            kind = "a service agent" if is_service else "an agent"
+            raise UnavailableError(f"Host {host!r} has {kind} for this store already.") from error
     listener.listen(4096)  # even if inherited: this is what makes the kernel name us as the other end
     return listener
 
 
 class Agent:
     def __init__(self, store: str, token: str, peer_listener: socket.socket | None, is_warm: bool, host: str) -> None:
-        self._token = token
+        self._store, self._token = store, token
+        self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
         peer_address = "{}:{}".format(*peer_listener.getsockname()) if peer_listener else ""
         self._services = Services(store, token, peer_address, is_warm, host)
@@ -55,11 +63,13 @@ class Agent:
 
     async def run(self, listener: socket.socket | None, idle_seconds: float, stays: bool) -> None:
         """With no `listener`, workers come only through `attend`, as the simulator's do."""
+        self._is_service = stays
         if listener:
             self._background.spawn(accept_forever(listener, self._serve))
+            self._background.spawn(self._take_host() if stays else self._yield_to_service())
         if self._peer_listener:
             self._background.spawn(serve(self._peer_listener, self._token, Request, self._serve_peer, for_jobs=Request))
-        while stays or self._launches or runtime.now() - self._last_busy < idle_seconds:
+        while stays or self._launches or (runtime.now() - self._last_busy < idle_seconds and not self._is_relieved):
             await asyncio.sleep(1)
             self._services.home.forget_idle()
             self._services.keeper.forget_spent(idle_seconds)
@@ -72,6 +82,29 @@ class Agent:
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
+
+    async def _take_host(self) -> None:
+        """A service listens at its own address from the start, and at the workers' usual one once that is free."""
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await accept_forever(claim_host(self._store, self._services.host, self._token), self._serve)
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def _yield_to_service(self) -> None:
+        """A scheduler kills this agent with the job that started it, so the service's must do the uploading."""
+        address = service_address(self._store, self._services.host, self._token)
+
+        async def move(launch: HostLaunch) -> None:
+            if await launch.changed.until(launch.is_at_rest, 1) and launch.present():
+                handover.hand_over(launch, address)
+                log.info("Handed the workers of run %r over to the host's service agent", launch.id.run)
+
+        while True:
+            self._is_relieved = await handover.is_answering(address)
+            if self._is_relieved and (launches := [each for each in self._launches.values() if each.present()]):
+                await asyncio.gather(*map(move, launches))
+            else:
+                await asyncio.sleep(1)
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, IsKept):
@@ -87,15 +120,25 @@ class Agent:
     async def attend(self, link: Link) -> None:
         """Serve one worker until it has gone."""
         messages = link.messages()
-        hello, _ = await anext(messages, None) or (None, None)
+        hello, attached = await anext(messages, None) or (None, None)
         if isinstance(hello, api.GetTraffic):
             link.send(self._services.traffic)
         elif isinstance(hello, api.Hello):
-            launch = self._launch(hello.launch)
-            conversation = Conversation(self._services, self._batches, launch, launch.add(hello.member, link))
-            with contextlib.closing(conversation):
-                async for message, memory in messages:
-                    conversation.hear(message, memory)
+            await self._converse(link, hello, messages)
+        elif isinstance(hello, api.Adopt) and attached:
+            for verdict in hello.refusals:
+                self._launch(hello.hello.launch).refuse(verdict)
+            link.close()  # the other agent has hung up, and a socket at its end is always readable
+            with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(Link(sock)) as adopted:
+                await self._converse(adopted, hello.hello, adopted.messages())
+
+    async def _converse(self, link: Link, hello: api.Hello, messages: Messages) -> None:
+        link.send(api.Greeting(self._is_service))
+        launch = self._launch(hello.launch)
+        conversation = Conversation(self._services, self._batches, launch, launch.add(hello.member, link))
+        with contextlib.closing(conversation):
+            async for message, memory in messages:
+                conversation.hear(message, memory)
 
     def _launch(self, name: LaunchId) -> HostLaunch:
         async def run(launch: HostLaunch) -> None:
@@ -124,7 +167,6 @@ class Conversation:
         self._arena: Arena | None = None
         self._reader: Reader | None = None
         self._answering: asyncio.Task[None] | None = None
-        self._background = Background()
 
     def hear(self, message: api.FromWorker, memory: SharedMemory | None) -> None:
         launch, worker = self._launch, self._worker
@@ -133,7 +175,7 @@ class Conversation:
                 try:
                     arena = self._map(memory)
                 except Exception as error:
-                    self._background.spawn(self._turn_down(message, error))
+                    worker.calls.spawn(self._turn_down(message, error))
                 else:
                     launch.stage(worker, Staging(worker.link, message, arena))
             case api.Refused(verdict):
@@ -146,11 +188,12 @@ class Conversation:
                 launch.tell(urgently=all(each.member.restores_done >= count for each in launch.present()))
             case api.Ask():
                 self._stop_answering()
-                self._answering = self._background.spawn(self._answer(message, Call(worker.link, message.call)))
+                self._answering = worker.calls.spawn(self._answer(message, Call(worker.link, message.call)))
 
     def close(self) -> None:
         self._stop_answering()
-        self._launch.remove(self._worker)
+        if self._worker.link.is_open:  # otherwise the service agent has taken the worker over
+            self._launch.remove(self._worker)
 
     async def _answer(self, ask: api.Ask, call: Call) -> None:
         launch = self._launch

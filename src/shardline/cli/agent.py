@@ -22,7 +22,8 @@ def agent(
         float, typer.Option(envvar="SHARDLINE_AGENT_IDLE_SECONDS", help="Exit after this long with no workers.")
     ] = 300,
     stay: Annotated[
-        bool, typer.Option("--stay", help="For a service: when idle, let the last save go but do not exit.")
+        bool,
+        typer.Option("--stay", help="For a service: never exit, and take over from an agent that workers started."),
     ] = False,
     peer_ports: Annotated[
         str,
@@ -41,7 +42,7 @@ def agent(
     """Run a host's agent. Workers start one by themselves if there is none."""
     begin_logging(log_format)
     token = job_token(token_from_environment())
-    listener, peer_listener = claim_host(store, host, token), None
+    listener, peer_listener = claim_host(store, host, token, is_service=stay), None
     if peer_ports != "off":
         try:
             peer_listener = listen_for_peers(store, peer_ports)

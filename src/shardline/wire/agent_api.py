@@ -13,6 +13,19 @@ class Hello(Message):
     member: Member
 
 
+class Greeting(Message):
+    """The agent's first message to a worker, which shows that the agent has started."""
+
+    is_service: bool
+
+
+class Adopt(Message):
+    """From an agent to the host's service agent, in place of `Hello`. Comes with a worker's socket."""
+
+    hello: Hello
+    refusals: list[Verdict]
+
+
 class Staged(Message):
     """Comes with the arena's descriptor. The arena is the agent's until it sends `Decided`."""
 
@@ -158,5 +171,5 @@ class AgentTraffic(Message):
 
 
 Question = Join | Resolve | Read | AskSteps | AskContents | LetGo
-FromWorker = GetTraffic | Hello | Staged | Refused | Alive | Question | Copied | RestoreDone
-FromAgent = Answer | Decided | Fenced
+FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Alive | Question | Copied | RestoreDone
+FromAgent = Greeting | Answer | Decided | Fenced

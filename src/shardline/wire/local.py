@@ -18,12 +18,10 @@ import msgspec
 from shardline.errors import AuthenticationError
 from shardline.limits import KIB, RETRY_SECONDS
 from shardline.native.library import pointer_to
-from shardline.wire import PROTOCOL_VERSION
 from shardline.wire.agent_api import AgentTraffic, GetTraffic
 from shardline.wire.config import token_from_environment
 from shardline.wire.messages import Message
-from shardline.wire.tls import TLS_VARIABLE, tls_environment
-from shardline.wire.tokens import job_token
+from shardline.wire.service import agent_identity
 
 M = TypeVar("M")
 
@@ -54,6 +52,11 @@ class SharedMemory:
         self.view = memoryview(mmap.mmap(self.fd, 0))
         self.pointer = pointer_to(self.view)
         return self
+
+    def detach(self) -> int:
+        """Give the descriptor to the caller, who must close it."""
+        fd, self.fd = self.fd, -1
+        return fd
 
     def __del__(self) -> None:
         with contextlib.suppress(OSError):
@@ -132,8 +135,7 @@ class Channel(Generic[M]):
 
 def agent_address(store: str, host: str, token: str) -> str:
     """An abstract name leaves no file behind, and binding it decides who starts the agent."""
-    certificates = tls_environment().get(TLS_VARIABLE)
-    identity = repr((PROTOCOL_VERSION, os.geteuid(), store, host, job_token(token), certificates)).encode()
+    identity = repr(agent_identity(store, host, token)).encode()
     return f"\0shardline-{hashlib.sha256(identity).hexdigest()[:32]}"
 
 

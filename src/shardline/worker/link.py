@@ -4,6 +4,7 @@ One thread sleeps on the socket. It moves no data: it takes verdicts, and replac
 """
 
 import contextlib
+import logging
 import os
 import queue
 import select
@@ -23,9 +24,11 @@ from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.wire import agent_api as api
 from shardline.wire.local import Channel, SharedMemory
 from shardline.wire.messages import Failure, Message
-from shardline.worker.spawn import agent_log, connect_to_agent
+from shardline.worker.spawn import AgentFinder
 
 C = TypeVar("C")
+
+log = logging.getLogger("shardline")
 
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
 _HEARTBEAT_SECONDS = 1.0
@@ -44,7 +47,7 @@ class AgentLink:
     ) -> None:
         self.fenced = ""
         """Why the launch is fenced, as far as its present agent has said."""
-        self._agent = store, host, token
+        self._finder = AgentFinder(store, host, token)
         self._hello = hello
         self._on_verdict = on_verdict
         self._lock = threading.RLock()
@@ -54,6 +57,7 @@ class AgentLink:
         self._calls = 0
         # What a new agent must be told.
         self._staged: tuple[api.Staged, SharedMemory] | None = None
+        self._is_staged_sent = False
         self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
         self._ask: api.Ask | None = None
         self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
@@ -62,8 +66,11 @@ class AgentLink:
 
     def stage(self, staged: api.Staged, arena: SharedMemory) -> None:
         with self._lock:
-            self._staged = staged, arena
-            self.send(staged, arena)
+            self._staged, self._is_staged_sent = (staged, arena), False
+            if self._channel and not self._finder.is_hopeless:
+                self._is_staged_sent = True
+                self.send(staged, arena)
+            self._fail_unsent()
 
     def refuse(self, verdict: Verdict) -> None:
         with self._lock:
@@ -85,7 +92,7 @@ class AgentLink:
             self._calls += 1
             self._ask = ask = make(self._calls)
             self.send(ask)
-        silence = UnavailableError(f"The store did not answer in {timeout:g} s. See {agent_log(self._agent[1])}.")
+        silence = UnavailableError(f"The store did not answer in {timeout:g} s. {self._finder.where_to_look()}")
         why: ShardlineError = silence
         deadline = time.monotonic() + timeout
         try:
@@ -137,15 +144,37 @@ class AgentLink:
         pause = RETRY_SECONDS / 8
         while not self._closed.is_set():
             connected = time.monotonic()
-            with contextlib.suppress(OSError), connect_to_agent(*self._agent) as sock:
-                try:
-                    self._converse(Channel(sock, _DECODER))
-                finally:
-                    with self._lock:
-                        self._channel = None
+            try:
+                with self._finder.connect() as sock:
+                    try:
+                        self._converse(Channel(sock, _DECODER))
+                    finally:
+                        with self._lock:
+                            self._channel = None
+            except Exception as error:  # without this thread, no save would ever get its outcome
+                if not isinstance(error, OSError):
+                    log.exception("The connection to the agent failed, and is made again")
+                if not self._closed.is_set():
+                    self._note_loss(error)
             # Back off only from an agent that dies as it starts.
             pause = RETRY_SECONDS / 8 if time.monotonic() - connected > 2 else min(2 * pause, 2)
             self._closed.wait(pause)
+
+    def _note_loss(self, error: Exception) -> None:
+        self._finder.lost(error)
+        with self._lock:
+            if self._ask and self._finder.trouble:
+                failure = Failure.of(UnavailableError(self._finder.trouble))
+                content = failure if self._finder.is_hopeless else api.Waiting(failure)
+                self._answers.put(_Received(api.Answer(self._ask.call, content), None, None))
+            self._fail_unsent()
+
+    def _fail_unsent(self) -> None:
+        """A save that no agent has been sent cannot commit, so the worker may fail it by itself."""
+        if self._staged and not self._is_staged_sent and self._finder.is_hopeless:
+            verdict, self._staged = Verdict(self._staged[0].attempt, "failed", self._finder.trouble), None
+            self.refuse(verdict)
+            self._on_verdict(verdict)
 
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
         with self._lock:
@@ -167,6 +196,7 @@ class AgentLink:
     def _repeat_everything(self) -> None:
         self.send(self._hello)
         if self._staged:
+            self._is_staged_sent = True
             self.send(msgspec.structs.replace(self._staged[0], repeated=True), self._staged[1])
         for refusal in self._refusals:
             self.send(refusal)
@@ -177,6 +207,9 @@ class AgentLink:
         match message:
             case api.Answer():
                 self._answers.put(_Received(message, memory, self._channel))
+            case api.Greeting(is_service):
+                with self._lock:
+                    self._finder.greeted(is_service)
             case api.Fenced(reason):
                 self.fenced = reason
             case api.Decided(verdict):

@@ -1,43 +1,136 @@
 """Connects to the host's agent, and starts one if there is none."""
 
+import contextlib
 import errno
+import logging
 import os
 import socket
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 from urllib.parse import quote
 
+from shardline.errors import InvalidInputError
 from shardline.wire.local import LISTENER_VARIABLE, agent_address, unix_socket
+from shardline.wire.service import describe_nearest_service, service_address
 from shardline.wire.tls import tls_environment
 
+log = logging.getLogger("shardline")
 
-def connect_to_agent(store: str, host: str, token: str) -> socket.socket:
-    """Never waits for the agent: what is sent queues in the socket until it is up."""
-    address = agent_address(store, host, token)
-    with unix_socket() as listener:
+REQUIRE_SERVICE_VARIABLE = "SHARDLINE_REQUIRE_SERVICE"
+_YES, _NO = ("1", "true", "yes", "on"), ("", "0", "false", "no", "off")
+_SERVICE_SECONDS = 30.0
+"""How long a worker that requires the service agent waits for it to restart."""
+_STARTS_MAX = 3
+_NO_LOG = "The agent has no log. Set SHARDLINE_LOG_DIR to a folder that it can write."
+_OWN_AGENT = (
+    "So this worker starts an agent of its own. A scheduler kills that one with the job, and the save that it is "
+    f"uploading then fails. Set {REQUIRE_SERVICE_VARIABLE}=1 to forbid this."
+)
+
+
+class AgentFinder:
+    """Makes one worker's connections to its agent, and knows why they fail."""
+
+    def __init__(self, store: str, host: str, token: str) -> None:
+        self.trouble = ""
+        """Why this worker has no agent, if that is known."""
+        self.is_hopeless = False
+        """The trouble has lasted so long that calls should fail, and not wait. A greeting ends it."""
+        self._agent = store, host, token
+        self._host = host
+        self._requires_service = _requires_service()
+        self._had_service = self._is_greeted = False
+        self._failures, self._lost_at = 0, time.monotonic()
+
+    def connect(self) -> socket.socket:
+        """Never waits for the agent: what is sent queues in the socket until it is up."""
+        address = (service_address if self._requires_service else agent_address)(*self._agent)
+        if not self._requires_service:
+            self._start_if_absent(address)
+        sock = unix_socket()
         try:
-            listener.bind(address)
-        except OSError as error:
-            if error.errno != errno.EADDRINUSE:
-                raise
-        else:  # of all the workers that try at once, one gets here
-            listener.listen(4096)
-            _start_agent(listener, store, host, token)
-    sock = unix_socket()
+            sock.setblocking(False)
+            sock.connect(address)
+        except OSError:
+            sock.close()
+            raise
+        return sock
+
+    def greeted(self, is_service: bool) -> None:
+        self._is_greeted, self._had_service = True, is_service
+        self.trouble, self.is_hopeless, self._failures = "", False, 0
+
+    def lost(self, error: Exception) -> None:
+        """A connection has ended with this error, or could not be made."""
+        if self._is_greeted:
+            self._is_greeted, self._lost_at = False, time.monotonic()
+            return
+        was_known = bool(self.trouble)
+        if self._requires_service:
+            self.trouble = self._why_no_service()
+            self.is_hopeless = time.monotonic() - self._lost_at > _SERVICE_SECONDS
+        elif not isinstance(error, ConnectionRefusedError | BlockingIOError):  # as while another worker starts one
+            self._failures += 1
+            if self._failures >= _STARTS_MAX:
+                cause = _last_words(self._host) if isinstance(error, ConnectionError) else f"{error}."
+                self.trouble, self.is_hopeless = f"The agent of host {self._host!r} fails as it starts. {cause}", True
+        if self.trouble and not was_known:
+            log.warning("%s", self.trouble)
+
+    def where_to_look(self) -> str:
+        if self._had_service or self._requires_service:
+            return "See the log of the host's service agent."
+        return f"See {path}." if (path := agent_log(self._host)) else _NO_LOG
+
+    def _start_if_absent(self, address: str) -> None:
+        with unix_socket() as listener:
+            try:
+                listener.bind(address)
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+                return
+            listener.listen(4096)  # of all the workers that try at once, one gets here
+            if not self._failures:
+                gone = "The host's service agent has gone, and takes over again when it is back."
+                if why := gone if self._had_service else describe_nearest_service(*self._agent):
+                    log.warning("%s %s", why, _OWN_AGENT)
+            _start_agent(listener, *self._agent)
+
+    def _why_no_service(self) -> str:
+        advice = "Start `shardline agent --stay` with this worker's user, network namespace, store and token."
+        return (
+            f"{REQUIRE_SERVICE_VARIABLE} is set, and no service agent answers for host {self._host!r}. "
+            f"{describe_nearest_service(*self._agent) or advice}"
+        )
+
+
+def agent_log(host: str) -> Path | None:
+    """Return None if there is nowhere to log, as in a container whose file systems are all read-only."""
     try:
-        sock.setblocking(False)
-        sock.connect(address)
-    except OSError:
-        sock.close()
-        raise
-    return sock
-
-
-def agent_log(host: str) -> Path:
-    folder = os.environ.get("SHARDLINE_LOG_DIR") or Path(tempfile.gettempdir(), f"shardline-{os.geteuid()}")
+        folder = os.environ.get("SHARDLINE_LOG_DIR") or Path(tempfile.gettempdir(), f"shardline-{os.geteuid()}")
+    except FileNotFoundError:
+        return None
     return Path(folder, f"agent-{quote(host, safe='')[:200]}.log")
+
+
+def _requires_service() -> bool:
+    value = os.environ.get(REQUIRE_SERVICE_VARIABLE, "")
+    if value.lower() not in _YES + _NO:
+        raise InvalidInputError(f"{REQUIRE_SERVICE_VARIABLE} must be 1 or 0, and is {value!r}.")
+    return value.lower() in _YES
+
+
+def _last_words(host: str) -> str:
+    if path := agent_log(host):
+        with contextlib.suppress(OSError), open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
+            file.seek(max(file.seek(0, os.SEEK_END) - 2048, 0))
+            lines = [line.strip("│╭╮╰╯─ ") for line in file.read().decode(errors="replace").splitlines()]
+            return f"{path} ends with: {' '.join([line for line in lines if line][-2:])}"
+    return _NO_LOG
 
 
 def _start_agent(listener: socket.socket, store: str, host: str, token: str) -> None:
@@ -45,7 +138,7 @@ def _start_agent(listener: socket.socket, store: str, host: str, token: str) -> 
     environment = os.environ | tls_environment() | {LISTENER_VARIABLE: str(listener.fileno()), "SHARDLINE_TOKEN": token}
     if search_path := os.environ.get("PYTHONPATH"):
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, search_path.split(os.pathsep)))
-    with open(_open_log(agent_log(host)), "wb") as log:
+    with open(_open_log(agent_log(host)), "wb") as output:
         # The shell exits at once, so the agent is nobody's child and outlives whatever ends the job.
         subprocess.run(
             ["/bin/sh", "-c", '"$@" &', "sh", *command],
@@ -54,16 +147,15 @@ def _start_agent(listener: socket.socket, store: str, host: str, token: str) -> 
             pass_fds=[listener.fileno()],
             start_new_session=True,
             stdin=subprocess.DEVNULL,
-            stdout=log,
-            stderr=log,
+            stdout=output,
+            stderr=output,
         )
 
 
-def _open_log(path: Path) -> int:
-    try:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if path.parent.lstat().st_uid == os.geteuid():
-            return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_NOFOLLOW, 0o600)
-    except OSError:
-        pass
+def _open_log(path: Path | None) -> int:
+    if path:
+        with contextlib.suppress(OSError):
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if path.parent.lstat().st_uid == os.geteuid():
+                return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_NOFOLLOW, 0o600)
     return os.open(os.devnull, os.O_WRONLY)  # better an agent with no log than no agent
