@@ -7,7 +7,7 @@ import numpy as np
 
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.manifest import Outline, read_tensor_pages
-from shardline.plan.boxes import Boxes, Ints
+from shardline.plan.boxes import PER_RANK, Boxes, Ints
 from shardline.plan.index import Bucketing
 from shardline.plan.layout import Layout
 from shardline.plan.overlaps import Overlaps
@@ -55,8 +55,9 @@ class Lookup:
         for box in overlaps.unfilled_boxes:
             reader, row = int(self._reader_of[box]), self._row_of[box]
             layout = self._readers[reader]
-            name, rank = layout.tensors[layout.boxes.tensor[row]].name, layout.boxes.rank[row]
-            self.errors[reader] = NotFoundError(f"The checkpoint lacks rank {rank}'s part of {name!r}.")
+            tensor, rank = layout.tensors[layout.boxes.tensor[row]], layout.boxes.rank[row]
+            if tensor.dtype != PER_RANK:  # Not every rank saves such a value. The worker sees which it was not sent.
+                self.errors[reader] = NotFoundError(f"The checkpoint lacks rank {rank}'s part of {tensor.name!r}.")
         return overlaps
 
     def by_reader(self, pieces: Pieces) -> list[Pieces]:

@@ -1,6 +1,7 @@
 """Plain values as bytes. They come back with the same types, and reading them runs no code."""
 
 import struct
+from collections import Counter, OrderedDict, defaultdict, deque
 from typing import Any
 
 import msgspec
@@ -12,6 +13,10 @@ from shardline.format.parsing import require
 
 _LENGTH = struct.Struct("<Q")
 _COLLECTIONS = {kind.__name__: kind for kind in (list, tuple, set, frozenset)}
+_FACTORIES: dict[str | None, Any] = {None: None} | {
+    kind.__name__: kind for kind in (bool, int, float, str, list, tuple, set, dict, Counter, OrderedDict, deque)
+}
+"""What a defaultdict may call. A name that is read from a checkpoint is only ever looked up here."""
 
 
 def pack_value(value: object) -> bytes:
@@ -33,32 +38,49 @@ def unpack_value(data: bytes) -> Any:
         raise InvalidInputError(f"A saved value cannot be read: {error}") from error
 
 
-def _to_tree(value: object) -> object:
-    """Scalars stand for themselves. Anything else becomes a list that starts with its kind."""
-    match value:
-        case np.ndarray() | np.generic() if not value.dtype.hasobject:
-            kind = "array" if isinstance(value, np.ndarray) else "scalar"
-            is_extension = value.dtype.isbuiltin == 2  # such as bfloat16, which goes by name
-            dtype = value.dtype.name if is_extension else dtype_to_descr(value.dtype)
-            return [kind, _to_tree(dtype), value.shape, value.tobytes()]
-        case None | bool():
-            return value
-        case int():
-            return int(value) if value.bit_length() < 64 else ["int", hex(value)]
-        case float() | str() | bytes() if type(value) in (float, str, bytes):
-            return value
-        case complex():
-            return ["complex", value.real, value.imag]
-        case bytearray():
-            return ["bytearray", bytes(value)]
-        case dict():
-            return ["dict", *([_to_tree(key), _to_tree(item)] for key, item in value.items())]
-        case list() | tuple() | set() | frozenset():
-            kind = next(name for name, base in _COLLECTIONS.items() if isinstance(value, base))
-            items = [_to_tree(item) for item in value]
-            # Equal sets must give equal bytes on all ranks.
-            return [kind, *(sorted(items, key=repr) if isinstance(value, set | frozenset) else items)]
-    raise TypeError(f"{type(value).__qualname__} is not a plain value")
+def _to_tree(value: Any) -> object:
+    """Scalars stand for themselves. Anything else becomes a list that starts with its kind.
+
+    Types must match exactly, or a subclass such as a namedtuple or an IntEnum would come back as its base.
+    """
+    kind = type(value)
+    if value is None or kind in (bool, float, str, bytes):
+        return value
+    if kind is int:
+        return value if value.bit_length() < 64 else ["int", hex(value)]
+    if kind in (list, tuple):
+        return [kind.__name__, *map(_to_tree, value)]
+    if kind in (set, frozenset):  # Equal sets must give equal bytes on all ranks.
+        return [kind.__name__, *sorted(map(_to_tree, value), key=repr)]
+    if kind in (dict, Counter):
+        return [kind.__name__, *_pairs_of(value)]
+    if kind is OrderedDict:  # A module's `state_dict()` has its versions in an attribute.
+        return ["OrderedDict", _to_tree(vars(value)), *_pairs_of(value)]
+    if kind is defaultdict:
+        for name, factory in _FACTORIES.items():
+            if value.default_factory is factory:
+                return ["defaultdict", name, *_pairs_of(value)]
+        raise TypeError(f"a defaultdict of {value.default_factory!r} is not a plain value")
+    if kind is deque:
+        return ["deque", value.maxlen, *map(_to_tree, value)]
+    if kind is complex:
+        return ["complex", value.real, value.imag]
+    if kind is bytearray:
+        return ["bytearray", bytes(value)]
+    is_numpy = kind is np.ndarray or (isinstance(value, np.generic) and kind is value.dtype.type)
+    if is_numpy and not value.dtype.hasobject:
+        is_extension = value.dtype.isbuiltin == 2  # such as bfloat16, which goes by name
+        dtype = value.dtype.name if is_extension else dtype_to_descr(value.dtype)
+        return ["array" if kind is np.ndarray else "scalar", _to_tree(dtype), value.shape, value.tobytes()]
+    raise TypeError(f"{kind.__qualname__} is not a plain value")
+
+
+def _pairs_of(mapping: dict[Any, Any]) -> list[object]:
+    return [[_to_tree(key), _to_tree(item)] for key, item in mapping.items()]
+
+
+def _dict_of(pairs: list[Any]) -> dict[Any, Any]:
+    return {_from_tree(key): _from_tree(item) for key, item in pairs}
 
 
 def _from_tree(tree: Any) -> Any:
@@ -77,7 +99,16 @@ def _from_tree(tree: Any) -> Any:
         case ["bytearray", bytes(data)]:
             return bytearray(data)
         case ["dict", *pairs]:
-            return {_from_tree(key): _from_tree(item) for key, item in pairs}
+            return _dict_of(pairs)
+        case ["Counter", *pairs]:
+            return Counter(_dict_of(pairs))
+        case ["OrderedDict", attributes, *pairs]:
+            vars(ordered := OrderedDict(_dict_of(pairs))).update(_from_tree(attributes))
+            return ordered
+        case ["defaultdict", factory, *pairs]:
+            return defaultdict(_FACTORIES[factory], _dict_of(pairs))
+        case ["deque", limit, *items]:
+            return deque(map(_from_tree, items), limit)
         case [kind, *items]:
             return _COLLECTIONS[kind](map(_from_tree, items))
     return tree

@@ -11,6 +11,7 @@ from torch.utils.hooks import RemovableHandle
 from shardline import worker
 from shardline.torch.group import failing_together, identity
 from shardline.torch.launches import job_of
+from shardline.torch.overlap import OverlapGuard
 from shardline.torch.relay import Relay
 from shardline.torch.tensors import Sharder
 from shardline.torch.tree import Outline, Template, Tree
@@ -37,6 +38,7 @@ class Checkpointer(worker.Checkpointer):
     def __init__(self, store: str, run: str, *, process_group: dist.ProcessGroup | None = None, **options: Any) -> None:
         self._group = process_group
         self._sharder = Sharder()
+        self._overlap = OverlapGuard()
         if "launch" not in options:
             options = identity(process_group) | options
         elif dist.is_initialized():
@@ -55,7 +57,8 @@ class Checkpointer(worker.Checkpointer):
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
         # Also when the save will be skipped, since some objects' `state_dict` needs all ranks.
         try:
-            flat = Tree(state, self._sharder).flat
+            tree = Tree(state, self._sharder)
+            flat = self._overlap.guard(tree) if overlap else tree.flat
         except BaseException as error:
             self._decline(step, error)
             raise

@@ -4,7 +4,7 @@ import io
 import os
 import secrets
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
 from typing import Any, TypeVar
 
@@ -21,6 +21,7 @@ from shardline.format.records import check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.group import identity
 from shardline.torch.launches import Seat, job_of
+from shardline.torch.optimizers import refuse_reordered_groups
 from shardline.torch.tensors import Sharder, data_of, dtype_named
 from shardline.torch.tree import refuse_fresh_optimizer
 from shardline.torch.values import from_plain, to_plain
@@ -29,6 +30,7 @@ from shardline.wire.client import Leader
 from shardline.wire.config import parse_store, token_from_environment
 from shardline.wire.manifests import list_tensors, look_at
 from shardline.worker import Checkpointer, Shard
+from shardline.worker.state import gains_keys, require_saved_keys
 
 T = TypeVar("T")
 Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
@@ -124,7 +126,7 @@ class StorageReader(dcp.StorageReader):
         tensors = operator.converse(self._store, token_from_environment(), self._list, seconds)
         self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
         described = {name: _describe(tensor) for name, tensor in self._saved.items()}
-        return dcp.Metadata(described, planner_data={name: (name,) for name in described})
+        return dcp.Metadata(described, planner_data={name: _path_of(name, described) for name in described})
 
     def set_up_storage_reader(self, metadata: dcp.Metadata, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         pass
@@ -139,20 +141,24 @@ class StorageReader(dcp.StorageReader):
         seat: Seat = plan.storage_data
         with Checkpointer(self._store, self._run, read_only=True, **seat._asdict(), **self._options) as checkpointer:
             _refuse_strided(planner)
-            _refuse_fresh_optimizers("", getattr(planner, "original_state_dict", {}), self._saved)
+            branches = list(_branches_of("", getattr(planner, "original_state_dict", {})))
+            for name, branch in branches:
+                refuse_fresh_optimizer(name, branch, self._saved)
+                if gains_keys(branch):
+                    require_saved_keys(name, branch, self._saved.values())
             state: dict[str, Any] = defaultdict(list)
             tensors = [self._aim(item, planner, state) for item in plan.items if item.type == LoadItemType.TENSOR]
             values = [item for item in plan.items if item.type == LoadItemType.BYTE_IO]
             state.update((item.storage_index.fqn, None) for item in values)
             self.step = checkpointer.restore(state, self._asked_step)
+        for name, branch in branches:
+            refuse_reordered_groups(name, branch, state)
         for item, target, filled in tensors:
             if filled is not target:
                 target.copy_(filled)
             planner.commit_tensor(item, target)
         for item in values:
-            # Planners expect a pickle. This one is made here, from a plain value.
-            torch.save(from_plain(item.storage_index.fqn, state[item.storage_index.fqn]), buffer := io.BytesIO())
-            planner.load_bytes(item, io.BytesIO(buffer.getvalue()))
+            _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
         return _done(None)
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
@@ -189,6 +195,24 @@ def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
     return state
 
 
+def _load_value(planner: Any, item: dcp.ReadItem, value: object) -> None:
+    """DCP's planner would put a value whose key is 3 under a new key "3", and leave the old value where it was."""
+    node, is_misplaced = getattr(planner, "original_state_dict", None), False
+    for key in getattr(planner, "mappings", {}).get(item.dest_index.fqn, ()):
+        if isinstance(node, Mapping) and key not in node:
+            key, is_misplaced = next((each for each in node if str(each) == key), key), True
+        try:
+            parent, node = node, node[key]  # type: ignore[index]
+        except (LookupError, TypeError):  # A planner of the program's own has its paths in another form.
+            is_misplaced = False
+            break
+    if is_misplaced:
+        parent[key] = value  # type: ignore[index]
+    else:
+        torch.save(value, buffer := io.BytesIO())  # Planners expect a pickle. This one is made from a plain value.
+        planner.load_bytes(item, io.BytesIO(buffer.getvalue()))
+
+
 def _refuse_strided(planner: object) -> None:
     """DCP plans one box for a rank's part of a DTensor, even where that part is several. Only a save notices."""
     sharder = Sharder()
@@ -197,11 +221,22 @@ def _refuse_strided(planner: object) -> None:
             raise InvalidInputError(f"DCP misplaces the strided shards of {name!r}. Use shardline.torch.Checkpointer.")
 
 
-def _refuse_fresh_optimizers(prefix: str, branch: Mapping[Any, Any], saved: Iterable[str]) -> None:
-    for key, value in branch.items():
-        if isinstance(value, Mapping):
-            refuse_fresh_optimizer(f"{prefix}{key}", value, saved)
-            _refuse_fresh_optimizers(f"{prefix}{key}.", value, saved)
+def _branches_of(prefix: str, parent: Any) -> Iterator[tuple[str, Any]]:
+    """Yield every dict and list within `parent`, with its dotted name."""
+    for key, value in parent.items() if isinstance(parent, Mapping) else enumerate(parent):
+        if isinstance(value, Mapping | list):
+            yield f"{prefix}{key}", value
+            yield from _branches_of(f"{prefix}{key}.", value)
+
+
+def _path_of(name: str, names: Container[str]) -> tuple[str, ...]:
+    """Say where a load with no template puts an entry. DCP also selects entries by the beginnings of these paths.
+
+    A checkpoint has only dotted names, so each dot counts as a level, but for one that follows another entry's name.
+    """
+    parts = name.split(".")
+    depth = next(depth for depth in range(len(parts)) if ".".join(parts[: depth + 1]) in names)
+    return *parts[:depth], ".".join(parts[depth:])
 
 
 def _describe(tensor: Tensor) -> dcp.TensorStorageMetadata | dcp.BytesStorageMetadata:

@@ -1,9 +1,11 @@
 """Tensors of any kind, on any device, as Shards."""
 
 import contextlib
+import copy
 import time
 from collections.abc import Callable, Sequence
 from functools import cache
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -20,7 +22,8 @@ from shardline.torch.placements import Placing, place
 from shardline.worker import Shard
 from shardline.worker.foreign import DeviceArray, Index, Transfer, Typed
 
-_KNOWN_TO_NUMPY = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64, 16: torch.complex128}
+_KNOWN_TO_NUMPY = {1: "|u1", 2: "<i2", 4: "<i4", 8: "<i8", 16: "<c16"}
+_PLAIN_TYPES = torch.Tensor, torch.nn.Parameter
 _BYTES_PER_CALL = 64 * MIB
 """Each call into torch must win the GIL back, and between two the clock is read."""
 
@@ -43,18 +46,70 @@ def bytes_of(tensor: torch.Tensor) -> torch.Tensor:
     return tensor.detach().unsqueeze(-1).view(torch.uint8)
 
 
-def data_of(name: str, tensor: torch.Tensor) -> Typed | DeviceArray:
-    """Share the tensor's memory. What is plainly on the host is copied by our own loop, which is the faster there."""
+def parts_of(tensor: torch.Tensor) -> list[torch.Tensor]:
+    """The tensor, followed by those that hold its bytes. A write raises the version of only the one it went through."""
+    if isinstance(tensor, DTensor):
+        return [tensor, tensor._local_tensor]
+    if isinstance(tensor, ShardedTensor):
+        return [shard.tensor for shard in tensor.local_shards()] or [torch.empty(0)]
+    return [tensor]
+
+
+def storage_id(tensor: torch.Tensor) -> int:
+    """Equal for a tensor, its views and what was detached from it."""
+    try:
+        return int(parts_of(tensor)[-1].untyped_storage()._cdata)
+    except (RuntimeError, ValueError):  # A sparse tensor has no storage, and nor has a lazy module's parameter.
+        return id(tensor)
+
+
+def require_dense(name: str, tensor: torch.Tensor) -> None:
     if tensor.layout != torch.strided or tensor.is_quantized or tensor.is_meta or tensor.is_conj() or tensor.is_neg():
         raise InvalidInputError(f"{name!r} has no dense bytes: it is sparse, quantized, meta or a conjugate view.")
-    if not is_on_host(tensor):
-        return OnDevice(tensor)
-    plain = tensor.detach() if tensor.requires_grad else tensor
-    return Typed(plain.view(_KNOWN_TO_NUMPY[tensor.itemsize]).numpy(), name_of(tensor.dtype))
+    if tensor.is_nested:
+        raise InvalidInputError(f"{name!r} is a nested tensor. Put its parts in a list.")
+    if type(tensor) in _PLAIN_TYPES and not tensor.untyped_storage().nbytes() and tensor.numel():
+        raise InvalidInputError(f"The storage of {name!r} has been freed. Give it its memory back first.")
+
+
+def data_of(name: str, tensor: torch.Tensor) -> Typed | DeviceArray:
+    """Share the tensor's memory. What is plainly on the host is copied by our own loop, which is the faster there."""
+    require_dense(name, tensor)
+    if is_on_host(tensor):
+        return Typed(_as_array(tensor), name_of(tensor.dtype))
+    try:
+        if not _is_encoded(tensor):
+            return OnDevice(tensor)
+    except (NotImplementedError, TypeError):  # which is how a subclass says that it lacks an operator
+        pass
+    raise InvalidInputError(
+        f"{name!r} is a {type(tensor).__name__}, whose bytes cannot be read as a plain tensor's. Low-bit optimizers "
+        "and quantized weights have such tensors. Put the plain tensors that it is made of in the state instead."
+    )
+
+
+def _is_encoded(tensor: Any) -> bool:
+    """Whether a subclass keeps its items in another form. A view of it might be a decoded copy, and not its memory."""
+    if not hasattr(tensor, "__tensor_flatten__"):
+        return False
+    parts = [getattr(tensor, attribute) for attribute in tensor.__tensor_flatten__()[0]]
+    return not any((part.dtype, part.shape) == (tensor.dtype, tensor.shape) for part in parts)
+
+
+def _as_array(tensor: torch.Tensor) -> NDArray[Any]:
+    """Do what `tensor.numpy()` does, but leave the storage resizable, as FSDP and offloading need it to be."""
+    itemsize, shape = tensor.itemsize, tuple(tensor.shape)
+    if 0 in shape:
+        return np.empty(shape, _KNOWN_TO_NUMPY[itemsize])
+    strides = None if tensor.is_contiguous() else tuple(stride * itemsize for stride in tensor.stride())
+    interface = {"version": 3, "typestr": _KNOWN_TO_NUMPY[itemsize], "shape": shape, "strides": strides}
+    interface["data"] = tensor.data_ptr(), False
+    # The array keeps this object, and so the storage, alive.
+    return np.asarray(SimpleNamespace(__array_interface__=interface, storage=tensor.untyped_storage()))
 
 
 def is_on_host(tensor: torch.Tensor) -> bool:
-    return tensor.is_cpu and type(tensor) in (torch.Tensor, torch.nn.Parameter)
+    return tensor.is_cpu and type(tensor) in _PLAIN_TYPES
 
 
 class OnDevice(DeviceArray):
@@ -82,6 +137,11 @@ class OnDevice(DeviceArray):
             return time.monotonic() <= deadline
 
         return read
+
+    def clone(self) -> "OnDevice":
+        cloned = copy.copy(self)
+        cloned._bytes = self._bytes.clone()
+        return cloned
 
     def write(self, part: Index, host: NDArray[np.uint8]) -> None:
         self._bytes[part].copy_(torch.from_numpy(host))

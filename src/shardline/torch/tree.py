@@ -4,6 +4,7 @@ Names are those that DCP gives, so checkpoints can pass between the two.
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -12,10 +13,19 @@ from torch.distributed.tensor import DTensor
 
 from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Tensor
+from shardline.torch.optimizers import (
+    PARAMETER_ORDER,
+    is_numbered,
+    is_optimizer_state,
+    load_state_dict_uncast,
+    parameter_orders,
+    refuse_reordered,
+    refuse_reordered_groups,
+)
 from shardline.torch.tensors import Sharder, dtype_named
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker import PerRank, Shard
-from shardline.worker.state import State
+from shardline.worker.state import State, gains_keys, require_saved_keys
 
 Contents = Callable[[str], list[Tensor]]
 """What a checkpoint has under a prefix."""
@@ -29,12 +39,19 @@ class Tree:
             raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
         self.flat: dict[str, Any] = {}
         self.dtensors: dict[str, DTensor] = {}
+        self.tensors: dict[str, torch.Tensor] = {}
+        self.objects: dict[str, Any] = {}
+        """Those whose `state_dict()` was taken."""
+        self._numbered: dict[str, torch.optim.Optimizer] = {}
+        """The optimizers whose state goes by their parameters' positions."""
         self._sharder = sharder
-        for key, value in state.items():
-            self._visit(str(key), value)
+        for key, value in _items(state):
+            self._visit(f"{key}", value)
+        self._add_parameter_orders()
 
     def _visit(self, name: str, value: Any) -> None:
         if isinstance(value, torch.Tensor):
+            self.tensors[name] = value
             if isinstance(value, DTensor):
                 self.dtensors[name] = value
             self._add(name, self._sharder.shards(name, value))
@@ -59,13 +76,18 @@ class Tree:
         self.flat[name] = leaf
 
     def _state_of(self, name: str, stateful: Any) -> Any:
-        if getattr(type(stateful), "state_dict", None) is not torch.nn.Module.state_dict:
-            return stateful.state_dict()
-        # Detaching every DTensor would take longer than all else here. Buffers change in the forward pass, which an
-        # overlapped copy runs beside, so they are taken now.
-        entries = stateful.state_dict(keep_vars=True)
-        buffers = {id(buffer) for buffer in stateful.buffers()}
-        return {key: value.clone() if id(value) in buffers else value for key, value in entries.items()}
+        self.objects[name] = stateful
+        # The method may have been replaced on the object itself, as torch's `_patch_model_state_dict` does.
+        if getattr(stateful.state_dict, "__func__", None) is torch.nn.Module.state_dict:
+            return stateful.state_dict(keep_vars=True)  # Detaching every DTensor would take longer than all else here.
+        state = stateful.state_dict()
+        if isinstance(stateful, torch.optim.Optimizer) and is_numbered(state):
+            self._numbered[name] = stateful
+        return state
+
+    def _add_parameter_orders(self) -> None:
+        for name, order in parameter_orders(self._numbered, self.tensors).items():
+            self._add(f"{name}.{PARAMETER_ORDER}", order)
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
         value = wrapper.value
@@ -94,36 +116,55 @@ class Template(Tree):
         self._state_dicts: dict[str, Any] = {}
         self._branches: dict[str, Any] = {}
         self._saved_of_objects: set[str] = set()
+        self._orders: dict[str, list[str | None]] = {}
         super().__init__(state, sharder)
-        self.passed_over = sorted(self._saved_of_objects - self.flat.keys())
+        unasked = self._saved_of_objects - self.flat.keys()
+        self.passed_over = sorted(name for name in unasked if not name.endswith(f".{PARAMETER_ORDER}"))
         """What objects saved and do not ask for now. Other ranks may, as the stages of a pipeline do."""
         for name in self.passed_over:
             self._require_optional(name)
 
     def settle(self) -> None:
+        for name, branch in self._branches.items():
+            refuse_reordered_groups(name, branch, self.flat)
+        for name, order in self._orders.items():
+            refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
         self._settle_branch("", self._state)
 
+    def _add_parameter_orders(self) -> None:
+        for name, order in parameter_orders(self._numbered, self.tensors).items():
+            if f"{name}.{PARAMETER_ORDER}" in self._saved_of_objects:
+                self._orders[name] = order
+                self._add(f"{name}.{PARAMETER_ORDER}", None)
+
     def _enter(self, name: str, branch: Any) -> None:
-        if _is_optimizer_state(branch) and name not in self._state_dicts:
+        if is_optimizer_state(branch) and name not in self._state_dicts:
             saved = [each.name for each in self._contents(f"{name}.state.")]
             refuse_fresh_optimizer(name, branch, saved)
             self._saved_of_objects.update(saved)
+        if gains_keys(branch):
+            require_saved_keys(name, branch, self._contents(f"{name}."))
         self._branches[name] = branch
         super()._enter(name, branch)
 
     def _state_of(self, name: str, stateful: Any) -> Any:
+        self.objects[name] = stateful
         self._state_dicts[name] = state = stateful.state_dict()
-        if not isinstance(stateful, torch.nn.Module):
-            saved = self._contents(f"{name}.")
-            self._saved_of_objects.update(each.name for each in saved)
-            if isinstance(stateful, torch.optim.Optimizer) and _is_numbered(state):
-                _shape_as_saved(stateful, state, name, saved)
+        saved = self._contents(f"{name}.")
+        self._saved_of_objects.update(each.name for each in saved)
+        if isinstance(stateful, torch.optim.Optimizer) and is_numbered(state):
+            self._numbered[name] = stateful
+            _shape_as_saved(stateful, state, name, saved)
         return state
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
         if (merge := wrapper.merge) is None:
-            return PerRank(None)
-        return PerRank(None, lambda values: to_plain(name, merge([from_plain(name, value) for value in values])))
+            return replace(wrapper, value=None)
+
+        def merge_plain(values: list[Any]) -> Any:
+            return to_plain(name, merge([from_plain(name, value) for value in values]))
+
+        return replace(wrapper, value=None, merge=merge_plain)
 
     def _plain(self, name: str, value: Any) -> Any:
         # The caller's own empty list may mean "no boxes of this tensor". An object's asks for what was saved.
@@ -134,6 +175,8 @@ class Template(Tree):
         parent = name
         while parent not in self._branches and "." in parent:
             parent = parent.rpartition(".")[0]
+        if isinstance(self.objects.get(parent), torch.nn.Module):
+            return  # A stage of a pipeline may have no parameters at all.
         if isinstance(branch := self._branches.get(parent), list) or not branch:
             raise _no_place(name, f"{parent!r} is empty, or shorter than it was. Give it the entries that it had.")
 
@@ -146,7 +189,7 @@ class Template(Tree):
         elif isinstance(value, PerRank):
             value.value = from_plain(name, self.flat[name].value, value.value)
         elif is_stateful(value):
-            value.load_state_dict(self._settle(name, self._state_dicts[name]))
+            load_state_dict_uncast(value, self._settle(name, self._state_dicts[name]))
         elif _is_branch(value):
             self._settle_branch(f"{name}.", value)
         else:
@@ -154,7 +197,7 @@ class Template(Tree):
         return value
 
     def _settle_branch(self, prefix: str, branch: Any) -> None:
-        for key, old in list(_items(branch)):
+        for key, old in _items(branch):
             if (new := self._settle(f"{prefix}{key}", old)) is not old:
                 branch[key] = new
 
@@ -165,7 +208,7 @@ def is_stateful(value: object) -> bool:
 
 def refuse_fresh_optimizer(name: str, value: Any, saved: Iterable[str]) -> None:
     """Its `state_dict()` asks for no moments, and would get none."""
-    is_fresh = _is_optimizer_state(value) and not value["state"]
+    is_fresh = is_optimizer_state(value) and not value["state"]
     if is_fresh and (lost := [each for each in saved if each.startswith(f"{name}.state.")]):
         raise InvalidInputError(
             f"'{name}.state' is empty, so {lost[0]!r} and {len(lost) - 1} more would not be restored. Use torch's "
@@ -211,16 +254,6 @@ def _blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor
     return torch.empty(saved.shape, dtype=dtype, device="cpu")
 
 
-def _is_optimizer_state(value: object) -> bool:
-    return isinstance(value, Mapping) and "state" in value and "param_groups" in value
-
-
-def _is_numbered(state: Any) -> bool:
-    """As torch's own optimizers have it: parameters go by their positions."""
-    groups = state["param_groups"] if _is_optimizer_state(state) else []
-    return bool(groups) and all(isinstance(number, int) for group in groups for number in group["params"])
-
-
 def _is_array(value: object) -> bool:
     """What the worker's library takes as it is."""
     if isinstance(value, list | tuple):
@@ -236,5 +269,10 @@ def _is_branch(value: object) -> bool:
     return isinstance(value, Mapping)
 
 
-def _items(branch: Any) -> Iterable[tuple[Any, Any]]:
-    return branch.items() if isinstance(branch, Mapping) else enumerate(branch)
+def _items(branch: Any) -> list[tuple[Any, Any]]:
+    """In order of name. Objects' `state_dict` and `load_state_dict` may use collectives, so ranks that had built their
+    dicts in different orders would deadlock.
+    """
+    if isinstance(branch, Mapping):
+        return sorted(branch.items(), key=lambda item: f"{item[0]}")
+    return list(enumerate(branch))

@@ -1,6 +1,8 @@
 """Plain values with bits of PyTorch in them, such as a generator's state, as values that are wholly plain."""
 
+import copy
 import io
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from typing import Any
 
@@ -9,10 +11,11 @@ from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.tensor import DTensor
 
 from shardline.errors import InvalidInputError
-from shardline.torch.tensors import bytes_of, dtype_named, name_of
+from shardline.torch.tensors import bytes_of, dtype_named, name_of, require_dense
 
 _TAG = "\0shardline.torch"
 """Begins each tuple that stands for something else."""
+_NO_KEY = object()
 
 
 def to_plain(name: str, value: Any) -> Any:
@@ -20,7 +23,10 @@ def to_plain(name: str, value: Any) -> Any:
     match value:
         case DTensor() | ShardedTensor():
             raise InvalidInputError(f"{name!r} holds a sharded tensor in a tuple or a PerRank. Use a list or a dict.")
-        case torch.Tensor():
+        case torch.nn.Parameter() if type(value) is torch.nn.Parameter:
+            return _TAG, "parameter", to_plain(name, value.data), value.requires_grad
+        case torch.Tensor() if type(value) is torch.Tensor:
+            require_dense(name, value)
             return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), bytes_of(value).cpu().numpy().tobytes()
         case torch.Size():
             return _TAG, "size", *value
@@ -28,7 +34,7 @@ def to_plain(name: str, value: Any) -> Any:
             return _TAG, "dtype", name_of(value)
         case torch.device():
             return _TAG, "device", str(value)
-        case io.BytesIO():
+        case io.BytesIO() if type(value) is io.BytesIO:
             return _TAG, "buffer", value.getvalue()
     return _map_items(value, lambda _, item: to_plain(name, item))
 
@@ -39,6 +45,9 @@ def from_plain(name: str, value: Any, old: Any = None) -> Any:
         match value[1:]:
             case "tensor", dtype, shape, data:
                 return _tensor(dtype_named(dtype, name), shape, data, old)
+            case "parameter", data, requires_grad:
+                tensor = from_plain(name, data, old)
+                return tensor if tensor is old else torch.nn.Parameter(tensor, requires_grad)
             case "size", *lengths:
                 return torch.Size(lengths)
             case "dtype", dtype:
@@ -47,7 +56,7 @@ def from_plain(name: str, value: Any, old: Any = None) -> Any:
                 return torch.device(device)
             case "buffer", data:
                 return io.BytesIO(data)
-    olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple) else {}
+    olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple | deque) else {}
     return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key)))
 
 
@@ -60,9 +69,14 @@ def _tensor(dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object
 
 
 def _map_items(value: Any, change: Callable[[Any, Any], Any]) -> Any:
-    if isinstance(value, dict):
-        return {key: change(key, item) for key, item in value.items()}
-    if isinstance(value, list | tuple):
+    """Return a container of the same type. `change` gets each item with its key, and each key with `_NO_KEY`."""
+    kind = type(value)
+    if kind in (dict, OrderedDict, Counter, defaultdict):
+        (changed := copy.copy(value)).clear()  # which keeps a default factory, and attributes
+        for key, item in value.items():
+            changed[change(_NO_KEY, key)] = change(key, item)
+        return changed
+    if kind in (list, tuple, set, frozenset, deque):
         items = [change(position, item) for position, item in enumerate(value)]
-        return items if isinstance(value, list) else tuple(items)
+        return deque(items, value.maxlen) if kind is deque else kind(items)
     return value

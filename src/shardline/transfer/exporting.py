@@ -86,8 +86,11 @@ class Exporter:
         return state
 
     def read_per_rank(self, name: str) -> list[Any]:
-        self._fill({name: (values := PerRank(None, merge=list))})
-        return list(values.value) if self._pinned.checkpoint.world_size > 1 else [values.value]
+        """Raise NotFoundError if some ranks saved none, since a position in the list would not be a rank."""
+        self._fill({name: (values := PerRank(None, merge=list, always_merge=True))})
+        if len(values.value) < self._pinned.checkpoint.world_size:
+            raise NotFoundError(f"Not every rank saved {name!r}.")
+        return list(values.value)
 
     def _fill(self, state: State) -> None:
         self._pinned.fill(Filling(state, 0, 1, self._pinned.checkpoint.world_size))

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from shardline.errors import InvalidInputError, ShardlineError
+from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.format.segments import runs_of
 from shardline.format.tables import unpack_table
 from shardline.format.values import unpack_value
@@ -25,10 +25,12 @@ class Filling:
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             if isinstance(array, np.ndarray) and not array.flags.writeable:
                 raise InvalidInputError(f"{box.name!r} on rank {rank} is a read-only array, and cannot be filled.")
-        self._is_resized = world_size != saved_world_size
+        self.growing = flat.growing
+        self._rank, self._is_resized = rank, world_size != saved_world_size
         self._arrays: list[Any] = flat.arrays
         self._value_boxes: list[tuple[Slot, range]] = []
-        for slot in flat.slots:
+        # In order of name, since a `merge` may use collectives and ranks may have built their dicts differently.
+        for slot in sorted(flat.slots, key=lambda slot: slot.name):
             boxes = self._boxes_of(slot, rank, world_size, saved_world_size)
             self._value_boxes.append((slot, range(len(flat.boxes), len(flat.boxes) + len(boxes))))
             flat.boxes += boxes
@@ -79,21 +81,38 @@ class Filling:
         for slot, boxes in self._value_boxes:
             values = [unpack_value(self._arrays[box].tobytes()) for box in boxes if self._arrays[box].itemsize]
             if slot.kind == PER_RANK:
-                slot.value.value = slot.value.merge(values) if self._is_resized else _settle(slot.value.value, *values)
+                slot.value.value = self._choose(slot, values)
             elif values:  # none for an empty list that stood for no boxes of a tensor
                 slot.parent[slot.key] = values[0]
+
+    def _choose(self, slot: Slot, values: list[Any]) -> Any:
+        """Return this rank's PerRank value. `values` leaves out the ranks that saved none."""
+        if self._must_merge(slot):
+            return slot.value.merge(values)
+        if not values:
+            # Merging here alone would mix two layouts, since the ranks that did save a value take their own.
+            raise NotFoundError(
+                f"Rank {self._rank} saved no {slot.name!r}, though other ranks did. Leave it out on this rank, or if "
+                "the ranks have changed roles, give PerRank a `merge` and `always_merge=True` on all that have it."
+            )
+        return _settle(slot.value.value, *values)
+
+    def _must_merge(self, slot: Slot) -> bool:
+        return self._is_resized or bool(slot.value.always_merge)
 
     def _boxes_of(self, slot: Slot, rank: int, world_size: int, saved_world_size: int) -> list[Box]:
         if slot.kind != PER_RANK:
             if not isinstance(slot.parent, MutableMapping | MutableSequence):
                 raise InvalidInputError(f"{slot.name!r} is in a read-only container, and cannot be set.")
             return [Box(slot.name, slot.kind, (), (), (), 0)]
+        if slot.value.always_merge and slot.value.merge is None:
+            raise InvalidInputError(f"{slot.name!r} is a PerRank with `always_merge`, so it needs a `merge`.")
         if self._is_resized and slot.value.merge is None:
             raise InvalidInputError(
                 f"{slot.name!r} is a PerRank value of {saved_world_size} ranks, and the world size is now "
                 f"{world_size}. Leave it out, or give PerRank a `merge` that turns all saved values into this rank's."
             )
-        ranks = range(saved_world_size) if self._is_resized else [rank]
+        ranks = range(saved_world_size) if self._must_merge(slot) else [rank]
         return [Box(slot.name, PER_RANK, (saved_world_size,), (each,), (1,), 0) for each in ranks]
 
 

@@ -8,6 +8,7 @@ from shardline.plan.boxes import Tensor
 from shardline.wire import agent_api as api
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
+from shardline.worker.state import require_saved_keys
 
 
 class Pinned:
@@ -23,6 +24,8 @@ class Pinned:
         return self._link.ask_for(ask, api.Contents, self._timeout).tensors
 
     def fill(self, filling: Filling) -> None:
+        for name, mapping in filling.growing.items():
+            require_saved_keys(name, mapping, self.tensors(f"{name}."))
         layout, serial = pack_layout(filling.layout), self.checkpoint.serial
         read = partial(api.Read, number=self._number, serial=serial, layout=layout, timeout=self._timeout)
         for content, window in self._link.ask(read, self._timeout):

@@ -18,11 +18,12 @@ from shardline.plan.layout import Layout, arena_offsets, owned_parts, sizes_of
 from shardline.wire.local import Arena
 from shardline.worker.foreign import DeviceArray, Transfer
 from shardline.worker.sideline import Sideline
-from shardline.worker.state import Array, Box, Flat, State, layout_of, locate
+from shardline.worker.state import Array, Box, Flat, State, WatchedState, layout_of, locate
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
 """Lets plain values grow."""
 _TOUCHED_AT_ONCE = 16 * MIB
+_CONVERT = "Convert it to a built-in type, such as a tuple or an int, and back after the restore."
 
 
 class Copy(NamedTuple):
@@ -35,11 +36,15 @@ class Copy(NamedTuple):
     from_devices: Callable[[float], bool]
     arrays: list[Array | DeviceArray]
     """Kept alive, since the copies know only their addresses."""
+    require_unchanged: Callable[[], None] | None = None
+    """Raises InvalidInputError, with the array's name, if the program has changed one since the copy was planned."""
 
     def make(self, deadline: float) -> bytes | None:
         """Return samples of the whole boxes, or None if the copy was not done by the deadline."""
         self.arena.begin_overwriting()
         is_done = self.from_devices(deadline) and self.parts.run(deadline)
+        if is_done and self.require_unchanged:
+            self.require_unchanged()
         return self.whole_boxes.sample().tobytes() if is_done else None
 
 
@@ -109,7 +114,8 @@ class Stager:
     def plan(self, state: State) -> Copy:
         flat, recipe, arena = self._get_ready(state)
         self._touched_bytes = arena.capacity
-        return recipe.plan(flat.arrays, arena)
+        copy = recipe.plan(flat.arrays, arena)
+        return copy._replace(require_unchanged=state.require_unchanged) if isinstance(state, WatchedState) else copy
 
     def release(self) -> None:
         self._is_touching, self._arena = False, None
@@ -159,7 +165,7 @@ def pack_plain(name: str, value: object) -> bytes:
     try:
         return pack_value(value)
     except (TypeError, ValueError, RecursionError) as error:
-        raise InvalidInputError(f"{name!r} cannot be saved, since nothing is pickled: {error}.") from None
+        raise InvalidInputError(f"{name!r} cannot be saved, since nothing is pickled: {error}. " + _CONVERT) from None
 
 
 def _allocate(size: int, rank: int) -> Arena:

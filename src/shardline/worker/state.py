@@ -1,7 +1,8 @@
 """The caller's state: nested dicts of shards, arrays and plain values."""
 
 import operator
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
 from typing import Any, NamedTuple
@@ -36,11 +37,23 @@ class PerRank:
     """A plain value that differs by rank, such as the state of a random generator. `restore` sets `value`.
 
     On another world size there is no rank to take it from, so `restore` raises, unless there is a `merge`.
-    That is then given the values of all saved ranks, in order, and returns this rank's.
+    That is then given the values of all ranks that saved one, in order of rank, and returns this rank's.
+
+    On the same world size each rank gets what it saved. If ranks may have changed roles there, as when tensor
+    parallelism is halved, set `always_merge`, and `merge` decides on every world size.
     """
 
     value: Any
     merge: Callable[[list[Any]], Any] | None = None
+    always_merge: bool = False
+
+
+class WatchedState(dict[str, Any]):
+    """A state from an adapter that can tell whether its arrays have changed. The local copy asks when it is done."""
+
+    def __init__(self, entries: Mapping[str, Any], require_unchanged: Callable[[], None]) -> None:
+        super().__init__(entries)
+        self.require_unchanged = require_unchanged
 
 
 class Slot(NamedTuple):
@@ -81,6 +94,8 @@ class Flat:
         self.boxes: list[Box] = []
         self.arrays: list[Array | DeviceArray] = []
         self.slots: list[Slot] = []
+        self.growing: dict[str, Mapping[Any, Any]] = {}
+        """The mappings for which `gains_keys` holds, by name."""
         self._names: set[str] = set()
         if not isinstance(state, Mapping):
             raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
@@ -97,6 +112,8 @@ class Flat:
                 for shard in value:
                     self._add(name, shard)
             elif isinstance(value, Mapping) or (isinstance(value, list | tuple) and _holds_leaves(value)):
+                if gains_keys(value):
+                    self.growing[name] = value  # type: ignore[assignment]
                 self._descend(f"{name}.", value)
                 continue
             else:
@@ -109,6 +126,8 @@ class Flat:
         data = shard.data
         if isinstance(data, Typed):
             data, dtype = data
+        elif type(data) is not np.ndarray and isinstance(data, np.ma.MaskedArray):
+            raise InvalidInputError(f"{name!r} is a masked array, and would lose its mask. Give data and mask apart.")
         elif isinstance(data, np.ndarray | np.generic) and not data.dtype.hasobject:
             data, dtype = data if isinstance(data, np.ndarray) else _as_read_only_array(data), _name_of(data.dtype)
         elif isinstance(data, DeviceArray):
@@ -121,6 +140,24 @@ class Flat:
             raise InvalidInputError(f"The global shape and offset of {name!r} must be tuples.") from None
         self.boxes.append(Box(name, dtype, *place, data.shape, data.itemsize, shard.replica, shard.replicas))
         self.arrays.append(data)
+
+
+def gains_keys(value: object) -> bool:
+    """The keys of a Counter or a defaultdict are data, so a fresh one does not mean to ask for a subset."""
+    return isinstance(value, Counter | defaultdict)
+
+
+def require_saved_keys(name: str, mapping: Mapping[Any, Any], saved: Iterable[Tensor]) -> None:
+    """A name does not say whether its key was 3 or "3", so a restore cannot add the keys that `mapping` lacks."""
+    keys = {f"{name}.{key}" for key in mapping}
+    for each in saved:
+        if each.dtype in (VALUE, EMPTY_LIST) and each.name.startswith(f"{name}."):
+            ends = (end for end, character in enumerate(f"{each.name}.") if character == ".")
+            if not any(each.name[:end] in keys for end in ends):
+                raise InvalidInputError(
+                    f"The state has no place for {each.name!r}: the {type(mapping).__name__} {name!r} lacks that "
+                    "key. Give it the keys that it had. To have one saved and restored whole, put it in a tuple."
+                )
 
 
 def layout_of(boxes: Sequence[Box], rank: int) -> tuple[Layout, list[int]]:
