@@ -13,7 +13,7 @@ from itertools import combinations
 
 import typer
 
-from shardline.storage.placement import choose_code, one_in_each_domain, placement_order, stripe_width
+from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
 
 LAYOUTS = {
     "64x1": [1] * 64,
@@ -28,15 +28,11 @@ LAYOUTS = {
 }
 
 
-def count(sizes: list[int], segments: int, rule: str) -> dict[str, object]:
+def count(sizes: list[int], segments: int) -> dict[str, object]:
     domains = {f"{server}/{disk}": str(server) for server, size in enumerate(sizes) for disk in range(size)}
-    width = stripe_width(tuple(sizes), len(domains)) if rule == "chosen" else len(sizes)
-    k, m = choose_code(width, len(sizes))
-    slots = domains
-    if rule == "two in a domain":
-        slots = {node: f"{domain}/{int(node.split('/')[1]) % 2}" for node, domain in domains.items()}
-        k, m = min(8, len(set(slots.values())) - 2), 2
-    stripes = [one_in_each_domain(placement_order(domains, number), slots)[: k + m] for number in range(segments)]
+    k, m, per_domain = choose_stripe(stripe_width(tuple(sizes), len(domains)), sizes)
+    orders = (placement_order(domains, number) for number in range(segments))
+    stripes = [first_with_room(order, domains, per_domain)[: k + m] for order in orders]
     load = Counter(node for stripe in stripes for node in stripe)
     pairs = {pair for stripe in stripes for pair in combinations(sorted(stripe), 2)} if m == 1 else set()
     return {
@@ -48,9 +44,9 @@ def count(sizes: list[int], segments: int, rule: str) -> dict[str, object]:
     }
 
 
-def main(segments: int = 4096, rule: str = "chosen") -> None:
+def main(segments: int = 4096) -> None:
     for name, sizes in LAYOUTS.items():
-        print(json.dumps({"layout": name} | count(sizes, segments, rule)))
+        print(json.dumps({"layout": name} | count(sizes, segments)))
 
 
 if __name__ == "__main__":

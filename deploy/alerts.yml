@@ -25,7 +25,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: A checkpoint of run {{ $labels.run }} would not survive the loss of another node.
+          summary: A checkpoint of run {{ $labels.run }} would not survive the loss of another failure domain.
 
       - alert: ShardlineDiskFilling
         # Use rises and falls with every save, so it is the peaks that count.

@@ -1,23 +1,50 @@
 """Which code a segment gets, and where its fragments go.
 
 A failure domain is a set of nodes that fail together, such as the disks of one server. Each fragment of a new segment
-goes to another domain, so it is the number of domains, and not of nodes, that bounds a stripe's width.
+goes to another domain, so it is the number of domains, and not of nodes, that bounds a stripe's width. Only
+where domains are too few for a second parity fragment does each take two.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from fractions import Fraction
 from functools import lru_cache
+from typing import NamedTuple
 
 from shardline.format.segments import K_MAX, M_MAX
 
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
+class Stripe(NamedTuple):
+    k: int
+    m: int
+    per_domain: int
+    """The most fragments that one domain may take."""
+
+    @property
+    def needed(self) -> int:
+        """With this many fragments durable, the segment survives the loss of any domain."""
+        return self.k + self.per_domain
+
+
 def choose_code(total_domains: int, usable_domains: int) -> tuple[int, int]:
     """Return k and m. At least k + 1 fragments must find a domain now; repair adds the rest later."""
     m = 2 if total_domains >= 5 else 1
     return min(K_MAX, total_domains - m, usable_domains - 1), m
+
+
+def choose_stripe(total_domains: int, usable_sizes: Collection[int]) -> Stripe:
+    """`usable_sizes` says how many nodes take writes in each domain that has any.
+
+    With 2+1 on three servers, two disks that die in different servers lose the segment. 4+2 with two fragments in each
+    server stores the same bytes, and survives that as well as the loss of a server. It is not used while some domain
+    would get none of the stripe, because repair would then spread the pairs and so copy half of them.
+    """
+    k, m = choose_code(total_domains, len(usable_sizes))
+    if m == 1 and len(usable_sizes) == k + m and min(usable_sizes) >= 2:
+        return Stripe(2 * k, 2, 2)
+    return Stripe(k, m, 1)
 
 
 def nodes_to_code_for(in_service: int, planned: int) -> int:
@@ -30,7 +57,7 @@ def nodes_to_code_for(in_service: int, planned: int) -> int:
 
 @lru_cache(8)
 def stripe_width(domain_sizes: tuple[int, ...], nodes_planned: int) -> int:
-    """How many fragments a segment should get, where each domain has that many nodes in service.
+    """How many domains a segment should lie in, where each domain has that many nodes in service.
 
     A stripe over all domains gives each the same bytes, which would fill the disks of a small domain long before the
     others. So of the widths that have the most parity, this takes the one that puts least on the fullest disk.
@@ -55,12 +82,16 @@ def placement_order(domains: Mapping[str, str], number: int) -> list[str]:
     return [*ring[first:], *ring[:first]]
 
 
-def one_in_each_domain(nodes: Iterable[str], domains: Mapping[str, str], taken: Collection[str] = ()) -> list[str]:
-    """The first of the nodes in each domain that is not `taken`."""
-    firsts: dict[str, str] = {}
+def first_with_room(
+    nodes: Iterable[str], domains: Mapping[str, str], per_domain: int, taken: Iterable[str] = ()
+) -> list[str]:
+    """The first `per_domain` of the nodes in each domain, and one fewer for each time that it is in `taken`."""
+    used, chosen = Counter(taken), []
     for node in nodes:
-        firsts.setdefault(domains[node], node)
-    return [node for domain, node in firsts.items() if domain not in taken]
+        if (count := used.get(domains[node], 0)) < per_domain:
+            used[domains[node]] = count + 1
+            chosen.append(node)
+    return chosen
 
 
 @lru_cache(8)

@@ -1,6 +1,7 @@
 """Makes segments durable."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Segment, checks
 from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
 from shardline.plan.boxes import Ints
 from shardline.storage.buffers import Buffers, carve
-from shardline.storage.placement import choose_code, one_in_each_domain, placement_order
+from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
 from shardline.storage.tally import Tally
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet
@@ -66,11 +67,11 @@ class SegmentWriter:
         async with self._buffers.borrow() as buffer:
             while True:
                 domains = self._candidates()
-                if (code := self._code_for(domains))[0] >= 1:
-                    segment = Segment(runtime.new_id(), int(spans[:, 1].sum()), *code)
+                if (stripe := self._stripe_for(domains)).k >= 1:
+                    segment = Segment(runtime.new_id(), int(spans[:, 1].sum()), stripe.k, stripe.m)
                     fragments = carve(buffer, segment.width, segment.fragment_size)
                     await in_thread(encode, segment, spans, fragments)
-                    if await self._spread(segment, fragments, domains, number):
+                    if await self._spread(segment, stripe, fragments, domains, number):
                         return Written(segment, checksums_in(segment, fragments[0]))
                     continue  # with fewer nodes than before
                 give_up = give_up or runtime.now() + _OUTAGE_SECONDS
@@ -88,36 +89,37 @@ class SegmentWriter:
         usable = {node: domain for node, domain in self._nodes().domains_by_node().items() if node not in self._failed}
         prompt = {node: domain for node, domain in usable.items() if self._slow_until.get(node, 0) < runtime.now()}
         # Slow nodes are left out only while that does not narrow the stripe.
-        return prompt if self._code_for(prompt) == self._code_for(usable) else usable
+        return prompt if self._stripe_for(prompt) == self._stripe_for(usable) else usable
 
-    def _code_for(self, domains: dict[str, str]) -> tuple[int, int]:
-        return choose_code(self._nodes().total, len(set(domains.values())))
+    def _stripe_for(self, domains: dict[str, str]) -> Stripe:
+        return choose_stripe(self._nodes().total, Counter(domains.values()).values())
 
     async def _spread(
-        self, segment: Segment, fragments: list[memoryview], domains: dict[str, str], number: int
+        self, segment: Segment, stripe: Stripe, fragments: list[memoryview], domains: dict[str, str], number: int
     ) -> bool:
-        """Put each fragment in a domain of its own, and say whether more than k of them are durable."""
-        started, missing, taken = runtime.now(), set(range(segment.width)), set[str]()
+        """Put each fragment on a node of its own, and say whether enough are durable to survive a domain's loss."""
+        started, missing, taken = runtime.now(), set(range(segment.width)), list[str]()
         untried = placement_order(domains, number + self._save.serial)
-        while missing and (nodes := one_in_each_domain(untried, domains, taken)[: len(missing)]):
+        while missing and (nodes := first_with_room(untried, domains, stripe.per_domain, taken)[: len(missing)]):
             puts = {
                 asyncio.create_task(self._put(node, Fragment(self._save, segment, index), fragments[index])): node
                 for index, node in zip(sorted(missing), nodes, strict=False)
             }
             untried = [node for node in untried if node not in nodes]
             try:
-                await self._await_puts(puts, segment, started, durable_before=segment.width - len(missing))
+                await self._await_puts(puts, stripe, started, durable_before=segment.width - len(missing))
                 missing -= {put.result() for put in puts if put.done()}
                 self._tally.outrun(node for put, node in puts.items() if not put.done())
-                taken |= {domains[node] for put, node in puts.items() if put.done() and put.result() is not None}
-                if len(missing) < segment.m:  # a spare fragment does not wait for each disk of a slow server in turn
-                    taken |= {domains[node] for put, node in puts.items() if not put.done()}
+                taken += [domains[node] for put, node in puts.items() if put.done() and put.result() is not None]
+                # A spare fragment does not wait for each disk of a slow server in turn.
+                if segment.width - len(missing) >= stripe.needed:
+                    taken += [domains[node] for put, node in puts.items() if not put.done()]
             finally:
                 await cancel_all(puts)
-        return len(missing) < segment.m
+        return segment.width - len(missing) >= stripe.needed
 
     async def _await_puts(
-        self, puts: dict[asyncio.Task[int | None], str], segment: Segment, segment_started: float, durable_before: int
+        self, puts: dict[asyncio.Task[int | None], str], stripe: Stripe, segment_started: float, durable_before: int
     ) -> None:
         """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
         started, half_at, enough_at, pending = runtime.now(), None, None, set(puts)
@@ -126,13 +128,13 @@ class SegmentWriter:
             pending = {put for put, node in puts.items() if not put.done() and self._is_alive(node)}
             now = runtime.now()
             durable = durable_before + sum(put.done() and put.result() is not None for put in puts)
-            if durable > segment.k:
+            if durable >= stripe.needed:
                 enough_at = enough_at or now
                 # So patience doubles with each node that is tried: on a busy store, all of them have a queue.
                 if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - segment_started):
                     self.avoid(puts[put] for put in pending)
                     return
-            elif durable >= max(2, segment.width / 2):
+            elif durable >= max(2, (stripe.k + stripe.m) / 2):
                 half_at = half_at or now
                 # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
                 since = max([half_at, *(self._last_queued.get(puts[put], 0) for put in pending)])

@@ -1,0 +1,86 @@
+"""The arithmetic of failure domains: codes, even load, repair's choice of nodes, and witnesses."""
+
+import random
+from collections import Counter
+from unittest import mock
+
+import pytest
+
+from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.repair import assign
+from shardline.coordinator.witnesses import domains_to_record, is_commit_witnessed, meets_every_witness
+from shardline.format.records import STORE_KEY, Note, Store
+from shardline.format.segments import Segment
+from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
+
+NOTE = Note("store", "run.a", 1, b"")
+
+
+def disks(sizes: list[int]) -> dict[str, str]:
+    return {f"server{server}-{disk}": f"server{server}" for server, size in enumerate(sizes) for disk in range(size)}
+
+
+@pytest.mark.parametrize(
+    ("sizes", "code"),
+    [
+        ([1] * 64, (8, 2, 1)),
+        ([8] * 64, (8, 2, 1)),
+        ([4] * 6, (4, 2, 1)),
+        ([8] * 5 + [1], (3, 2, 1)),
+        ([8] * 3, (4, 2, 2)),
+        ([8] * 2, (2, 2, 2)),
+        ([8, 8, 1], (1, 1, 1)),
+    ],
+)
+def test_no_disk_takes_much_more_than_its_share(sizes: list[int], code: tuple[int, int, int]) -> None:
+    domains, load = disks(sizes), Counter[str]()
+    stripe = choose_stripe(stripe_width(tuple(sizes), len(domains)), sizes)
+    assert stripe == code
+    for number in range(4096):
+        nodes = first_with_room(placement_order(domains, number), domains, stripe.per_domain)[: stripe.k + stripe.m]
+        assert max(Counter(map(domains.get, nodes)).values()) == stripe.per_domain
+        load.update(nodes)
+    assert max(load.values()) <= 1.04 * load.total() / len(domains)
+
+
+def test_a_server_that_comes_to_replace_another_does_not_widen_the_stripes() -> None:
+    assert (stripe_width((4,) * 7, 24), stripe_width((4,) * 7, 28)) == (6, 7)
+
+
+def test_repair_shares_a_lost_disk_among_the_others_of_its_domain() -> None:
+    domains, draw = disks([4] * 6), random.Random(0)
+    held, nodes = {index: f"server{index}-0" for index in range(5)}, [node for node in domains if node != "server5-0"]
+    load = Counter(assign(Segment(draw.getrandbits(63), 1, 4, 2), held, {}, nodes, domains)[5] for _ in range(3000))
+    assert load.keys() == {"server5-1", "server5-2", "server5-3"} and max(load.values()) < 1100
+
+
+def node(name: str, domain: str, holds: bool) -> NodeState:
+    versions = {STORE_KEY: 1, NOTE.key: int(holds)}
+    return NodeState(name, name, True, inventory=mock.Mock(), note_versions=versions, domain=domain)
+
+
+def store_of(**domains: str) -> Store:
+    return Store({name: name for name in "abc"}, domains=domains)
+
+
+def test_witnesses_must_differ_both_by_the_record_and_by_what_they_say() -> None:
+    apart, together = ([node("a", "x", True), node("b", at, True), node("c", "z", False)] for at in "yx")
+    assert is_commit_witnessed(NOTE, store_of(a="x", b="y", c="z"), apart)
+    assert not is_commit_witnessed(NOTE, store_of(a="x", b="x", c="z"), apart)
+    assert not is_commit_witnessed(NOTE, store_of(a="x", b="y", c="z"), together)
+
+
+@pytest.mark.parametrize("before", [{}, {"a": "x", "b": "y", "c": "z"}], ids=["older release", "moved"])
+def test_two_witnesses_are_not_recorded_as_one_domain_until_another_has_their_note(before: dict[str, str]) -> None:
+    witnesses, third = [node("a", "x", True), node("b", "x", True)], node("c", "z", False)
+    assert not meets_every_witness(
+        store_of(**domains_to_record(store_of(**before), [NOTE], [*witnesses, third])), [third]
+    )
+    third = node("c", "z", True)
+    assert meets_every_witness(store_of(**domains_to_record(store_of(**before), [NOTE], [*witnesses, third])), [third])
+
+
+def test_a_leader_of_a_store_of_one_domain_still_has_to_hear_from_its_nodes() -> None:
+    nodes = [node(name, "x", True) for name in "abc"]
+    store = store_of(**domains_to_record(store_of(), [], nodes))
+    assert meets_every_witness(store, nodes[1:]) and not meets_every_witness(store, nodes[2:])
