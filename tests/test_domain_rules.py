@@ -6,11 +6,14 @@ from unittest import mock
 
 import pytest
 
+from shardline.coordinator import repair
+from shardline.coordinator.census import Census
 from shardline.coordinator.node_state import NodeState
 from shardline.coordinator.repair import assign
 from shardline.coordinator.witnesses import domains_to_record, is_commit_witnessed, meets_every_witness
-from shardline.format.records import STORE_KEY, Note, Store
+from shardline.format.records import STORE_KEY, Note, SaveId, Store
 from shardline.format.segments import Segment
+from shardline.storage.holding import Holding, pack_holding
 from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
 
 NOTE = Note("store", "run.a", 1, b"")
@@ -52,6 +55,18 @@ def test_repair_shares_a_lost_disk_among_the_others_of_its_domain() -> None:
     held, nodes = {index: f"server{index}-0" for index in range(5)}, [node for node in domains if node != "server5-0"]
     load = Counter(assign(Segment(draw.getrandbits(63), 1, 4, 2), held, {}, nodes, domains)[5] for _ in range(3000))
     assert load.keys() == {"server5-1", "server5-2", "server5-3"} and max(load.values()) < 1100
+
+
+def test_repair_lists_only_its_most_urgent_jobs_and_still_counts_all(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(repair, "_SEGMENTS_AT_ONCE", 2)
+    monkeypatch.setattr(repair, "_JOBS_MAX", 5)
+    save, segments = SaveId("run", 1), [Segment(number, 1, 2, 2) for number in range(1, 21)]
+    nodes = [NodeState(name, name, up=True) for name in "abcd"]
+    for index, held in enumerate([segments, segments, segments[:-1]]):  # only the last segment has no margin left
+        nodes[index].holdings[save] = Holding("", pack_holding((each.id, index, True) for each in held))
+    needs, health = repair.examine(save, nodes, nodes, Census.take(nodes, save, segments))
+    assert [(job.margin, job.fragment.segment.id) for _, job in needs] == [(0, 20), (0, 20), (1, 1), (1, 2), (1, 3)]
+    assert health == repair.Health(tolerates=0, lacking=21, homeless=0)
 
 
 def node(name: str, domain: str, holds: bool) -> NodeState:

@@ -50,8 +50,7 @@ class Census:
         rows = [row for row, node in enumerate(self.nodes) if node in nodes]
         return replace(self, nodes=[self.nodes[row] for row in rows], bits=self.bits[rows])
 
-    def only(self, is_wanted: Mask) -> "Census":
-        columns = np.flatnonzero(is_wanted)
+    def only(self, columns: Ints) -> "Census":
         return replace(self, segments=[self.segments[each] for each in columns.tolist()], bits=self.bits[:, columns])
 
     @cached_property
@@ -78,7 +77,7 @@ class Census:
         limits = np.array(self.limits, np.uint8)[widths]
         in_place: Ints = np.minimum(np.bitwise_count(self._held_by_domain), limits).sum(axis=0, dtype=np.int64)
         if self._has_copies.any():  # only these rare ones need to be worked out
-            in_place[self._has_copies] = list(map(len, self.only(self._has_copies).intact()))
+            in_place[self._has_copies] = list(map(len, self.only(np.flatnonzero(self._has_copies)).intact()))
         return widths - in_place
 
     def readable(self) -> list[set[int]]:

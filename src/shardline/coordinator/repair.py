@@ -10,7 +10,10 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterator, Mapping, Sequence
 from functools import partial
+from itertools import chain, islice
 from typing import NamedTuple
+
+import numpy as np
 
 from shardline import runtime
 from shardline.coordinator import rules
@@ -39,6 +42,9 @@ _BUSY_PAUSE_RATIO, _PAUSE_SECONDS_MAX = 4, 30.0
 _ROUND_SECONDS = 5.0
 _PAUSE_SECONDS = 0.5
 _RETRY_SECONDS = 5.0
+_SEGMENTS_AT_ONCE, _JOBS_MAX = 4096, 32768
+"""Only the most urgent jobs of a checkpoint are listed. A round cannot do more, and a checkpoint of 5 TB from before
+failure domains needs several hundred thousand, which would be listed anew for every round."""
 _PRIME = (1 << 31) - 1
 
 
@@ -183,11 +189,16 @@ def examine(
     """What a draining node holds can be read, but does not count as being in place."""
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
     reachable = census.among(up)
-    lacking, tolerates = census.among(staying).lacking(), reachable.tolerance()
+    lacking, margins = census.among(staying).lacking(), reachable.tolerances()
+    tolerates = int(margins.min())
     sizes, widths = domain_sizes(staying), Counter(segment.width for segment in census.segments)
     homeless = sum(count * max(width - room_for(census.limits[width], sizes), 0) for width, count in widths.items())
     health = Health(tolerates, int(lacking.sum()), homeless if tolerates >= 0 else int(lacking.sum()))
-    return list(_needs(save, census.only((lacking > 0) | reachable.has_damage()), up, staying, awaited)), health
+    (needy,) = np.nonzero((lacking > 0) | reachable.has_damage())
+    needy = needy[margins[needy].argsort(kind="stable")]
+    parts = (census.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE))
+    needs = chain.from_iterable(_needs(save, part, up, staying, awaited) for part in parts)
+    return list(islice(needs, _JOBS_MAX)), health
 
 
 def _needs(
