@@ -1,11 +1,14 @@
 """`shardline recover`"""
 
+import sys
+from collections.abc import Iterator
 from typing import Annotated
 
 import typer
 
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
+from shardline.errors import RefusedError
 from shardline.wire.config import token_from_environment
 from shardline.wire.operator import ask, status
 from shardline.wire.operator_api import Recover, Recovered
@@ -16,11 +19,40 @@ def recover(
     force: Annotated[
         bool, typer.Option("--force", help="Go on without the nodes that do not answer. Their commits may be missed.")
     ] = False,
+    yes: Annotated[bool, typer.Option("--yes", help="Agree to delete the checkpoints that recovery lists.")] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would happen, and change nothing.")] = False,
     json: Json = False,
     timeout: Timeout = 30,
 ) -> None:
     """Rebuild a lost or rolled-back catalog from the storage nodes. On a healthy store this does nothing."""
     token = token_from_environment()
-    runs = ask(store, token, Recover(force), Recovered, timeout).runs
-    status(store, token, timeout)
-    say(json, {"recovered": runs}, f"Recovered the records of {', '.join(runs)}." if runs else "Serving.")
+    plan = ask(store, token, Recover(force, dry_run), Recovered, timeout)
+    if not (plan.is_done or dry_run):
+        _get_consent(plan, yes)
+        plan = ask(store, token, Recover(force, consent=plan.deletions), Recovered, timeout)
+        if not plan.is_done:
+            raise RefusedError("Nothing was changed, since recovery would now delete other checkpoints. Run it again.")
+    if not dry_run:
+        status(store, token, timeout)
+    details = {"deleted": plan.deletions, "left_out": plan.left_out, "dry_run": dry_run}
+    say(json, {"recovered": plan.runs} | {key: value for key, value in details.items() if value}, *_describe(plan))
+
+
+def _get_consent(plan: Recovered, yes: bool) -> None:
+    typer.echo("\n".join(_describe(plan)), err=True)
+    if not (yes or (sys.stdin.isatty() and typer.confirm("Delete these checkpoints for good?", err=True))):
+        raise RefusedError(
+            "Nothing was changed. Either these checkpoints or the notes that replace them come from a copy of the "
+            "store. Stop any node that does and run `shardline recover` again, or agree to delete them with --yes."
+        )
+
+
+def _describe(plan: Recovered) -> Iterator[str]:
+    if plan.runs:
+        yield f"{'Recovered' if plan.is_done else 'Would recover'} the records of {', '.join(plan.runs)}."
+    else:
+        yield "Serving." if plan.is_done else "Would change the record of no run."
+    for node in plan.left_out:
+        yield f"Ignoring {node}: its notes come from another store, or from a copy of this one."
+    for each in plan.deletions:
+        yield f"{'Deleted' if plan.is_done else 'Would delete'} step {each.step} of {each.run}."

@@ -33,6 +33,8 @@ def _describe(status: Status) -> Iterator[RenderableType]:
         used = f"{1 - node.free_bytes / node.total_bytes:.0%}" if node.total_bytes else ""
         table.add_row(node.name, node.domain, node.address, state, decimal(node.free_bytes), used)
     yield table
+    for each in status.refused:
+        yield f"REFUSED: {each.name} at {each.address}: {each.reason}"
     for save in status.saves:
         yield f"Saving: step {save.step} of {save.run}, for {save.seconds:.1f} s."
         for host in save.slowest_hosts:

@@ -10,9 +10,10 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 from shardline import runtime
+from shardline.coordinator.admission import Admission
 from shardline.coordinator.census import Census
 from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState, count_domains
-from shardline.errors import ShardlineError, UnavailableError
+from shardline.errors import RefusedError, ShardlineError, UnavailableError
 from shardline.format.records import STORE_KEY, Note, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
@@ -20,7 +21,7 @@ from shardline.storage.holding import Holding
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet, Placement
 from shardline.wire.messages import Done
-from shardline.wire.node_api import Inventory, KeepNotes, Survey
+from shardline.wire.node_api import DropNotes, Inventory, KeepNotes, Origin, Survey
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
 T = TypeVar("T")
@@ -35,7 +36,7 @@ class Fleet:
     def __init__(self, client: Client, background: Background) -> None:
         self.nodes: dict[str, NodeState] = {}
         self.changed = Pulse()
-        self.store_id: str | None = None
+        self.admission = Admission()
         self._client = client
         self._background = background
         self.notes: dict[str, Note] = {}
@@ -52,6 +53,21 @@ class Fleet:
         elif name not in self._dismissed:
             self.nodes[name] = node = NodeState(name, address)
             node.tasks = [self._background.spawn(job(node)) for job in (self._keep_surveying, self._keep_informed)]
+
+    def hear(self, name: str, address: str, origin: Origin) -> None:
+        """Take in a node that announces itself, or raise `RefusedError`."""
+        self.admission.check(name, address, origin)
+        known = self.nodes.get(name)
+        if known and known.address != address:
+            if known.keeps_its_name:
+                reason = (
+                    f"the node at {known.address} has that name. Stop one of the two, or give it another --name "
+                    "and an empty folder."
+                )
+                raise self.admission.refuse(name, address, reason)
+            known.up, known.why_down = False, ""
+        self.admission.accept(name, address)
+        self.add(name, address)
 
     def dismiss(self, name: str) -> None:
         self._dismissed.add(name)
@@ -136,15 +152,25 @@ class Fleet:
                 inventory = await self._client.call(node.address, request, Inventory)
                 if inventory.name != node.name:
                     raise UnavailableError(f"{inventory.name} answers at its address")
-                if None not in (self.store_id, inventory.store_id) and inventory.store_id != self.store_id:
-                    raise UnavailableError("it belongs to another store")
+                await self._vet(node, inventory)
             except ShardlineError as error:
-                if node.up or node.why_down != str(error):
+                if (node.up or node.why_down != str(error)) and not isinstance(error, RefusedError):
                     log.warning("%s is down: %s", node.name, error)
                 node.up, node.why_down = False, str(error)
             else:
                 self._take_in(node, inventory)
         self.changed.fire()
+
+    async def _vet(self, node: NodeState, inventory: Inventory) -> None:
+        admission, origin = self.admission, inventory.origin
+        admission.count_vote(node.name, origin, STORE_KEY in inventory.note_versions)
+        try:
+            admission.check(node.name, node.address, origin)
+        except RefusedError:
+            if admission.may_start_over(node.name, node.address, origin):
+                await self._client.call(node.address, DropNotes(admission.unknown_terms(origin)), Done)
+            raise
+        admission.accept(node.name, node.address)
 
     def _take_in(self, node: NodeState, inventory: Inventory) -> None:
         if not node.up:

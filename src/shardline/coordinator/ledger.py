@@ -7,15 +7,14 @@ holds a newer note than the catalog therefore proves that the catalog was lost o
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
-from statistics import multimode
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
 
 from shardline import runtime
 from shardline.catalog import ABSENT
-from shardline.coordinator import rules
+from shardline.coordinator import lineage, recovery, rules
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.node_state import NodeState
@@ -25,9 +24,9 @@ from shardline.coordinator.witnesses import (
     is_witnessed_as_far_as_possible,
     meets_every_witness,
 )
-from shardline.errors import UnavailableError, VersionError
+from shardline.errors import RefusedError, UnavailableError, VersionError
 from shardline.format import FORMAT_VERSION
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Store
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, Note, Run, Store, Term
 from shardline.format.seals import seal, unseal
 from shardline.limits import CONTROL_SECONDS
 from shardline.wire.tasks import in_thread
@@ -37,13 +36,18 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _PREFIX = "records/"
-_TERM_SHIFT = 32
-"""A version is the leader's term above a count, so that no two leaders can issue the same one."""
 _LAST_WITNESS_SECONDS = 0.5
+_FIRST_COMMIT_SECONDS = 10.0
 
 
 def copy_of(record: T) -> T:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))
+
+
+def _as_node(holder: recovery.Holder) -> NodeState:
+    return NodeState(
+        holder.name, holder.address, note_versions={key: note.version for key, note in holder.notes.items()}
+    )
 
 
 class Ledger:
@@ -55,7 +59,9 @@ class Ledger:
         self._notes: dict[str, Note] = {}
         self._revisions: dict[str, int] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._term = 0
+        self._admission = fleet.admission
+        self._term = Term(0, 0)
+        self._may_commit = False
 
     @property
     def is_blank(self) -> bool:
@@ -72,7 +78,20 @@ class Ledger:
 
     def is_behind(self, node: NodeState) -> bool:
         known = self._notes
+        if node.inventory and self._admission.unknown_terms(node.inventory.origin):
+            return True
         return any(key not in known or known[key].version < version for key, version in node.note_versions.items())
+
+    def is_foreign(self) -> bool:
+        """Whether the catalog is a copy's: it says that most nodes know of a term, and none of these does.
+
+        Sending them its notes would delete whatever the copy has retired, and forget what they have committed since.
+        """
+        last_known = max((note.term.number for note in self._notes.values() if note.is_term_known), default=0)
+        heard = [node for node in self._fleet.nodes.values() if node.inventory and node.name in self.store.nodes]
+        terms = [node.note_versions[STORE_KEY] >> TERM_SHIFT for node in heard if STORE_KEY in node.note_versions]
+        is_unknown = lineage.is_majority(len(terms), len(self.store.nodes)) and max(terms) < last_known
+        return is_unknown and meets_every_witness(self.store, heard)
 
     def has_heard_enough(self, nodes_expected: int) -> bool:
         """Whether the nodes that have answered must include a witness of every acknowledged commit."""
@@ -82,8 +101,10 @@ class Ledger:
         return meets_every_witness(self.store, heard)
 
     async def begin_term(self) -> None:
-        self._term = max((note.version >> _TERM_SHIFT for note in self._notes.values()), default=0) + 1
-        self._fleet.store_id = self._fleet.store_id or runtime.new_name(8)
+        number = max((note.term.number for note in self._notes.values()), default=0) + 1
+        self._term = Term(number, runtime.new_id() | 1)
+        self._admission.lineage = lineage.extend(self._admission.lineage, self._term)
+        self._admission.store_id = self._admission.store_id or runtime.new_name(8)
         for note in self._notes.values():
             self._fleet.publish(note)
         # The last leader may have died between a commit and its witnesses.
@@ -115,40 +136,69 @@ class Ledger:
             run = copy_of(before)
             result = change(run)
             if run != before:
-                note = self._next_note(key, msgspec.msgpack.encode(run), run)
-                await self._record(
-                    note, is_commit=(run.checkpoints, run.kept_steps) != (before.checkpoints, before.kept_steps)
-                )
+                is_commit = (run.checkpoints, run.kept_steps) != (before.checkpoints, before.kept_steps)
+                if is_commit:
+                    await self._require_term_known()
+                await self._record(self._next_note(key, msgspec.msgpack.encode(run), run, is_commit), is_commit)
             return result
 
-    async def recover(self, notes: Collection[Note], heard: Collection[NodeState], force: bool) -> list[str]:
-        """Put the nodes' notes in the catalog where they are newer, and return the runs that this changed."""
-        store_id = self._fleet.store_id or next(iter(multimode(note.store_id for note in notes)), None)
-        ours = [note for note in (*notes, *self._notes.values()) if note.store_id == store_id]
-        newest = {note.key: note for note in sorted(ours, key=lambda note: note.version)}
-        store = msgspec.msgpack.decode(newest[STORE_KEY].body, type=Store) if STORE_KEY in newest else None
-        if not (store and meets_every_witness(store, heard)) and not force:
-            silent = ", ".join(sorted(store.nodes.keys() - {node.name for node in heard})) if store else "most nodes"
+    def plan_recovery(self, holders: Sequence[recovery.Holder], force: bool) -> recovery.Plan:
+        plan = recovery.plan(self._notes, holders, self.is_foreign(), force)
+        heard = list(map(_as_node, plan.believed))
+        if not (plan.store and meets_every_witness(plan.store, heard)) and not force:
+            names = sorted(plan.store.nodes.keys() - {node.name for node in heard}) if plan.store else ["most nodes"]
             raise UnavailableError(
-                f"no word from {silent}, so the last commits may be unknown. Start them, or give them up with --force"
+                f"no word from {', '.join(names)}, so the last commits may be unknown. "
+                "Start them, or give them up with --force"
             )
-        newer = [note for note in newest.values() if note != self._notes.get(note.key)]
-        for note in newer:
+        return plan
+
+    async def recover(self, plan: recovery.Plan, force: bool) -> None:
+        for node in plan.left_out:
+            if node.name in self._fleet.nodes and self._fleet.nodes[node.name].address == node.address:
+                self._fleet.dismiss(node.name)  # or the new term would send it notes
+        for note in plan.changes:
             await self._write(note)
             self._show(note)
         if force:
             drained = self.store.drained
-            self.store = Store({node.name: node.address for node in heard if node.name not in drained}, [], drained)
+            nodes = {node.name: node.address for node in plan.believed if node.name not in drained}
+            self.store = Store(nodes, [], drained)
             await self.begin_term()
-        return sorted(note.key.removeprefix(RUN_KEY_PREFIX) for note in newer if note.key != STORE_KEY)
 
-    def _next_note(self, key: str, body: bytes, run: Run | None = None) -> Note:
-        assert self._fleet.store_id
-        version = max(self._notes[key].version + 1 if key in self._notes else 0, self._term << _TERM_SHIFT)
+    def _unaware_of_term(self) -> list[str]:
+        aware = {node.name for node in self._fleet.nodes.values() if node.knows(self._term)}
+        return sorted(self.store.nodes.keys() - aware)
+
+    async def _require_term_known(self) -> None:
+        """Before a term's first commit, wait until no majority of the nodes could take it for a copy's (lineage.py)."""
+
+        def may_commit() -> bool:
+            return self._may_commit or not lineage.is_majority(len(self._unaware_of_term()), len(self.store.nodes))
+
+        if not await self._fleet.changed.until(may_commit, _FIRST_COMMIT_SECONDS):
+            raise RefusedError(
+                "A new leader changes no checkpoint until half of the storage nodes have a note of it, and these "
+                f"have none: {', '.join(self._unaware_of_term())}. Start them, or mend their disks."
+            )
+        self._may_commit = True
+
+    def _next_note(self, key: str, body: bytes, run: Run | None = None, is_commit: bool = False) -> Note:
+        assert self._admission.store_id
+        old = self._notes.get(key)
+        version = max(old.version + 1 if old else 0, self._term.number << TERM_SHIFT)
+        note = Note(self._admission.store_id, key, version, body, term_id=self._term.id)
         if run is None:
-            return Note(self._fleet.store_id, key, version, body)
-        live, committed = rules.live_serials(run), tuple(rules.readable(run))
-        return Note(self._fleet.store_id, key, version, body, run.next_serial, live, committed)
+            return msgspec.structs.replace(note, lineage=self._admission.lineage)
+        members = len(self.store.nodes)
+        return msgspec.structs.replace(
+            note,
+            next_serial=run.next_serial,
+            live_serials=rules.live_serials(run),
+            committed_serials=tuple(rules.readable(run)),
+            commit_term=self._term if is_commit else (old or note).commit_term,
+            is_term_known=lineage.is_majority(members - len(self._unaware_of_term()), members),
+        )
 
     async def _record(self, note: Note, is_commit: bool) -> None:
         try:
@@ -188,7 +238,8 @@ class Ledger:
         self._notes[note.key] = note
         if note.key == STORE_KEY:
             self.store = msgspec.msgpack.decode(note.body, type=Store)
-            self._fleet.store_id = note.store_id
+            self._admission.store_id, self._admission.lineage = note.store_id, note.lineage
+            self._admission.members = self.store.nodes.keys()
             for name, address in self.store.nodes.items():
                 if name not in self._fleet.nodes:
                     self._fleet.add(name, address)

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from shardline import runtime
-from shardline.format.records import Note, SaveId
+from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, SaveId, Term
 from shardline.storage.holding import Holding
 from shardline.wire.node_api import Inventory
 
@@ -40,10 +40,20 @@ class NodeState:
         """Not down yet, but not worth waiting for either."""
         return runtime.now() - self.last_seen > _HESITANT_SECONDS
 
+    @property
+    def keeps_its_name(self) -> bool:
+        """Against a process at another address. Otherwise two live nodes of one name would take turns for ever."""
+        if self.up and self.inventory:
+            return self.inventory.address == self.address  # or else this same node has a new --advertise
+        return not self.why_down  # it has yet to be asked
+
     def looks(self, save: SaveId) -> object:
         """While this stays equal, so does all that can be concluded about the save on this node."""
         stamp = save in self.holdings and self.holdings[save].stamp
         return self.address, self.domain, self.up, self.is_draining, stamp
+
+    def knows(self, term: Term) -> bool:
+        return self.note_versions.get(STORE_KEY, 0) >> TERM_SHIFT >= term.number
 
     def holds(self, note: Note) -> bool:
         return self.note_versions.get(note.key, 0) >= note.version

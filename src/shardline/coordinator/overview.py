@@ -11,10 +11,10 @@ from shardline.coordinator.session import Session
 from shardline.format import records
 from shardline.wire.coordinator_api import LaunchId
 from shardline.wire.metrics import Metric
-from shardline.wire.node_api import Inventory, Traffic
+from shardline.wire.node_api import Inventory, Origin, Traffic
 from shardline.wire.operator_api import NodeInfo, PinInfo, RepairInfo, SaveInfo, Status
 
-_UNHEARD = Inventory("", None, {}, [], Traffic(), 0, 0)
+_UNHEARD = Inventory("", Origin(), {}, [], Traffic(), 0, 0)
 
 
 class Overview:
@@ -34,7 +34,10 @@ class Overview:
             for each in session.saves.gatherings.values()
         ]
         writes, drained = self._services.mandate.writes, self._ledger.store.drained
-        return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, self._refusal())
+        refused = self._fleet.admission.refused()
+        return Status(
+            self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, self._refusal(), refused
+        )
 
     def metrics(self) -> Iterator[Metric]:
         runs, outcomes, repairs = self._ledger.runs, self._services.outcomes, self._repairs()
@@ -51,6 +54,7 @@ class Overview:
 
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")
         yield Metric("domains_up", "Failure domains that take saves.", count_domains(self._fleet.staying()))
+        yield Metric("refused", "Processes that the leader keeps out.", len(self._fleet.admission.refused()))
         yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
         yield Metric("saves_in_flight", "Saves that have no outcome yet.", in_flight)
         yield Metric("writers", "Ranks that may save.", writers, "run")

@@ -1,18 +1,19 @@
 """One term as leader: when it may begin to serve, and when it ends. All that it knows is dropped with it."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 from shardline import runtime
-from shardline.coordinator import desk
+from shardline.coordinator import desk, recovery
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.node_state import count_domains
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
-from shardline.errors import CatalogLostError, UnavailableError
+from shardline.errors import CatalogLostError, ShardlineError, UnavailableError
 from shardline.wire import coordinator_api as api
 from shardline.wire import operator_api
 from shardline.wire.client import Client
@@ -50,6 +51,7 @@ class Reign:
         self._background = Background()
         services = Services(mandate, client, self._background, settings.nodes)
         self._fleet, self._ledger = services.fleet, services.ledger
+        self._admission = services.fleet.admission
         self._repair = Repair(client, services.ledger, services.fleet, services.library)
         self._desk = desk.Desk(services, self._repair, settings.address, settings.pin_seconds)
         self._began = runtime.now()
@@ -71,21 +73,26 @@ class Reign:
         if self._ended.is_set() or not self._is_loaded:
             raise UnavailableError("this coordinator is not leading yet")
         match request:
-            case api.Announce(name, address):
-                self._fleet.add(name, address)
+            case api.Announce(name, address, origin):
+                self._fleet.hear(name, address, origin)
                 return api.Announced(name in self._ledger.store.drained if self._is_serving else None)
             case api.IsLeading() if self._is_fit():
                 return Done()
-            case operator_api.Recover(force):
-                return await self._recover(force)
+            case operator_api.Recover():
+                return await self._recover(request)
         if self._is_lost:
             await self._mandate.confirm()  # a deposed leader also finds the nodes ahead of it
             raise CatalogLostError(
-                "The catalog is lost or rolled back: the storage nodes know of later changes. Nothing is served "
-                "or deleted until `shardline recover` has rebuilt it."
+                "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is "
+                "served or deleted until `shardline recover` has rebuilt it."
             )
         if not self._is_serving or not self._is_fit():
-            raise UnavailableError(f"the leader is waiting for storage nodes, of which {len(self._fleet.up())} answer")
+            refused = (
+                f" ({each.name} at {each.address} is refused: {each.reason})" for each in self._admission.refused()
+            )
+            raise UnavailableError(
+                f"the leader is waiting for storage nodes, of which {len(self._fleet.up())} answer{''.join(refused)}"
+            )
         assert not isinstance(request, api.IsLeading)  # answered above if we are fit, and refused if not
         return await self._desk.serve(request)
 
@@ -101,19 +108,21 @@ class Reign:
         await ledger.load()
         self._is_loaded = True
         await fleet.changed.until(lambda: len(fleet.up()) == len(fleet.nodes), _FIRST_SURVEYS_SECONDS)
-        await fleet.changed.until(lambda: self._is_behind() or self._may_begin(), None)
-        async with self._starting:
-            if not self._is_behind():
-                await self._begin()
+        while not self._is_serving:
+            await fleet.changed.until(self._has_news_for_the_start, None)
+            async with self._starting:
+                was_lost, self._is_lost = self._is_lost, self._needs_recovery()
+                if self._ended.is_set():
+                    return
+                if self._is_lost and not was_lost:
+                    log.error("The catalog is behind the storage nodes. Run `shardline recover`.")
+                if not self._is_lost and self._may_begin():
+                    await self._begin()
         while not self._is_behind():
             newcomers = [node for node in fleet.up() if ledger.store.nodes.get(node.name) != node.address]
             if newcomers or ledger.has_outdated_domains():
                 await ledger.enrol(newcomers)
             await asyncio.sleep(_LOOK_SECONDS)
-        if not self._is_serving:
-            log.error("The catalog is behind the storage nodes. Run `shardline recover`.")
-            self._is_lost = True
-            await asyncio.Event().wait()
 
     async def _begin(self) -> None:
         await self._ledger.begin_term()
@@ -122,18 +131,37 @@ class Reign:
         self._is_serving = True
         log.info("Leading, with %d of %d nodes up", len(self._fleet.up()), len(self._fleet.nodes))
 
-    async def _recover(self, force: bool) -> operator_api.Recovered:
+    async def _recover(self, request: operator_api.Recover) -> operator_api.Recovered:
         await asyncio.sleep(self._began + 2 * _FIRST_SURVEYS_SECONDS - runtime.now())  # for all nodes to announce
         async with self._starting:
             await self._mandate.confirm()
             if self._is_serving:
                 return operator_api.Recovered([])
-            heard = self._fleet.up()
-            replies = [await self._client.call(node.address, GetNotes(), Notes) for node in heard]
-            runs = await self._ledger.recover([note for reply in replies for note in reply.notes], heard, force)
-            log.warning("Recovered the catalog, with news of %d runs", len(runs))
-            self._ended.set()  # the next reign checks the result against the nodes like any other
-            return operator_api.Recovered(runs)
+            plan = self._ledger.plan_recovery(await self._collect_notes(), request.force)
+            left_out = [f"{node.name} at {node.address}" for node in plan.left_out]
+            if request.is_dry_run or not set(plan.deletions) <= set(request.consent):
+                return operator_api.Recovered(plan.runs, False, plan.deletions, left_out)
+            try:
+                await self._ledger.recover(plan, request.force)
+            finally:
+                self._ended.set()  # the next reign checks the result against the nodes like any other
+            log.warning("Recovered the catalog, with news of %d runs", len(plan.runs))
+            for deletion in plan.deletions:
+                log.warning("An operator agreed to delete step %d of run %r", deletion.step, deletion.run)
+            return operator_api.Recovered(plan.runs, True, plan.deletions, left_out)
+
+    async def _collect_notes(self) -> list[recovery.Holder]:
+        """Refused nodes are asked too: with no catalog to go by, a stray node may have taken a real one's name."""
+
+        async def ask(name: str, address: str) -> recovery.Holder:
+            reply = await self._client.call(address, GetNotes(), Notes)
+            return recovery.Holder(name, address, {note.key: note for note in reply.notes})
+
+        holders = []
+        for refused in self._admission.refused():
+            with contextlib.suppress(ShardlineError):
+                holders.append(await ask(refused.name, refused.address))
+        return holders + [await ask(node.name, node.address) for node in self._fleet.up()]
 
     def _spawn_vital(self, job: Coroutine[Any, Any, None]) -> None:
         self._background.spawn(job).add_done_callback(lambda _: self._ended.set())
@@ -144,6 +172,13 @@ class Reign:
         if self._ledger.is_blank and is_early and count_domains(self._fleet.up()) < 2:
             return False
         return self._ledger.has_heard_enough(self._settings.nodes)
+
+    def _has_news_for_the_start(self) -> bool:
+        is_lost = self._needs_recovery()
+        return is_lost != self._is_lost or (not is_lost and self._may_begin())
+
+    def _needs_recovery(self) -> bool:
+        return self._is_behind() or self._ledger.is_foreign()
 
     def _is_behind(self) -> bool:
         return any(map(self._ledger.is_behind, self._fleet.nodes.values()))

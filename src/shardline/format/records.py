@@ -14,6 +14,8 @@ Step = Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
 
 STORE_KEY = "store"
 RUN_KEY_PREFIX = "run."
+TERM_SHIFT = 32
+"""A version is the leader's term above a count, so that no two leaders can issue the same one."""
 _REASON_BYTES_MAX = 1000
 """A run's record may hold hundreds, and etcd takes 1.5 MiB."""
 
@@ -132,6 +134,14 @@ class Store(msgspec.Struct):
         return self.domains.get(name, name)
 
 
+class Term(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """One leader's time in office. A copy of the store gives out the same numbers, but other ids."""
+
+    number: int
+    id: int
+    """Random. It is 0 in notes from before terms had ids."""
+
+
 class Note(msgspec.Struct, frozen=True):
     """A record as it is stored, in the catalog and on the nodes."""
 
@@ -145,10 +155,21 @@ class Note(msgspec.Struct, frozen=True):
     committed_serials: tuple[int, ...] = ()
     """Those of the live ones that no job may write to any more."""
     format: int = FORMAT_VERSION
+    term_id: int = 0
+    commit_term: Term = Term(0, 0)
+    """In a run's note, the term that last changed its checkpoints."""
+    is_term_known: bool = False
+    """Whether most nodes already had a note of the term when it wrote this."""
+    lineage: tuple[Term, ...] = ()
+    """In the store's note, the terms that have led to this one, which is the last."""
 
     def __post_init__(self) -> None:
         if self.key != STORE_KEY:
             check_run_name(self.key.removeprefix(RUN_KEY_PREFIX) if self.key.startswith(RUN_KEY_PREFIX) else "")
+
+    @property
+    def term(self) -> Term:
+        return Term(self.version >> TERM_SHIFT, self.term_id)
 
     def declares_dead(self, serial: int) -> bool:
         return serial < self.next_serial and serial not in self.live_serials

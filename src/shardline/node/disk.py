@@ -1,5 +1,6 @@
 """A node's files. Every method blocks, and may be called from any thread.
 
+shardline-disk                 which disk this is, and of which store
 notes/<key>                    the newest note of each catalog record
 saves/<run>/<serial>/<file>    fragments; a name says all that is needed to check one
 incoming/, trash/              files not yet durable, and saves on their way out
@@ -8,6 +9,7 @@ incoming/, trash/              files not yet durable, and saves on their way out
 import contextlib
 import errno
 import logging
+import mmap
 import os
 import re
 from collections.abc import Collection, Iterator
@@ -24,13 +26,15 @@ from shardline.errors import (
     NotFoundError,
     ShardlineError,
 )
-from shardline.format.records import RUN_KEY_PREFIX, Note, SaveId
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, SaveId, Term
 from shardline.format.seals import seal, unseal
-from shardline.format.segments import Blocks, Segment, check
-from shardline.limits import MIB
+from shardline.format.segments import FRAGMENT_BYTES_MAX, Blocks, Segment, check
+from shardline.limits import MIB, SEGMENT_BYTES
+from shardline.node.direct import round_up
 from shardline.node.filesystem import FileSystem, Usage
+from shardline.node.identity import TEMPORARY_NAME, IdentityFile
 from shardline.storage.holding import pack_holding
-from shardline.wire.node_api import Fragment, Shelf
+from shardline.wire.node_api import Fragment, Origin, Shelf
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +52,10 @@ class Disk:
             self._files.claim(root)
         except BlockingIOError:
             raise InvalidInputError(f"Another node is using {root}.") from None
-        self._files.remove_tree(root / "incoming")
+        self._identity = IdentityFile(root, self._files, self._has_valid_data)
+        for name in filter(TEMPORARY_NAME.fullmatch, self._files.entries(root / "incoming")):
+            with contextlib.suppress(OSError):
+                self._files.remove_file(root / "incoming" / name)
         # What a killed node had renamed but not yet synced is about to be listed as held.
         for folder in self._files.folders_under(root):
             self._files.sync_folder(folder)
@@ -59,10 +66,18 @@ class Disk:
         self._unsynced: set[Fragment] = set()
         self._changes: dict[SaveId, str] = {}
         self._boot = runtime.new_name(4)
+        self._check_identity()
+        self._identity.renew(self.store_id)
 
     @property
     def store_id(self) -> str | None:
-        return next((note.store_id for note in list(self.notes.values())), None)
+        return next((note.store_id for note in list(self.notes.values())), self._marked_store_id)
+
+    def origin(self) -> Origin:
+        """This reads nothing from the disk, and does not block."""
+        notes = list(self.notes.values())
+        terms, commit_terms = {note.term for note in notes}, {note.commit_term for note in notes}
+        return Origin(self.store_id, tuple(sorted(terms)), tuple(sorted(commit_terms)))
 
     def usage(self) -> Usage:
         try:
@@ -75,6 +90,7 @@ class Disk:
 
     def note_versions(self) -> dict[str, int]:
         """Notes whose files have gone are forgotten, so that the leader sends them again."""
+        self._check_identity()
         notes = dict(self.notes)
         for key in notes.keys() - set(self._files.entries(self._root / "notes")):
             del notes[key]
@@ -165,21 +181,56 @@ class Disk:
                 self.empty_trash()
                 self._write_durably(path, data)
             self.notes[note.key] = note
+            self._identity.renew(note.store_id)
             self._discard_dead(note)
+
+    def drop_notes(self, terms: Collection[Term]) -> None:
+        with self._notes_lock, _disk_errors():
+            self._check_identity()
+            if any(note.commit_term in terms for note in list(self.notes.values())):
+                return  # a commit has arrived since the leader asked
+            # The store's note goes first: without it, the node does not claim to have caught up.
+            for key in (STORE_KEY, *(key for key, note in list(self.notes.items()) if note.term in terms)):
+                self._files.remove_file(self._root / "notes" / key)
+                self._files.sync_folder(self._root / "notes")
+                self.notes.pop(key, None)
 
     def sweep(self) -> None:
         """Catch what a put that was under way added to a save after it had died."""
         with self._notes_lock:
+            self._check_identity()
             for note in list(self.notes.values()):
                 self._discard_dead(note)
         self.empty_trash()
 
     def discard_all(self) -> None:
+        self._check_identity()
         self._files.remove_tree(self._root / "saves")
 
     def empty_trash(self) -> None:
-        for name in self._files.entries(self._root / "trash"):
+        for name in filter(TEMPORARY_NAME.fullmatch, self._files.entries(self._root / "trash")):
             self._files.remove_tree(self._root / "trash" / name)
+
+    def _check_identity(self) -> None:
+        found = self._identity.check()
+        self._marked_store_id = found.store_id if found else None
+
+    def _has_valid_data(self) -> bool:
+        """Whether a note or a fragment proves that a node has used the folder, as before disks had identities."""
+        if any(self._read_note(name) for name in self._files.entries(self._root / "notes")):
+            return True
+        buffer = memoryview(mmap.mmap(-1, round_up(FRAGMENT_BYTES_MAX)))
+        for fragment in (each for save in self._saves() for each in self._fragments(save)):
+            segment = fragment.segment
+            with contextlib.suppress(OSError, ValueError):
+                is_possible = fragment.index < segment.width and 0 < segment.size <= SEGMENT_BYTES
+                if is_possible and self._files.size(self._path(fragment)) == segment.fragment_size:
+                    (records,) = self._files.read_ranges(
+                        self._path(fragment), segment.record_ranges(segment.blocks), buffer
+                    )
+                    if check(segment, fragment.index, segment.blocks, records).any():
+                        return True
+        return False
 
     def _saves(self) -> Iterator[SaveId]:
         for run in self._files.entries(self._root / "saves"):
@@ -223,15 +274,21 @@ class Disk:
         self._changes[save] = runtime.new_name(4)
 
     def _read_notes(self) -> list[Note]:
-        folder = self._root / "notes"
-        bodies = [unseal(self._files.read(folder / name)) for name in self._files.entries(folder)]
-        notes = [msgspec.msgpack.decode(body, type=Note) for body in bodies if body is not None]
+        found = [self._read_note(name) for name in self._files.entries(self._root / "notes")]
+        notes = [note for note in found if note]
         # Without the store's note, this node counts as emptied until a leader has brought it up to date.
-        return notes if len(notes) == len(bodies) else [note for note in notes if note.key.startswith(RUN_KEY_PREFIX)]
+        return notes if len(notes) == len(found) else [note for note in notes if note.key.startswith(RUN_KEY_PREFIX)]
+
+    def _read_note(self, name: str) -> Note | None:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return msgspec.msgpack.decode(unseal(self._files.read(self._root / "notes" / name)) or b"", type=Note)
+        return None
 
     def _write_durably(self, path: Path, data: memoryview) -> None:
         draft = self._root / "incoming" / runtime.new_name(8)
         with self._folders_lock:  # whoever finds a folder there must be able to count on it
+            self._make_folders(self._root)
+            self._identity.renew(self.store_id)  # somebody may have emptied the folder
             self._make_folders(draft.parent)
             self._make_folders(path.parent)
         try:

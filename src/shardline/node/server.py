@@ -30,7 +30,7 @@ from shardline.wire.tasks import in_thread, wait_for_event
 log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect
-Request = JobRequest | api.Rebuild | api.KeepNotes | api.GetNotes | api.Survey
+Request = JobRequest | api.Rebuild | api.KeepNotes | api.DropNotes | api.GetNotes | api.Survey
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _REBUILD_IDLE_SECONDS = 1.0
@@ -47,6 +47,7 @@ class Node:
     ) -> None:
         self._name = name
         self._domain = domain or name
+        self._address = ""
         self._token = token
         self._client = Client(token)
         self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
@@ -60,6 +61,7 @@ class Node:
         self._has_trash = asyncio.Event()
 
     async def run(self, listener: socket.socket, address: str, store: str) -> None:
+        self._address = address
         announcements = (self._announce(coordinator, address) for coordinator in parse_store(store))
         serving = serve(listener, self._token, Request, self._handle, JobRequest)
         await asyncio.gather(serving, self._sweep(), self._scrub(), *announcements)
@@ -89,6 +91,8 @@ class Node:
                 for note in notes:
                     await in_thread(self._disk.keep, note)
                 self._has_trash.set()
+            case api.DropNotes(terms):
+                await in_thread(self._disk.drop_notes, terms)
             case api.GetNotes():
                 return api.Notes(list(self._disk.notes.values()))
             case api.Survey(known_stamps, uploading):
@@ -148,7 +152,15 @@ class Node:
         disk = self._disk
         versions, shelves, usage = disk.note_versions(), disk.shelves(known_stamps, uploading), disk.usage()
         return api.Inventory(
-            self._name, disk.store_id, versions, shelves, self._traffic, usage.free, usage.total, domain=self._domain
+            self._name,
+            disk.origin(),
+            versions,
+            shelves,
+            self._traffic,
+            usage.free,
+            usage.total,
+            self._domain,
+            self._address,
         )
 
     async def _announce(self, coordinator: str, address: str) -> None:
@@ -156,7 +168,8 @@ class Node:
         said = ""
         while True:
             try:
-                reply = await self._client.call(coordinator, Announce(self._name, address), Announced)
+                request = Announce(self._name, address, self._disk.origin())
+                reply = await self._client.call(coordinator, request, Announced)
             except ShardlineError as error:  # a standby is unavailable too, and that is no trouble
                 level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)
             else:

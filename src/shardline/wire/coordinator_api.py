@@ -14,6 +14,7 @@ from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, Account, Kind
 from shardline.limits import LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.wire.messages import Failure, Message
+from shardline.wire.node_api import Origin
 
 Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
 WorldSize = Annotated[int, msgspec.Meta(ge=1, le=WORLD_SIZE_MAX)]
@@ -307,6 +308,7 @@ class Announce(Message):
 
     name: str
     address: str
+    origin: Origin
 
 
 class Announced(Message):

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from shardline.format.records import Natural, Note, SaveId
+from shardline.format.records import Natural, Note, SaveId, Term
 from shardline.format.segments import Segment
 from shardline.limits import EXTENT_BLOCKS
 from shardline.wire.messages import Message
@@ -54,6 +54,12 @@ class KeepNotes(Message):
     notes: list[Note]
 
 
+class DropNotes(Message):
+    """Delete the notes that these terms wrote, and count as emptied until the leader has sent its own."""
+
+    terms: list[Term]
+
+
 class GetNotes(Message):
     pass
 
@@ -85,9 +91,17 @@ class Traffic(msgspec.Struct):
     bytes_out: int = 0
 
 
+class Origin(msgspec.Struct, frozen=True):
+    """Which store a node's disk belongs to, and which of that store's leaders have written to it."""
+
+    store_id: str | None = None
+    terms: tuple[Term, ...] = ()
+    commit_terms: tuple[Term, ...] = ()
+
+
 class Inventory(Message):
     name: str
-    store_id: str | None
+    origin: Origin
     note_versions: dict[str, int]
     shelves: list[Shelf]
     traffic: Traffic
@@ -95,3 +109,5 @@ class Inventory(Message):
     total_bytes: int
     domain: str = ""
     """The failure domain that the node was started in."""
+    address: str = ""
+    """The address that the node announces."""

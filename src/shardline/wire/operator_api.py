@@ -48,6 +48,14 @@ class RepairInfo(msgspec.Struct):
     """How many failure domains the least safe checkpoint can lose."""
 
 
+class RefusedInfo(msgspec.Struct):
+    """A process that wants to be part of the store, and may not."""
+
+    name: str
+    address: str
+    reason: str
+
+
 class Status(Message):
     leader: str
     nodes: list[NodeInfo]
@@ -58,16 +66,30 @@ class Status(Message):
     drained: list[str]
     refusal: str
     """Why no save can commit now, if the failure domains are the cause."""
+    refused: list[RefusedInfo]
+
+
+class Deletion(msgspec.Struct, frozen=True, order=True):
+    run: str
+    step: int
 
 
 class Recover(Message):
     """Rebuild the catalog from the nodes' notes. Answered by `Recovered`."""
 
     force: bool
+    is_dry_run: bool = False
+    consent: list[Deletion] = []
+    """The leader changes nothing if that would delete any checkpoint that is not listed here."""
 
 
 class Recovered(Message):
     runs: list[str]
+    is_done: bool = True
+    """If not, this is only the plan."""
+    deletions: list[Deletion] = []
+    left_out: list[str] = []
+    """The nodes whose notes were not believed."""
 
 
 class Remove(Message):

@@ -1,0 +1,44 @@
+# Telling the store from a copy of it, and a node's folder from somebody else's
+
+## The problem
+
+Two slips by an operator lost data. Both were reproduced with real processes.
+
+- Somebody rehearses on a snapshot of the store's disks, and later one of the copy's nodes starts with the real `--store`. Its notes had higher versions than the
+  catalog's, so the leader concluded that the catalog was rolled back, and stopped. `recover` took the highest version of each note, and the real nodes then deleted every real checkpoint.
+- `shardline node --dir` on a folder with its own `incoming/` and `trash/` deleted what was in them.
+
+The history checker could find neither. Its disks are empty, old or rotten, but always from the one history that it runs, and it never mistypes an option.
+
+## Options
+
+These were reasoned about, and only the last was built. The choice is about what can be known, so there was nothing to time.
+
+| Option | Why not |
+|---|---|
+| An id for each store and disk, and nothing more. | A copy has the same ids. Stores had one already. |
+| Bind the id to the machine or the inode. | A real disk may move to another machine, or come back from a backup. |
+| Believe a newer note only if two nodes have it. | A real commit can be left with one witness, and `test_a_commit_that_only_two_nodes_witnessed_is_not_forgotten` has that case. Two stray nodes would also get through. |
+| A hash chain over each record. | It proves a fork only if both sides have written. If the real store was idle, the copy is a true descendant, and looks exactly like a rollback. |
+| **A random id for each term, and a vote.** | Chosen. |
+
+A copy can write nothing without a new leader, so its notes name a term that the real catalog does not list. A rollback to before a change of leader looks the same
+from one node. The difference is in the other nodes: they know a real term, and have never heard of a copy's. Notes from a term that the catalog does list are believed from a single node, as before.
+
+**The vote needs a rule to be safe.** A real leader might reach only two nodes, commit there, and be rolled out of the catalog. The others would then outvote a real commit. So a
+leader changes no checkpoint until half of the nodes have a note of its term. The price is that saves fail after a change of leader while more than half of the nodes are away.
+
+**Consent.** Every rollback "deletes" the steps that were retired since, so asking about each listed step would make `--yes` a habit. `recover` asks only about checkpoints whose
+record is not an ancestor of the chosen one, or whose retirement rests on a term that one node alone has heard of.
+
+## What the first design missed
+
+- It refused for good any node with an unknown term. But a rollback just after a change of leader can leave a real node like that. If that term committed nothing, the node now drops those notes and is refilled.
+- It looked only at nodes. A copy's *catalog* is worse: the real nodes look like old disks, and would obey its retirements. The first check for that used the last commit's term, and would have missed the likeliest
+  rehearsal, which only restores. Notes now say whether most nodes knew of their term.
+- With a blank catalog, a stray node can take a real node's name by being first. So `recover` also asks the nodes that were refused.
+
+## Folders
+
+The identity file alone would lock out every folder of an older release, and any whose identity has rotted. So one valid note or fragment also proves a folder to be a node's, and even then
+the node deletes only names that it could have made. The identity is renewed at the next write and not by a timer, so that a node does not race with somebody who is removing its folder.

@@ -1,0 +1,102 @@
+"""Decides which nodes belong to this store, and remembers who was refused and why. It does no I/O.
+
+A refused node counts as silent: the leader sends it neither notes nor fragments, and believes nothing that it says.
+"""
+
+import logging
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from shardline import runtime
+from shardline.coordinator import lineage
+from shardline.errors import RefusedError
+from shardline.format.records import Term
+from shardline.wire.node_api import Origin
+from shardline.wire.operator_api import RefusedInfo
+
+log = logging.getLogger(__name__)
+
+_FORGET_SECONDS = 5.0
+"""A refused process asks again twice a second. One that has not for this long has been stopped."""
+
+
+@dataclass
+class _Refusal:
+    reason: str
+    first_at: float
+    last_at: float
+    is_outvoted: bool
+
+
+class _Vote(NamedTuple):
+    at: float
+    agrees: bool
+    """Whether the node has caught up with this store, and knows of no term that the catalog does not."""
+
+
+class Admission:
+    def __init__(self) -> None:
+        self.store_id: str | None = None
+        self.lineage: tuple[Term, ...] = ()
+        self.members: Collection[str] = ()
+        """The names of the nodes that the catalog lists."""
+        self._votes: dict[str, _Vote] = {}
+        self._refusals: dict[tuple[str, str], _Refusal] = {}
+
+    def refused(self) -> list[RefusedInfo]:
+        self._forget_stopped()
+        return [RefusedInfo(*who, refusal.reason) for who, refusal in sorted(self._refusals.items())]
+
+    def count_vote(self, name: str, origin: Origin, has_caught_up: bool) -> None:
+        agrees = has_caught_up and origin.store_id == self.store_id and not self.unknown_terms(origin)
+        self._votes[name] = _Vote(runtime.now(), agrees)
+
+    def unknown_terms(self, origin: Origin) -> list[Term]:
+        return lineage.outside(self.lineage, origin.terms)
+
+    def check(self, name: str, address: str, origin: Origin) -> None:
+        """Raise `RefusedError` unless the node's disk is of this store, or may show that the catalog is behind."""
+        if None not in (self.store_id, origin.store_id) and origin.store_id != self.store_id:
+            raise self.refuse(name, address, "its disk belongs to another store. Check its --dir and its --store.")
+        if not self.unknown_terms(origin):
+            return
+        self._forget_stopped()
+        # A vote that is older than the suspicion does not count: this leader may have slept through a whole term.
+        since = self._refusals[name, address].first_at if (name, address) in self._refusals else runtime.now()
+        votes = [self._votes.get(member) for member in self.members]
+        against = sum(vote is not None and vote.agrees and vote.at > since for vote in votes)
+        if lineage.is_majority(against, len(votes)):
+            reason = (
+                "its disk has a history that most nodes do not share, so it comes from a copy of this store. "
+                "Check its --store, or start it on an empty folder."
+            )
+            raise self.refuse(name, address, reason, is_outvoted=True)
+        if lineage.is_majority(sum(vote is None or vote.agrees for vote in votes), len(votes)):
+            reason = "its disk has a history that the catalog does not know. It waits until more nodes have answered."
+            raise self.refuse(name, address, reason)
+
+    def may_start_over(self, name: str, address: str, origin: Origin) -> bool:
+        """Whether a refused node has only heard from a leader that committed nothing and left no other trace.
+
+        A catalog that is rolled back just after a change of leader can leave one of its own nodes like that.
+        """
+        refusal = self._refusals.get((name, address))
+        return bool(refusal and refusal.is_outvoted) and not lineage.outside(self.lineage, origin.commit_terms)
+
+    def refuse(self, name: str, address: str, reason: str, is_outvoted: bool = False) -> RefusedError:
+        """Log the refusal if it is news, list it for `shardline status`, and return the error to raise."""
+        self._forget_stopped()
+        now, known = runtime.now(), self._refusals.get((name, address))
+        error = RefusedError(f"{name} at {address} is refused: {reason}")
+        if known is None or known.reason != reason:
+            log.warning("%s", error)
+        self._refusals[name, address] = _Refusal(reason, known.first_at if known else now, now, is_outvoted)
+        return error
+
+    def accept(self, name: str, address: str) -> None:
+        self._refusals.pop((name, address), None)
+
+    def _forget_stopped(self) -> None:
+        oldest = runtime.now() - _FORGET_SECONDS
+        self._refusals = {who: refusal for who, refusal in self._refusals.items() if refusal.last_at > oldest}
