@@ -182,6 +182,7 @@ class Shardline:
             launch=launch[0],
             host=_host(rank),
             keep_last=1,
+            overwrite=True,
         ) as checkpointer:
 
             def save(step: int) -> HasCommitted:

@@ -77,6 +77,8 @@ def train(ckpt: Checkpointer, state: dict[str, Any], steps: int, save_every: int
     for step in range((ckpt.restore(state) or 0) + 1, steps + 1):
         loss = train_one_step(state)
         if step % save_every == 0:
+            if step + save_every > steps:
+                ckpt.wait()  # a save is skipped while another is in flight, and the last one must not be
             ckpt.save(step, state, overlap=True)  # copied during the next forward and backward pass
         yield step, loss
 

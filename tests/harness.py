@@ -14,9 +14,10 @@ from typing import Any, Protocol, Self, TypeVar
 from unittest import mock
 
 import numpy as np
+import pytest
 from numpy.typing import NDArray
 
-from shardline import Checkpointer, Outcome, Save, Shard
+from shardline import Checkpointer, LaunchError, Outcome, Save, Shard
 from shardline.local import LocalStore
 from shardline.local.processes import Process
 from shardline.wire import operator
@@ -105,6 +106,12 @@ class Job:
         shards = [split(np.zeros_like(like), rank, self.size, axis=1) for rank in range(self.size)]
         (found,) = set(self.each(lambda ckpt: ckpt.restore({"w": shards[ckpt.rank]}, step)))
         return found, np.hstack([shard.data for shard in shards])
+
+    def assert_is_fenced(self) -> None:
+        eventually(lambda: all(ckpt._protocol.fenced for ckpt in self.ranks))
+        for rank in range(self.size):
+            with pytest.raises(LaunchError, match="newer launch"):
+                self.begin(666, ranks=[rank])
 
     def close(self) -> None:
         self.each(Checkpointer.close)

@@ -260,7 +260,7 @@ def under_attack(cluster: Cluster) -> Iterator[dict[str, int]]:
             if is_last:
                 return
 
-    with cluster.launch("honest", 2) as job:
+    with cluster.launch("honest", 2, overwrite=True) as job:
         job.commit(1)
         servers = {role: server_of(cluster, role) for role in REQUESTS}
         before = {pid: peak_memory_bytes(pid) for pid, _ in servers.values()}
@@ -313,7 +313,7 @@ def hostile_tell(run: str, layout: bytes) -> api.Tell:
     """Takes a save of one rank in a new run all the way to the brink of its commit."""
     attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
     account = Account("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
-    save = api.HostSave(attempt, [0], 5.0, 0, {0}, b"digest", account=account)
+    save = api.HostSave(attempt, [0], 5.0, 0, False, b"digest", account=account)
     (gathering := Gathering(attempt, 1, {}, 0, 0)).add(save, 0)
     upload = api.Upload(attempt, 1, gathering.plan_digest())
     save.report = api.Report(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")

@@ -42,10 +42,9 @@ def test_a_new_launch_fences_the_old_and_a_reader_fences_nobody(healthy: Cluster
         with healthy.launch("fenced", 3, read_only=True):
             old.commit(1)
         with healthy.launch("fenced", 3) as new:
-            outcome = old.save_tensor(2)
-            assert outcome.status == "failed"
-            assert "newer launch" in outcome.reason
-            assert new.ranks[0].steps() == [1]
+            new.commit(2)
+            old.assert_is_fenced()
+            assert new.ranks[0].steps() == [1, 2]
 
 
 def test_a_skip_on_one_rank_aborts_the_step_everywhere(healthy: Cluster) -> None:

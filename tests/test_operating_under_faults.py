@@ -11,16 +11,18 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import count
 from math import inf
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from commands import argv, shardline
-from harness import PATIENCE, Cluster, eventually, in_background, tensor_of
+from harness import PATIENCE, Cluster, eventually, in_background, split, tensor_of
 from safetensors.numpy import load_file, save_file
 
-from shardline import Checkpointer, NotFoundError
+from shardline import Checkpointer, LaunchError, NotFoundError
 from shardline.local.ports import Ports
 from shardline.wire import operator
 from shardline.wire.messages import Done
@@ -65,6 +67,13 @@ def violations(calls: list[Call]) -> Iterator[str]:
             yield from (f"{call} missed {each}" for each in newer)
 
 
+def status_of_save(ckpt: Checkpointer, step: int) -> str:
+    try:
+        return ckpt.save(step, {"w": split(tensor_of(step), ckpt.rank, ckpt.world_size)}).wait(PATIENCE).status
+    except LaunchError:
+        return "failed"
+
+
 class Clients:
     """Each of `train`, `read` and `operate` does one round, and is called over and over on a thread of its own."""
 
@@ -81,10 +90,12 @@ class Clients:
         return wanted <= {each.verb for each in self.calls if each.result == "done"}
 
     def train(self) -> None:
-        with self._cluster.launch("run", 2, hosts=1, keep_last=KEEP_LAST, keep_every=KEEP_EVERY) as job:
+        options: dict[str, Any] = {"keep_last": KEEP_LAST, "keep_every": KEEP_EVERY, "overwrite": True}
+        with self._cluster.launch("run", 2, hosts=1, **options) as job:
             for _ in range(15):
                 call = self._begin("save", next(self._steps))
-                is_committed = job.save_tensor(call.step).status == "committed"
+                (status,) = set(job.each(partial(status_of_save, step=call.step)))
+                is_committed = status == "committed"
                 self._end(call, "done" if is_committed else "failed")
                 time.sleep(0.3)
                 if not is_committed:  # an import has fenced it
@@ -125,7 +136,7 @@ class Clients:
         if draw.random() < 0.7:
             self._command("release", step, "keep", "run", step, "--undo")
         save_file({"w": tensor_of(step := next(self._steps))}, self._folder / "source")
-        self._command("import", step, "import", self._folder / "source", "run", "--step", step)
+        self._command("import", step, "import", self._folder / "source", "run", "--step", step, "--overwrite")
 
     def _command(self, verb: str, step: int, *words: object) -> bool:
         call = self._begin(verb, step)

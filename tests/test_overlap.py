@@ -20,7 +20,7 @@ from shardline.worker.staging import Copy
 ENDINGS = {
     "at-exit": "atexit.register(finish)",
     "after-main": "threading.Thread(target=lambda: (threading.main_thread().join(), finish())).start()",
-    "in-a-signal-handler": "signal.signal(15, lambda *_: (print(ckpt.close()), sys.exit())); "
+    "in-a-signal-handler": "signal.signal(15, lambda *_: (close_unsaved(), sys.exit())); "
     "Copy.make = lambda *_: signal.raise_signal(15); ckpt.save(1, state)",
 }
 
@@ -157,7 +157,7 @@ def test_a_signal_handler_may_close_in_the_middle_of_a_message_to_the_agent(heal
     (ckpt,) = healthy.launch("closed-in-a-send", 1).ranks
 
     def be_interrupted() -> None:
-        with ckpt._link._lock:
+        with ckpt._link.lock:
             ckpt.close()
 
     (thread := threading.Thread(target=be_interrupted, daemon=True)).start()
@@ -177,7 +177,7 @@ def test_a_program_may_end_at_any_moment(healthy: Cluster, when: str) -> None:
     host = healthy.host("host-0")
     program = f"""if True:
         import atexit, signal, sys, threading, numpy as np
-        from shardline import Checkpointer
+        from shardline import Checkpointer, NotSavedError
         from shardline.worker.staging import Copy
         ckpt = Checkpointer("{healthy.store}", "{when}", rank=0, world_size=1, launch="1", host="{host}")
         state = {{"w": np.ones(9)}}
@@ -185,6 +185,12 @@ def test_a_program_may_end_at_any_moment(healthy: Cluster, when: str) -> None:
             with ckpt:
                 ckpt.restore(state)
                 print(ckpt.save(1, state, overlap=True).wait().status)
+        def close_unsaved():
+            try:
+                ckpt.close()
+            except NotSavedError:
+                print("not saved")
         {ENDINGS[when]}
     """
-    assert subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE).strip() in (b"committed", b"None")
+    said = subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE, text=True).strip()
+    assert said == ("not saved" if when == "in-a-signal-handler" else "committed")

@@ -41,9 +41,9 @@ def test_an_old_launch_that_wakes_cannot_write_a_step_that_the_new_one_has_reuse
             stale = old.begin(2, tensor_of(666))
             with cluster.launch("run", 2, site="new") as new:
                 new.commit(2)
-        for outcome in (outcome_of(stale), old.save_tensor(2, tensor_of(666))):
-            assert outcome.status == "failed"
-            assert "newer launch" in outcome.reason
+        assert outcome_of(stale).status == "failed"
+        assert "newer launch" in outcome_of(stale).reason
+        old.assert_is_fenced()
     cluster.assert_restores("run", 2)
 
 
@@ -75,15 +75,16 @@ def test_an_old_launch_whose_last_rank_joins_after_the_new_has_started_cannot_ta
     eventually(lambda: has_started("launch-new"))
     old = None if new_is_complete else Job([cluster.join("run", 1, 2, "launch-old", "old-1"), old_first.result()])
     with Job([cluster.join("run", 1, 2, "launch-new", "new-1"), new_first.result()][::-1]) as new:
+        new.commit(1)
         if old:
             with Job(old.ranks[::-1]) as fenced:
-                assert "newer launch" in fenced.save_tensor(1).reason
+                fenced.assert_is_fenced()
         else:
             with pytest.raises(LaunchError, match="newer launch"):
                 cluster.join("run", 1, 2, "launch-old", "old-1")
             assert isinstance(old_first.exception(PATIENCE), LaunchError)
         new.commit(2)
-        assert new.ranks[0].steps() == [2]
+        assert new.ranks[0].steps() == [1, 2]
 
 
 def test_commits_and_retention_between_two_ranks_restore_calls_do_not_split_them(healthy: Cluster) -> None:
@@ -192,7 +193,7 @@ def test_a_late_rank_s_state_is_not_mixed_with_one_that_the_others_reached_after
         assert "rank 1" in outcome_of(job.begin(2, tensor_of(666), ranks=[0])).reason
         assert job.ranks[1].steps() == [1]  # this answer comes behind the news of the abort
         assert job.ranks[0].restore({}) == 1
-        assert "restores" in outcome_of(job.begin(2, ranks=[0]) + job.begin(2, tensor_of(666), ranks=[1])).reason
+        assert outcome_of(job.begin(2, ranks=[0]) + job.begin(2, tensor_of(666), ranks=[1])).status == "failed"
         assert job.ranks[1].restore({}) == 1
         job.commit(2)
     healthy.assert_restores("rolled-back", 2)

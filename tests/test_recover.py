@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from commands import shardline
-from harness import PATIENCE, Cluster, eventually
+from harness import PATIENCE, Cluster, eventually, outcome_of
 
 from shardline import CatalogLostError, UnavailableError
 from shardline.wire import operator
@@ -66,14 +66,18 @@ def test_recovery_finds_every_commit_that_was_not_retired(tmp_path: Path, etcd: 
 
 
 def test_a_rollback_does_not_unfence_an_old_launch(cluster: Cluster, tmp_path: Path) -> None:
-    with cluster.launch("run", 1) as old:
+    with cluster.launch("run", 1, site="old") as old:
         old.commit(1)
         copy_catalog(cluster, tmp_path / "copy")
-        cluster.launch("run", 1).close()
-        replace_catalog(cluster, tmp_path / "copy")
-        assert_stopped(cluster)
-        shardline(cluster, "recover")
-        assert old.save_tensor(2).status == "failed"
+        with cluster.frozen(cluster.agent("old-0")):  # so that only the recovered catalog can tell it
+            with cluster.launch("run", 1) as new:
+                new.commit(2)
+            replace_catalog(cluster, tmp_path / "copy")
+            assert_stopped(cluster)
+            shardline(cluster, "recover")
+            stale = old.begin(3)
+        assert "fenced" in outcome_of(stale).reason
+    assert cluster.steps("run") == [1, 2]
 
 
 def test_a_commit_that_only_two_nodes_witnessed_is_not_forgotten(cluster: Cluster, tmp_path: Path) -> None:

@@ -203,6 +203,7 @@ def test_full_disks_fail_the_save_and_retention_still_frees_them(small_disks: Cl
     cluster.assert_restores("run", 2, WHOLE + 2)
 
     with cluster.launch("run", 1, keep_last=1) as job:
+        assert job.ranks[0].restore({}) == 2
         job.commit(4)
         eventually(lambda: cluster.stored_serials("run") == {4})
         job.commit(5, WHOLE)

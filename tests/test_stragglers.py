@@ -132,11 +132,11 @@ def test_trainers_killed_after_save_returned_get_their_commit(cluster: Cluster, 
     with holding(nodes, PUT) as puts:
         wait([trainer.save_and_die(1) for trainer in trainers])
         if relaunch_at_once:
-            relaunch = in_background(lambda: cluster.launch("run", 3))
-            assert not wait([relaunch], timeout=2).done
-            puts.release()
-            with relaunch.result(PATIENCE) as job:
-                assert job.restore_tensor(tensor_of(1))[0] == 1
+            with cluster.launch("run", 3) as job:
+                restore = in_background(lambda: job.restore_tensor(tensor_of(1)))
+                assert not wait([restore], timeout=2).done
+                puts.release()
+                assert restore.result(PATIENCE)[0] == 1
     eventually(lambda: cluster.steps("run") == [1])
     cluster.assert_restores("run", 1)
 

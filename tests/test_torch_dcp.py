@@ -71,6 +71,7 @@ def save_in_every_way(store: str, run: str) -> None:
     for step, way in enumerate(ways):
         if way == "ours":
             with Checkpointer(store, run) as ckpt:
+                assert ckpt.restore(state_at(0)) == step - 1
                 assert ckpt.save(step, state_at(step)).wait(PATIENCE).status == "committed"
         else:
             save_steps(store, run, way, range(step, step + 1))
@@ -92,10 +93,11 @@ def turn_once_fenced(store: str, run: str, before: str, ways: list[str]) -> None
     else:
         save_steps(store, run, before, range(1, 2))
     with shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job") as newer:
+        assert newer.save(2, {}).wait(PATIENCE).status == "committed"
         for way in ways:
             with pytest.raises((dcp.CheckpointException, shardline.LaunchError), match="fenced"):
-                save_steps(store, run, way, range(2, 3))
-        assert newer.save(3, {}).wait(PATIENCE).status == "committed"
+                save_steps(store, run, way, range(3, 4))
+        assert newer.save(4, {}).wait(PATIENCE).status == "committed"
 
 
 @pytest.mark.parametrize(
@@ -104,22 +106,51 @@ def turn_once_fenced(store: str, run: str, before: str, ways: list[str]) -> None
 )
 def test_a_fenced_job_stays_fenced_in_every_way_of_saving(healthy: Cluster, before: str, ways: list[str]) -> None:
     on_ranks(healthy, 2, turn_once_fenced, run := secrets.token_hex(8), before, ways)
-    assert 2 not in healthy.steps(run)
+    assert 3 not in healthy.steps(run)
 
 
-def test_a_job_that_has_been_told_that_it_is_fenced_gets_no_new_launch_while_its_successor_waits(
+def test_a_job_that_turns_to_another_way_while_its_successor_starts_cannot_fence_the_successor(
     cluster: Cluster,
 ) -> None:
-    nodes, job = before_nodes(cluster), Job(cluster.store, "run")
-    with cluster.join("run", 0, 1, "old", "host-0") as old, holding(nodes, PUT) as upload:
-        job.latest = "old"
-        old.save(1, {"w": np.ones(9)})
-        upload.wait()
-        successor = in_background(lambda: cluster.join("run", 0, 1, "new", "host-1"))
-        eventually(lambda: old._link.fenced)
-        with pytest.raises(shardline.LaunchError, match="fenced"):
-            job.join(Seat(0, 1, "another-way"), {"host": "host-0"})
-    successor.result(PATIENCE).close()
+    nodes, job, state = before_nodes(cluster), Job(cluster.store, "run"), {"w": np.ones(9)}
+    with cluster.join("run", 0, 1, "old", "host-0") as old:
+        with holding(nodes, PUT) as upload:
+            job.latest = "old"
+            old.save(1, state)
+            upload.wait()
+            successor = cluster.closing(cluster.join("run", 0, 1, "new", "host-1"))
+            restored = in_background(lambda: successor.restore({}))
+            turned = cluster.closing(job.join(Seat(0, 1, "another-way"), {"host": "host-0"}).checkpointer)
+        assert restored.result(PATIENCE) == 1
+    assert turned.save(2, state).wait(PATIENCE).status == "committed"
+    assert successor.save(2, state).wait(PATIENCE).status == "committed"
+    eventually(lambda: turned._protocol.fenced)
+    with pytest.raises(shardline.LaunchError, match="fenced"):
+        job.join(Seat(0, 1, "a-third-way"), {"host": "host-0"})
+
+
+def start_afresh(store: str, run: str) -> None:
+    with pytest.raises(dcp.CheckpointException, match="without having restored"):
+        save_steps(store, run, "plain", range(1, 2))
+
+
+def load_and_go_on(store: str, run: str, way: str) -> None:
+    dcp.load(state_at(0), storage_reader=StorageReader(store, run, 2))
+    if way == "ours":
+        with Checkpointer(store, run, keep_last=2) as ckpt:
+            for step in (3, 4):
+                assert ckpt.save(step, state_at(step)).wait(PATIENCE).status == "committed"
+    else:
+        save_steps(store, run, way, range(3, 5))
+
+
+@pytest.mark.parametrize("way", ["plain", "process", "ours"])
+def test_a_job_may_save_over_a_run_only_once_it_has_loaded_from_it(healthy: Cluster, way: str) -> None:
+    on_ranks(healthy, 2, save_steps, run := secrets.token_hex(8), "plain", range(2, 4))
+    on_ranks(healthy, 2, start_afresh, run)
+    assert healthy.steps(run) == [2, 3]
+    on_ranks(healthy, 2, load_and_go_on, run, way)
+    assert healthy.steps(run) == [3, 4]
 
 
 def test_ranks_may_be_threads_and_one_may_be_replaced(healthy: Cluster) -> None:
@@ -167,14 +198,15 @@ def fail_on_one_rank(store: str, run: str) -> None:
     with pytest.raises(dcp.CheckpointException, match="'odd' cannot be saved"):
         dcp.save(state, storage_writer=StorageWriter(store, run, 1))
     save_steps(store, run, "plain", range(2, 3))
-    shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job").close()
+    with shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job") as newer:
+        newer.save(3, {})
     with pytest.raises(dcp.CheckpointException, match="fenced"):
-        dcp.save(state_at(3), storage_writer=StorageWriter(store, run, 3))
+        dcp.save(state_at(4), storage_writer=StorageWriter(store, run, 4))
 
 
 def test_a_save_that_fails_or_is_fenced_raises_and_is_not_visible(healthy: Cluster) -> None:
     on_ranks(healthy, 2, fail_on_one_rank, run := secrets.token_hex(8))
-    assert healthy.steps(run) == [2]
+    assert healthy.steps(run) == [2, 3]
 
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is disabled")

@@ -126,9 +126,18 @@ def test_a_dcp_folder_is_imported_only_if_trusted_and_intact(healthy: Cluster, t
     data[len(data) // 2] ^= 1
     file.write_bytes(data)
     assert "'model.embed' in __1_0.distcp is damaged" in shardline(
-        healthy, "import", tmp_path, run, "--trust-pickle", exits=2
+        healthy, "import", tmp_path, run, "--step", 10, "--trust-pickle", exits=2
     )
     assert healthy.steps(run) == [9]
+
+
+def test_an_import_below_the_run_s_highest_step_needs_consent(healthy: Cluster, tmp_path: Path) -> None:
+    save_file({"w": torch.ones(3)}, file := tmp_path / "model.safetensors")
+    shardline(healthy, "import", file, run := secrets.token_hex(8), "--step", 9)
+    assert "--overwrite" in shardline(healthy, "import", file, run, exits=6)
+    assert healthy.steps(run) == [9]
+    shardline(healthy, "import", file, run, "--overwrite")
+    assert healthy.steps(run) == [9, 0]
 
 
 @pytest.mark.parametrize("file", [".metadata", "__0_0.distcp"])

@@ -9,7 +9,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from harness import PATIENCE, Cluster, eventually, in_background, outcome_of, tensor_of
+from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 from proxy import PUT, before_nodes, holding
 from trainer import Trainer
 
@@ -75,17 +75,16 @@ def test_memory_that_a_failed_save_has_overwritten_is_not_served(cluster: Cluste
 
 
 def test_a_launch_that_is_fenced_leaves_its_last_commit_in_memory_for_its_successor(cluster: Cluster) -> None:
-    """It must know before it hears of the commit that the successor waits for, since it may save again at once."""
     nodes = before_nodes(cluster)
     with cluster.launch("run", 2) as old:
         with holding(nodes, PUT) as upload:
             last = old.begin(1)
             upload.wait()
-            joining = in_background(lambda: cluster.launch("run", 2, site="elsewhere"))
-            eventually(lambda: all(ckpt._link.fenced for ckpt in old.ranks))
+            new = cluster.launch("run", 2, site="elsewhere")
         assert outcome_of(last).status == "committed"
-        with joining.result(PATIENCE) as new:
-            assert "fenced" in old.save_tensor(2).reason
+        with new:
+            assert new.each(lambda ckpt: ckpt.restore({}, rewind=True)) == [1, 1]
+            old.assert_is_fenced()
             zero_storage(cluster)
             assert np.array_equal(new.restore_tensor(tensor_of(1))[1], tensor_of(1))
 

@@ -19,7 +19,7 @@ from shardline.errors import (
 )
 
 if TYPE_CHECKING:
-    from shardline.worker import Checkpointer, Outcome, PerRank, Save, Shard
+    from shardline.worker import Checkpointer, Commit, Outcome, PerRank, Save, Shard
 else:
 
     def __getattr__(name: str) -> object:
@@ -35,6 +35,7 @@ __all__ = [
     "AuthenticationError",
     "CatalogLostError",
     "Checkpointer",
+    "Commit",
     "DataLossError",
     "InternalError",
     "InvalidInputError",

@@ -28,7 +28,9 @@ class Keeper:"""
 
 BUGS = {
     "no-fencing": Bug(
-        "fence", "coordinator/rules.py", {"if not launch.read_only and launch.epoch < run.writer_epoch:": "if False:"}
+        "fence",
+        "coordinator/rules.py",
+        {"if not launch.read_only and _seniority(launch) <": "if False and _seniority(launch) <"},
     ),
     "no-pin": Bug("pin", "coordinator/rules.py", {"in (*run.checkpoints, *pinned)}": "in run.checkpoints}"}),
     "no-checksum": Bug(
@@ -48,10 +50,12 @@ BUGS = {
     "skip-staged-early": Bug(
         "bytes",
         "worker/checkpointer.py",
-        {"if earlier.has_returned:": "if False:"},
+        {"if earlier and earlier.has_returned:": "if False:"},
     ),
     "no-overlap": Bug("stall", "worker/checkpointer.py", {"if not overlap:": "if True:"}),
-    "no-stall-limit": Bug("stall", "worker/checkpointer.py", {"copy.make(copy_deadline)": "copy.make(1e18)"}),
+    "no-stall-limit": Bug(
+        "stall", "worker/checkpointer.py", {"copy.make(copying.started + self._stall_limit)": "copy.make(1e18)"}
+    ),
     "overwritten-memory": Bug(
         "bytes",
         "agent/keeper.py",

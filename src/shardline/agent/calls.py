@@ -12,7 +12,7 @@ from shardline.agent.services import Services
 from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.wire.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.wire.coordinator_api import ListSteps, Occasion, Recount, RestoreId, Steps
 from shardline.wire.manifests import list_tensors
@@ -49,16 +49,20 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
 
     worker.last_resolved = request.number
     if not is_answered():
-        is_asked = any(other.restore and other.restore[0] == request.number for other in launch.present())
-        worker.restore = request.number, request.step
+        is_asked = any(other.restore and other.restore.number == request.number for other in launch.present())
+        worker.restore = request
         if not is_asked:
             launch.tell(urgently=True)
     try:
         while not await launch.changed.until(is_answered, _LOOK_SECONDS):
             if trouble := _passing_trouble(launch):
                 call.still_waiting(trouble)
+            elif launch.view and launch.view.awaits_upload:
+                call.still_waiting(None)
     finally:
         worker.restore = None
+    # The leader is about to fail a save that lacks a rank. A worker that had not heard so would skip its next one.
+    await launch.changed.until(lambda: not launch.has_unaccepted_save(worker), CONTROL_SECONDS)
     assert launch.view is not None
     pin = next((pin for pin in launch.view.pins if pin.number == request.number), None)
     if pin is None:
@@ -66,11 +70,13 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
             f"Rank {worker.member.rank} came to this restore after its pin had expired, so it cannot be sure to get "
             "the step that the other ranks got. Start a new launch."
         )
-    if pin.asked_step != request.step:
+    if (pin.asked_step, pin.is_rewind) != (request.step, request.rewind):
         raise InvalidInputError(
-            f"Rank {worker.member.rank} asks to restore step={request.step}, but another rank asked for "
-            f"step={pin.asked_step}. All ranks must ask for the same."
+            f"Rank {worker.member.rank} asks to restore step={request.step}, rewind={request.rewind}, but another "
+            f"rank asked for step={pin.asked_step}, rewind={pin.is_rewind}. All ranks must ask for the same."
         )
+    if pin.refusal:
+        raise LaunchError(pin.refusal) if launch.view.fenced else InvalidInputError(pin.refusal)
     call.answer(Resolved(pin))
 
 

@@ -14,7 +14,7 @@ from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.timeline import NAME_LENGTH_MAX, Account
 from shardline.limits import RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
-from shardline.wire.agent_api import Decided, Fenced
+from shardline.wire.agent_api import Decided, Fenced, Resolve
 from shardline.wire.coordinator_api import (
     LaunchId,
     Member,
@@ -48,8 +48,8 @@ class Worker:
     refusal: Failure | None = None
     fenced: str = ""
     """What it has been told of that."""
-    restore: tuple[int, int | None] | None = None
-    """The number and step of the restore that it waits to have resolved."""
+    restore: Resolve | None = None
+    """The restore that it waits to have resolved."""
     last_resolved: int = -1
     last_read: int = -1
     calls: Background = field(default_factory=Background)
@@ -121,6 +121,11 @@ class HostLaunch:
         self.tell(urgently=self._has_everyone(save))
         self._act()
 
+    def has_unaccepted_save(self, worker: Worker) -> bool:
+        """Whether the worker has staged a save that the leader has neither accepted nor aborted yet."""
+        accepted = self.view.upload.attempt if self.view and self.view.upload else None
+        return any(worker.member.rank in save.stagings and attempt != accepted for attempt, save in self._saves.items())
+
     def refuse(self, verdict: Verdict) -> None:
         self.refusals.append(verdict)
         self.tell(urgently=True)
@@ -184,13 +189,15 @@ class HostLaunch:
     def _describe(self) -> Tell:
         members = [worker.member for worker in self.workers.values() if not worker.refusal]
         packings = [save.packing for save in self._saves.values() if save.packing is not None]
+        restores = {each.restore.number: each.restore for each in self.workers.values() if each.restore}
         return Tell(
             self.id,
             max([self._told.epoch, *(member.epoch for member in members)]),
             members,
             saves=[save.describe(self._account(save)) for save in self._saves.values()],
             refusals=self.refusals[self._refusals_told :],
-            restores=dict(worker.restore for worker in self.workers.values() if worker.restore),
+            restores={number: each.step for number, each in restores.items()},
+            rewinds={number for number, each in restores.items() if each.rewind},
             layouts={each.digest: each.layout for each in packings if each.digest in self._told.unknown_layouts},
             asks_who_is_absent=self._asks_who_is_absent,
             host=self._services.host[:NAME_LENGTH_MAX],
@@ -207,7 +214,8 @@ class HostLaunch:
             are_alive = any(runtime.now() - each.link.last_heard < _ALIVE_SECONDS for each in self.present())
             # Large jobs hold longer, so that the coordinator's idle load stays the same.
             hold = _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
-            watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive)
+            saving_rank = next((rank for save in self._saves.values() for rank in save.stagings), None)
+            watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive, saving_rank)
             try:
                 view = (await self._services.leader.call(watch, Watched, held_seconds=hold)).view
                 self.view, self.trouble = view or old, None
@@ -240,9 +248,9 @@ class HostLaunch:
         if view is None:
             return
         for worker in self.present():
-            if worker.fenced != view.superseded:
-                worker.fenced = view.superseded
-                worker.link.send(Fenced(view.superseded))
+            if worker.fenced != view.fenced:
+                worker.fenced = view.fenced
+                worker.link.send(Fenced(view.fenced))
         verdicts = {verdict.attempt: verdict for verdict in reversed(view.verdicts)}
         for attempt, save in list(self._saves.items()):
             if attempt in verdicts or view.fenced:
@@ -286,7 +294,9 @@ class HostLaunch:
                 staging.link.send(Decided(verdict))
             self.changed.fire()  # a job that saves back to back is at rest only now
             if verdict.status == "failed" and (account := self._account(save)):
-                occasion = Occasion(self.id, "failed save", save.attempt.step, save.attempt.number)
+                occasion = Occasion(
+                    self.id, "failed save", save.attempt.step, save.attempt.number, save.attempt.restores
+                )
                 self._services.recount(Recount(occasion, account))
 
         if self._saves.get(save.attempt) is save:

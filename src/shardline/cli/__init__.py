@@ -23,6 +23,7 @@ _VERBS = (
     "verify",
     "rm",
     "keep",
+    "rewind",
     "drain",
     "import",
     "export",

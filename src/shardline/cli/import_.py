@@ -22,6 +22,7 @@ def import_(
     step: Annotated[int, typer.Option(help="The step to commit it as.", **STEP_BOUNDS)] = 0,
     prefix: Annotated[str, typer.Option(help="Goes before every name, such as 'model.'.")] = "",
     trust_pickle: Annotated[bool, typer.Option("--trust-pickle", help="Needed for a DCP folder.")] = False,
+    overwrite: Annotated[bool, typer.Option("--overwrite", help="Needed if the run has a higher step.")] = False,
     json: Json = False,
     timeout: Timeout = 30,
 ) -> None:
@@ -30,7 +31,7 @@ def import_(
     boxes = [each._replace(box=each.box._replace(name=prefix + each.box.name)) for each in _read(source, trust_pickle)]
     importer = Importer(boxes)
     with progress_bar("Importing", importer.size) as bar:
-        converse(store, token, lambda leader: importer.run(leader, run, step, bar.advance), timeout)
+        converse(store, token, lambda leader: importer.run(leader, run, step, bar.advance, overwrite), timeout)
     count = len({each.box.name for each in boxes})
     result = {"run": run, "step": step, "tensors": count, "bytes": importer.size}
     say(json, result, f"Committed {count} tensors and values, {decimal(importer.size)}, as step {step} of {run}.")

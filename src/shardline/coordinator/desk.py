@@ -32,7 +32,12 @@ _OfLaunch = api.Tell | api.Watch | api.GetShare | api.Want | api.Recount
 _OfManifest = api.GetOutline | api.GetPages | api.GetListings | api.Locate | api.Describe
 _Listing = api.ListSteps | api.Find | api.Recall | api.ListCheckpoints
 _OfOperator = (
-    operator_api.GetStatus | operator_api.LocateAll | operator_api.Remove | operator_api.Keep | operator_api.Drain
+    operator_api.GetStatus
+    | operator_api.LocateAll
+    | operator_api.Remove
+    | operator_api.Keep
+    | operator_api.Rewind
+    | operator_api.Drain
 )
 
 JobRequest = _OfLaunch | _OfManifest | _Listing
@@ -131,6 +136,9 @@ class Desk:
                 log.warning("An operator removed saves %s of run %r", serials, run)
             case operator_api.Keep(run, step, is_kept):
                 await self._ledger.update(run, lambda record: rules.set_kept(record, step, is_kept))
+            case operator_api.Rewind(run, step, overwrite):
+                await self._ledger.update(run, lambda record: rules.rewind(record, step, overwrite))
+                log.warning("An operator rewound run %r to step %d", run, step)
             case operator_api.Drain(node, is_draining):
                 if is_draining and (reason := self._fleet.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
@@ -139,7 +147,8 @@ class Desk:
 
     def _save_in_flight(self, occasion: api.Occasion) -> Chronicle | None:
         session = self._sessions.get(occasion.launch)
-        gathering = session.saves.gatherings.get(Attempt(occasion.step, occasion.number)) if session else None
+        attempt = Attempt(occasion.step, occasion.number, occasion.restores)
+        gathering = session.saves.gatherings.get(attempt) if session else None
         return gathering.chronicle if gathering else None
 
     def _session(self, launch: api.LaunchId) -> Session:

@@ -11,6 +11,10 @@ from shardline.wire.coordinator_api import HostSave, Report, SlowHost, Upload
 
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
+_RESTORED_SECONDS = 1.0
+"""How long a save still waits for its last ranks once the launch has gone on to a restore. Agents batch their news."""
+_SILENT_HOST_SECONDS = 10.0
+"""A host that says nothing for so long is taken to be lost, by a restart that would otherwise wait for its upload."""
 _SLOW_HOSTS_MAX = 8
 
 
@@ -24,17 +28,19 @@ class Gathering:
         self.deadline = now + seconds_left
         self.upload: Upload | None = None
         self.refusal: Verdict | None = None
-        self.has_latecomers = False
+        self.has_latecomers = self.has_restored = False
         self.chronicle = Chronicle("save", attempt.step, world_size, now)
         self._world_size = world_size
         self._names = names
         self._late_until: float | None = now + _LATE_SECONDS
         self._staged: set[int] = set()
-        self._restores_done: set[int] = set()
+        self._restored_until: float | None = None
+        self._was_opened = False
         self._hosts: dict[bytes, list[int]] = {}
         """Ranks by the digest of their host's layout, which names the host whichever agent serves it."""
         self._host_of: dict[int, bytes] = {}
         self._reports: dict[bytes, Report] = {}
+        self._heard: dict[bytes, float] = {}
 
     def add(self, save: HostSave, now: float) -> None:
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
@@ -42,13 +48,9 @@ class Gathering:
             self.chronicle.add(save.account, now)
         self._staged.update(save.ranks)
         self.has_latecomers |= save.latecomers > 0
-        self._restores_done |= save.restores_done
-        if self.has_latecomers and len(self._restores_done) > 1:
-            # A step's state changes only by a rollback, so this is how a late first try shows among second ones.
-            reason = "Some ranks missed an earlier try at this step, and have not made the same restores as the others."
-            self.refusal = self.refusal or Verdict(self.attempt, "failed", reason)
+        self.has_restored |= save.has_restored
         if save.latecomers < len(save.ranks):
-            self.expect_everyone()
+            self._late_until = None
         digest = save.layout_digest
         if digest is None:
             return
@@ -61,12 +63,18 @@ class Gathering:
             self._host_of.update(dict.fromkeys(save.ranks, digest))
         if save.report and digest in self._hosts:
             self._reports[digest] = save.report
+        self.hear_from(save.ranks[0], now)
+
+    def hear_from(self, rank: int, at: float) -> None:
+        if digest := self._host_of.get(rank):
+            self._heard[digest] = at
 
     def open(self, upload: Upload, now: float) -> None:
         self.upload, self._opened = upload, now
 
-    def expect_everyone(self) -> None:
-        self._late_until = None
+    def resume(self) -> None:
+        """An earlier leader opened this save, so every rank has staged it, whatever the hosts have said so far."""
+        self._late_until, self._was_opened = None, True
 
     @property
     def is_staged(self) -> bool:
@@ -87,10 +95,36 @@ class Gathering:
             return None
         return [self._reports[digest] for digest in self.layout_digests()]
 
-    def why_hopeless(self, now: float, departed: Set[int]) -> Verdict | None:
+    def silent_ranks(self, now: float) -> set[int]:
+        """The ranks whose upload is still due, and whose host has stopped saying that it works on it.
+
+        A host's word is enough. Its writer gives a transfer up when no bytes move, and then fails the save.
+        """
+        silent = {
+            each for each in self._hosts.keys() - self._reports.keys() if now - self._heard[each] > _SILENT_HOST_SECONDS
+        }
+        unheard = (
+            set(range(self._world_size)) - self._host_of.keys() if now - self.began > _SILENT_HOST_SECONDS else set()
+        )
+        return unheard.union(*(self._hosts[digest] for digest in silent))
+
+    @property
+    def is_whole(self) -> bool:
+        return self._was_opened or self.is_staged
+
+    def why_hopeless(self, now: float, departed: Set[int], restores: int = 0) -> Verdict | None:
+        """`restores` is how many the launch has begun."""
         step = self.attempt.step
         if gone := departed - self._staged:
             return Verdict(self.attempt, "failed", f"Step {step} lacks {name_ranks(gone)}, which closed or died.")
+        if restores > self.attempt.restores and not self._was_opened and len(self._staged) < self._world_size:
+            self._restored_until = self._restored_until or now + _RESTORED_SECONDS
+            if now >= self._restored_until:
+                lacking = name_ranks(set(range(self._world_size)) - self._staged)
+                reason = (
+                    f"Step {step} lacked {lacking} when the launch restored. All ranks must save and restore alike."
+                )
+                return Verdict(self.attempt, "failed", reason)
         if now < min(self.deadline, self._late_until or self.deadline):
             return None
         if absent := set(range(self._world_size)) - self._staged:

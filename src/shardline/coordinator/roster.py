@@ -55,11 +55,16 @@ class Roster:
         everyone = self.members.values()
         return len(everyone) == launch.world_size and all(each.left or each.restores_done > number for each in everyone)
 
-    def retention(self) -> Retention:
+    def may_overwrite(self) -> bool:
+        return bool(self.members) and all(each.overwrite for each in self.members.values())
+
+    def retention(self, has_restored: bool) -> Retention:
         """If the ranks disagree, err on the side of keeping."""
         everyone = self.members.values()
         last = max((each.keep_last for each in everyone), default=sys.maxsize)
-        return Retention(last, math.gcd(*(each.keep_every for each in everyone)))
+        return Retention(
+            last, math.gcd(*(each.keep_every for each in everyone)), not has_restored and not self.may_overwrite()
+        )
 
 
 def _misfit(member: Member, launch: Launch, is_taken: bool) -> str:

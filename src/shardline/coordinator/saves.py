@@ -12,7 +12,7 @@ from shardline.coordinator import rules
 from shardline.coordinator.gathering import Gathering
 from shardline.coordinator.roster import Roster
 from shardline.coordinator.services import Services
-from shardline.errors import DataLossError, InvalidInputError, RefusedError, UnavailableError
+from shardline.errors import DataLossError, InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.manifest import Index, Manifest, build_index
 from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdict
 from shardline.format.segments import Segment
@@ -64,7 +64,7 @@ class Saves:
         """Take over a save that an earlier leader opened. Its hosts will tell the rest."""
         if launch.open:
             gathering = self._gathering(launch.open.attempt, launch, runtime.now(), launch.open.deadline_seconds)
-            gathering.expect_everyone()
+            gathering.resume()
 
     def hear(self, tell: Tell, launch: Launch) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
@@ -89,6 +89,11 @@ class Saves:
                     unknown.append(save.layout_digest)
         return unknown
 
+    @property
+    def has_lost_ranks(self) -> bool:
+        """If so, the launch can begin no further save."""
+        return bool(self._roster.departed)
+
     def upload(self) -> Upload | None:
         return next((each.upload for each in reversed(self.gatherings.values()) if each.upload), None)
 
@@ -102,23 +107,34 @@ class Saves:
         share = prepared.shares[request.layout_digest]
         return HostShare(np.packbits(share.uploads).tobytes(), share.first_segment)
 
-    async def advance(self) -> None:
+    def abandon(self, reason: str) -> None:
+        """The launch is fenced, which has already closed its open save in the catalog."""
+        for attempt in list(self.gatherings):
+            self._record_failure(Verdict(attempt, "failed", reason))
+
+    async def advance(self, launch: Launch) -> None:
         for gathering in list(self.gatherings.values()):
             if gathering.attempt in self.gatherings:
                 try:
-                    verdict = gathering.refusal or await self._advance(gathering)
+                    verdict = gathering.refusal or await self._advance(gathering, launch)
                 except Exception as error:
-                    verdict = Verdict(gathering.attempt, "failed", str(as_shardline_error(error, "coordinator")))
+                    reason, is_invalid = (
+                        str(as_shardline_error(error, "coordinator")),
+                        isinstance(error, InvalidInputError),
+                    )
+                    verdict = Verdict(gathering.attempt, "failed", reason, is_invalid=is_invalid)
                 if verdict:
                     await self._abort(verdict.abridged())
 
-    async def _advance(self, gathering: Gathering) -> Verdict | None:
+    async def _advance(self, gathering: Gathering, launch: Launch) -> Verdict | None:
+        if reason := rules.why_rewound(launch, gathering.attempt):
+            return Verdict(gathering.attempt, "failed", reason)
         if gathering.upload is None and gathering.is_staged:
             await self._open(gathering)
         if reports := gathering.reports():
             await self._commit(gathering, reports)
             return None
-        return gathering.why_hopeless(runtime.now(), self._roster.departed)
+        return gathering.why_hopeless(runtime.now(), self._roster.departed, launch.restores)
 
     async def _open(self, gathering: Gathering) -> None:
         if reason := self._services.fleet.why_saves_are_refused():
@@ -130,7 +146,10 @@ class Saves:
             self._layouts = {digest: self._layouts[digest] for digest in digests}
             self._prepared = await in_thread(prepare, plan_digest, dict(self._layouts))
         token, attempt, seconds = self._launch.token, gathering.attempt, gathering.deadline - runtime.now()
-        serial = await self._ledger.update(self._launch.run, lambda run: rules.open_save(run, token, attempt, seconds))
+        spares_others = self._roster.retention(gathering.has_restored).spares_others
+        serial = await self._ledger.update(
+            self._launch.run, lambda run: rules.open_save(run, token, attempt, seconds, spares_others)
+        )
         for superseded in [each.attempt for each in self.gatherings.values() if each.upload]:
             del self.gatherings[superseded]
         gathering.open(Upload(attempt, serial, plan_digest), runtime.now())
@@ -149,7 +168,7 @@ class Saves:
         warnings = tuple(compare_copies(prepared.tensors, prepared.twins, samples))
         if warnings and gathering.has_latecomers:
             # A rank that missed the last try may in truth be making it only now, with the state of that time.
-            raise InvalidInputError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")
+            raise NotSavedError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")
 
         save = SaveId(self._launch.run, upload.serial)
         segments = [segment for report in reports for segment in report.segments]
@@ -167,7 +186,7 @@ class Saves:
             manifest,
             runtime.calendar_time(),
         )
-        retention = self._roster.retention()
+        retention = self._roster.retention(gathering.has_restored)
         await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, retention))
         self._services.outcomes[save.run, "committed"] += 1
         self.gatherings.pop(gathering.attempt, None)
@@ -185,9 +204,14 @@ class Saves:
     async def _abort(self, verdict: Verdict) -> None:
         # If a commit's own outcome was in doubt, the mandate has ended and this raises: nobody hears "failed".
         await self._ledger.update(self._launch.run, lambda run: rules.abort_save(run, self._launch.token, verdict))
+        self._record_failure(verdict)
+
+    def _record_failure(self, verdict: Verdict) -> None:
         log.warning("Run %r aborted step %d: %s", self._launch.run, verdict.attempt.step, verdict.reason)
         if gathering := self.gatherings.pop(verdict.attempt, None):
-            occasion = Occasion(self._launch, "failed save", verdict.attempt.step, verdict.attempt.number)
+            occasion = Occasion(
+                self._launch, "failed save", verdict.attempt.step, verdict.attempt.number, verdict.attempt.restores
+            )
             gathering.chronicle.fail(verdict.reason, self._roster.hosts, runtime.now())
             self._services.diary.keep(occasion, gathering.chronicle)
         self._remember(verdict)

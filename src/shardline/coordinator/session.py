@@ -10,6 +10,7 @@ import msgspec
 from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.exchange import Exchange, linger_seconds
+from shardline.coordinator.handover import Handover
 from shardline.coordinator.roster import Roster
 from shardline.coordinator.saves import Saves
 from shardline.coordinator.services import Services
@@ -23,9 +24,6 @@ _TICK_SECONDS = 0.1
 _IDLE_SECONDS = 60.0
 _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
-_LAST_RANKS_SECONDS = 0.5
-_LAST_SAVE_SECONDS = 10.0
-"""How long a new launch waits for a save that all workers of the old one had staged."""
 
 
 class Session:
@@ -42,9 +40,10 @@ class Session:
         self._exchanges: dict[int, Exchange] = {}
         self._background = Background()
         self._asked_steps: dict[int, int | None] = {}
+        self._rewinds: set[int] = set()
+        self._handover: Handover | None = None
         self._agents_heard = self._workers_heard = runtime.now()
         self._is_known_to_hosts = False
-        self._superseded = ""
         self._absent_ranks, self._absent_until = "", 0.0
         self._has_news = asyncio.Event()
         self._changed = Pulse()
@@ -62,7 +61,8 @@ class Session:
             token, first = self._id.token, tell.members[0]
             active = {other.token for other in self._sessions if other.run == self._id.run}
             await self._ledger.update(
-                self._id.run, lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active)
+                self._id.run,
+                lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active, first.follows),
             )
         self._is_known_to_hosts = True
         self._has_news.set()
@@ -83,6 +83,7 @@ class Session:
         if launch and not fenced:
             told.unknown_layouts = self.saves.hear(tell, launch)
         if tell.restores:
+            self._rewinds |= tell.rewinds & (tell.restores.keys() - self._asked_steps.keys())
             self._asked_steps = tell.restores | self._asked_steps
             self._workers_heard = runtime.now()
         return told
@@ -91,11 +92,15 @@ class Session:
         self._agents_heard = runtime.now()
         if watch.workers_are_alive:
             self._workers_heard = self._agents_heard
+        hold = min(watch.hold_seconds, _HOLD_SECONDS_MAX)
+        if watch.saving_rank is not None:
+            for gathering in self.saves.gatherings.values():
+                gathering.hear_from(watch.saving_rank, self._agents_heard + hold)
 
         def differs() -> bool:
             return (self._view.session, self._view.version) != (watch.session, watch.version)
 
-        has_changed = await self._changed.until(differs, min(watch.hold_seconds, _HOLD_SECONDS_MAX))
+        has_changed = await self._changed.until(differs, hold)
         return Watched(self._view if has_changed else None)
 
     async def want(self, want: Want) -> Homes:
@@ -113,11 +118,12 @@ class Session:
         while not self._is_idle():
             await wait_for_event(self._has_news, _TICK_SECONDS)
             self._has_news.clear()
-            if self._why_fenced():
-                self.saves.gatherings.clear()
+            if fenced := self._why_fenced():
+                self.saves.abandon(fenced)
             await self._finish_joining()
             await self._settle_pins()
-            await self.saves.advance()
+            if launch := self._launch:
+                await self.saves.advance(launch)
             view = self._look(self._view.session, self._view.version)
             if view != self._view:
                 self._view = msgspec.structs.replace(view, version=view.version + 1)
@@ -128,25 +134,10 @@ class Session:
         may_save = launch is not None and not launch.read_only and not self._why_fenced()
         return len(self._roster.members) - len(self._roster.departed) if may_save else 0
 
-    async def let_last_save_finish(self, successor: Launch) -> None:
-        gatherings = self.saves.gatherings
-        await self._changed.until(lambda: not gatherings or self.saves.upload(), _LAST_RANKS_SECONDS)
-        if launch := self._launch:
-            # Told only of the commit, its workers would overwrite the very memory that the successor restores from.
-            taken_over = msgspec.structs.replace(self._ledger.run(self._id.run), writer_epoch=successor.epoch)
-            self._superseded = self._superseded or rules.why_fenced(taken_over, launch)
-            self._has_news.set()
-        if any(each.is_staged for each in gatherings.values()) or (launch and launch.open):
-            await self._changed.until(lambda: not gatherings, _LAST_SAVE_SECONDS)
-
     async def _finish_joining(self) -> None:
         launch, roster = self._launch, self._roster.digest
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
-        if not launch.read_only:
-            for other, session in list(self._sessions.items()):
-                if other.run == self._id.run and session is not self:
-                    await session.let_last_save_finish(launch)
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
             await self._ledger.update(self._id.run, lambda run: rules.complete_launch(run, launch.token, roster))
 
@@ -154,7 +145,17 @@ class Session:
         token = self._id.token
         while self._asked_steps:
             number = min(self._asked_steps)
-            pin = partial(rules.pin_restore, token=token, number=number, step=self._asked_steps.pop(number))
+            if self._must_wait(number):
+                break
+            step, rewinds, overwrite = (
+                self._asked_steps.pop(number),
+                number in self._rewinds,
+                self._roster.may_overwrite(),
+            )
+            self._rewinds.discard(number)
+            pin = partial(
+                rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
+            )
             await self._ledger.update(self._id.run, pin)
         if launch := self._launch:
             are_gone = runtime.now() - self._workers_heard > self._pin_seconds
@@ -162,6 +163,18 @@ class Session:
             self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
             if spent := [each for each in numbers if are_gone or self._roster.have_finished_restore(each, launch)]:
                 await self._ledger.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
+
+    def _must_wait(self, number: int) -> bool:
+        """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
+        launch, now = self._launch, runtime.now()
+        if launch is None or number < launch.restores or number in self._rewinds:
+            return False
+        if self._handover is None:
+            others = [each for name, each in self._sessions.items() if name.run == self._id.run and each is not self]
+            self._handover = Handover([each.saves for each in others], self._asked_steps[number], launch.read_only, now)
+        if self._handover.is_over(now):
+            self._handover = None
+        return self._handover is not None
 
     def _absent(self, launch: Launch) -> str:
         """Listing the ranks takes longer the more there are, and so many more hosts ask. So reuse the answer."""
@@ -177,7 +190,7 @@ class Session:
 
     def _is_idle(self) -> bool:
         launch = self._launch
-        if self.saves.gatherings or (launch and launch.pins):
+        if self.saves.gatherings or self._handover or (launch and launch.pins):
             return False
         have_all_left = launch is not None and len(self._roster.departed) == launch.world_size
         return have_all_left or runtime.now() - self._agents_heard > _IDLE_SECONDS
@@ -189,11 +202,11 @@ class Session:
             version,
             joining_is_over=launch.roster is not None or bool(self._roster.broken or fenced),
             fenced=fenced,
-            superseded=fenced or self._superseded,
             upload=self.saves.upload(),
             nodes=self._library.nodes(),
             verdicts=self.saves.verdicts(launch),
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
+            awaits_upload=self._handover is not None,
         )

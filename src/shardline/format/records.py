@@ -47,6 +47,8 @@ class Attempt(msgspec.Struct, frozen=True, array_like=True):
 
     step: Step
     number: Natural
+    restores: Natural = 0
+    """How many restores the rank had made. A rollback changes a step's state, so tries on either side never meet."""
 
 
 class Verdict(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -56,6 +58,8 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True):
     warnings: tuple[str, ...] = ()
     overdue: bool = False
     """Some ranks never came, and must learn that this attempt's number is used up."""
+    is_invalid: bool = False
+    """The program is at fault and not the store, so the next save would fail in the same way."""
 
     def abridged(self) -> Self:
         return msgspec.structs.replace(self, reason=_cut(self.reason), warnings=tuple(map(_cut, self.warnings)))
@@ -83,6 +87,9 @@ class Pin(msgspec.Struct, frozen=True):
     number: int
     asked_step: int | None
     checkpoint: Checkpoint | None
+    is_rewind: bool = False
+    refusal: str = ""
+    """Why the rewind that was asked for did not happen."""
 
 
 class OpenSave(msgspec.Struct, frozen=True):
@@ -105,19 +112,27 @@ class Launch(msgspec.Struct, omit_defaults=True):
     unasked: list[int] = []
     """Restores below `restores` that some ranks gave up before the store heard of them. Others may still ask."""
     pins: list[Pin] = []
+    job: int = 0
+    """If this launch continues an earlier one of the same job, the epoch of that job's first launch."""
+    rewound: int = 0
+    """How many restores it had made after its last rewind. Saves from before that can no longer commit."""
 
 
 class Run(msgspec.Struct):
     name: str
     next_epoch: int = 1
     writer_epoch: int = 0
-    """Writers of lower epochs are fenced."""
+    """Of the last launch that began a save or rewound the run. Older writers are fenced."""
     next_serial: int = 1
     launches: list[Launch] = []
     checkpoints: list[Checkpoint] = []
-    """In order of commit."""
+    """In order of commit, except that a rewind moves its step to the end. The last is the latest."""
     kept_steps: list[int] = []
     """Exempt from retention."""
+    writer_job: int = 0
+    """The `job` of the launch at `writer_epoch`."""
+    rewinds: dict[int, int] = {}
+    """For the last steps that the run was rewound to, its `next_serial` at that time."""
 
 
 class Store(msgspec.Struct):

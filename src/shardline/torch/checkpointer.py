@@ -9,6 +9,7 @@ import torch.distributed as dist
 from torch.utils.hooks import RemovableHandle
 
 from shardline import worker
+from shardline.errors import NotSavedError
 from shardline.torch.group import failing_together, identity
 from shardline.torch.launches import job_of
 from shardline.torch.overlap import OverlapGuard
@@ -43,12 +44,12 @@ class Checkpointer(worker.Checkpointer):
             options = identity(process_group) | options
         elif dist.is_initialized():
             options = {"rank": dist.get_rank(process_group), "world_size": dist.get_world_size(process_group)} | options
-        job = None if options.get("read_only") else job_of(store, run)
-        if job:
-            job.leave_all()
+        self._job, is_writer = job_of(store, run), not options.get("read_only")
+        if is_writer:
+            self._job.leave_all()
         super().__init__(store, run, **options)
-        if job:
-            job.latest = options["launch"]
+        if is_writer:
+            self._job.latest = options["launch"]
 
     def prepare(self, state: State) -> None:
         """Get the staging memory ready. An optimizer has no state to make room for until its first step."""
@@ -62,14 +63,18 @@ class Checkpointer(worker.Checkpointer):
         except BaseException as error:
             self._decline(step, error)
             raise
+        if self._job.has_loaded:
+            self._count_as_restored()
         return super().save(step, flat, overlap=overlap)
 
-    def restore(self, state: State, step: int | None = None, *, broadcast: bool = False) -> int | None:
+    def restore(
+        self, state: State, step: int | None = None, *, rewind: bool = False, broadcast: bool = False
+    ) -> int | None:
         """Fill the state, and return its step. With no checkpoint, return None and leave the state as it is.
 
         With `broadcast`, the replicas of a DTensor each read a part of it, and exchange those over its mesh.
         """
-        with failing_together(self._group) if broadcast else nullcontext(), self._pinning(step) as pinned:
+        with failing_together(self._group) if broadcast else nullcontext(), self._pinning(step, rewind) as pinned:
             if pinned:
                 template = Template(state, self._sharder, pinned.tensors)
                 relay = Relay(template, self._sharder) if broadcast else None
@@ -80,6 +85,7 @@ class Checkpointer(worker.Checkpointer):
         if relay:
             relay.complete()
         template.settle()
+        self._job.has_restored = True
         if self.rank == 0 and (names := template.passed_over):
             log.warning(
                 "%r and %d more were saved, but are not in their object's `state_dict()` on rank 0. "
@@ -93,3 +99,8 @@ class Checkpointer(worker.Checkpointer):
     def wait_before_step(self, optimizer: torch.optim.Optimizer) -> RemovableHandle:
         """Have `optimizer.step()` wait for the copy of a `save(..., overlap=True)`."""
         return optimizer.register_step_pre_hook(lambda *_: self.wait_staged())
+
+    def _close(self, waits: bool) -> NotSavedError | None:
+        if not self._protocol.member.read_only:
+            self._job.has_loaded = False  # the next Checkpointer is a new start
+        return super()._close(waits)

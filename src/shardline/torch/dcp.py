@@ -100,15 +100,16 @@ class StorageWriter(dcp.StorageWriter):
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
 
-    def __getstate__(self) -> tuple[dict[str, Any], torch.Tensor]:
+    def __getstate__(self) -> tuple[dict[str, Any], torch.Tensor, bool]:
         """`async_save` is sending this to its background process. Each must know when the other begins a launch."""
         job = job_of(self._store, self._run)
         job.leave_all()
-        return vars(self), job.latest_cell
+        return vars(self), job.latest_cell, job.has_restored
 
-    def __setstate__(self, state: tuple[dict[str, Any], torch.Tensor]) -> None:
+    def __setstate__(self, state: tuple[dict[str, Any], torch.Tensor, bool]) -> None:
         vars(self).update(state[0])
-        job_of(self._store, self._run).latest_cell = state[1]
+        job = job_of(self._store, self._run)
+        job.latest_cell, job.has_restored = state[1:]
 
 
 class StorageReader(dcp.StorageReader):
@@ -159,6 +160,8 @@ class StorageReader(dcp.StorageReader):
             planner.commit_tensor(item, target)
         for item in values:
             _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
+        job = job_of(self._store, self._run)
+        job.has_restored = job.has_loaded = True
         return _done(None)
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:

@@ -1,9 +1,10 @@
 """The launches that `StorageWriter`s keep between saves, since DCP makes a writer for each and never closes one.
 
 Saves that share a launch reuse its staging memory, and a newer job fences them. A job that turns to another way of
-saving needs another launch, which would fence that newer job. So it gets one only while its last still has the run.
+saving needs another launch, which names the one that it follows. The store then ranks it with the job's first.
 """
 
+import contextlib
 import logging
 import os
 import threading
@@ -15,19 +16,14 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
-from shardline.errors import LaunchError
+from shardline.errors import NotSavedError
 from shardline.limits import LAUNCH_CHARACTERS_MAX
-from shardline.wire import operator
-from shardline.wire.client import Leader
-from shardline.wire.config import token_from_environment
-from shardline.wire.coordinator_api import LaunchId, Watch, Watched
+from shardline.wire.config import parse_store
 from shardline.worker import Checkpointer
 
 log = logging.getLogger("shardline")
 
 _NAME = np.dtype(f"U{LAUNCH_CHARACTERS_MAX}")
-_CATCH_UP_SECONDS = 0.3
-"""The leader's view of a launch can be a moment behind its catalog."""
 
 
 class Seat(NamedTuple):
@@ -53,6 +49,10 @@ class Job:
     def __init__(self, store: str, run: str) -> None:
         self._store, self._run = store, run
         self.group: object = None
+        self.has_restored = False
+        """In any way. A `StorageWriter` of a job that has not must spare the checkpoints of other jobs."""
+        self.has_loaded = False
+        """Through a `StorageReader`, which counts for a `Checkpointer` too."""
         self.latest_cell = torch.zeros(_NAME.itemsize, dtype=torch.uint8, device="cpu")
         """A tensor, since sending one to `async_save`'s background process shares its memory."""
         self.launches: dict[int, Launch] = {}
@@ -78,41 +78,36 @@ class Job:
             self._joins[seat] += 1  # a plan from DCP's cache brings an old seat back
             name = f"{seat.launch}-{self._joins[seat]}"
             self.leave(rank)
-            if self.latest:
-                operator.converse(self._store, token_from_environment(), self._require_run, options.get("timeout", 600))
             checkpointer = Checkpointer(
-                self._store, self._run, rank=rank, world_size=world_size, launch=name, **options
+                self._store, self._run, rank=rank, world_size=world_size, launch=name, _follows=self.latest, **options
             )
             self.launches[rank], self.latest = Launch(seat, name, options, checkpointer, threading.Lock()), name
         launch = self.launches[rank]
+        if self.has_restored:
+            launch.checkpointer._count_as_restored()
         if options != launch.options:
             log.warning("Run %r goes on with the options of its first save, %s.", self._run, launch.options)
         return launch
 
     def leave(self, rank: int) -> None:
         if launch := self.launches.pop(rank, None):
-            launch.checkpointer.close()
+            with contextlib.suppress(NotSavedError):  # `write_data` raises that, in the save's own thread
+                launch.checkpointer.close()
 
     def leave_all(self) -> None:
         for rank in list(self.launches):
             self.leave(rank)
 
-    async def _require_run(self, leader: Leader) -> None:
-        launch = LaunchId(self._run, self.latest)
-        view = (await leader.call(Watch(launch, 0, 0, 0, False), Watched)).view
-        assert view is not None
-        watch = Watch(launch, view.session, view.version, _CATCH_UP_SECONDS, False)
-        view = (await leader.call(watch, Watched, _CATCH_UP_SECONDS)).view or view
-        if view.superseded or not view.joining_is_over:  # the store forgets only launches that it has fenced
-            raise LaunchError(f"This job is fenced: a newer launch has taken over run {self._run!r}.")
 
-
-_jobs: dict[tuple[str, str], Job] = {}
+_jobs: dict[tuple[frozenset[str], str], Job] = {}
 
 
 def job_of(store: str, run: str) -> Job:
-    job = _jobs.get((store, run)) or _jobs.setdefault((store, run), Job(store, run))
+    key = frozenset(parse_store(store)), run
+    job = _jobs.get(key) or _jobs.setdefault(key, Job(store, run))
     if job.group != (group := dist.group.WORLD and weakref.ref(dist.group.WORLD)):  # a new one is a new start
+        if job.group:  # a job may load before it makes its first group
+            job.has_restored = job.has_loaded = False
         job.group, job.latest = group, ""
     return job
 

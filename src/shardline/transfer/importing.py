@@ -46,14 +46,21 @@ class Importer:
         self._layout = pack_layout(layout)
         self.size: int = sum(size for _, size in self._parts)
 
-    async def run(self, leader: Leader, run: str, step: int, advance: Callable[[int], object]) -> None:
+    async def run(
+        self, leader: Leader, run: str, step: int, advance: Callable[[int], object], overwrite: bool = False
+    ) -> None:
         """Return once the step is committed. Like any launch this fences the run's older ones. It retires nothing."""
-        if step in (await leader.call(ListSteps(run), Steps)).steps:
+        if step in (steps := (await leader.call(ListSteps(run), Steps)).steps):
             raise RefusedError(f"Run {run!r} has a step {step}, which this would replace. Choose another --step.")
-        solo, attempt = Solo(leader, run, read_only=False), Attempt(step, 0)
+        if step < max(steps, default=step) and not overwrite:
+            raise RefusedError(
+                f"Run {run!r} has reached step {max(steps)}, and a restart would resume from step {step} instead. "
+                "Choose another run or a higher --step, or add --overwrite."
+            )
+        solo, attempt = Solo(leader, run, read_only=False, overwrite=overwrite), Attempt(step, 0)
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
         save = HostSave(
-            attempt, [0], _SILENCE_SECONDS, latecomers=0, restores_done={0}, layout_digest=digest, renews=True
+            attempt, [0], _SILENCE_SECONDS, latecomers=0, has_restored=False, layout_digest=digest, renews=True
         )
 
         async def until(condition: Callable[[View], object]) -> View:

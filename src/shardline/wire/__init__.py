@@ -1,3 +1,3 @@
 """How the roles talk: framing, authentication, messages and clients."""
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7

@@ -35,7 +35,7 @@ class Staged(Message):
     deadline: float
     """On the host's monotonic clock."""
     late: bool
-    restores_done: int
+    has_restored: bool
     repeated: bool = False
     """An earlier agent was given it too, and may have reported it."""
     copied: tuple[float, float] | None = None
@@ -65,6 +65,7 @@ class Join(Ask):
 class Resolve(Ask):
     number: int
     step: int | None
+    rewind: bool = False
 
 
 class Read(Ask):

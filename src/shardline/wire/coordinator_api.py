@@ -40,6 +40,9 @@ class Member(msgspec.Struct, omit_defaults=True):
     restores_done: int = 0
     left: bool = False
     keep_every: Natural = 0
+    overwrite: bool = False
+    follows: Annotated[str, msgspec.Meta(max_length=LAUNCH_CHARACTERS_MAX)] = ""
+    """The job's last launch, if the job needs another only because it turns to another way of saving."""
 
 
 class Upload(msgspec.Struct, frozen=True):
@@ -67,8 +70,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     seconds_left: Seconds
     latecomers: int
     """How many of them missed the attempt before. They may be alone in this one."""
-    restores_done: set[int]
-    """How many restores they had made when they staged it."""
+    has_restored: bool
+    """Whether their job has restored one of the run's checkpoints."""
     layout_digest: bytes | None = None
     """Given once every worker on the host has staged."""
     report: Report | None = None
@@ -98,6 +101,8 @@ class Tell(Message):
     asks_who_is_absent: bool = False
     host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)] = ""
     """The agent's name, for people to read."""
+    rewinds: set[Natural] = set()
+    """Those of `restores` that also make their step the latest."""
 
     def __post_init__(self) -> None:
         if any(refusal.status == "committed" or refusal.warnings for refusal in self.refusals):
@@ -123,6 +128,8 @@ class Watch(Message):
     version: int
     hold_seconds: Seconds
     workers_are_alive: bool
+    saving_rank: Rank | None = None
+    """A rank whose save this host is still working on. It shows a restart that the save is worth waiting for."""
 
 
 class NodeSet(msgspec.Struct, frozen=True):
@@ -143,14 +150,14 @@ class View(msgspec.Struct):
     joining_is_over: bool
     fenced: str
     """Why this launch can commit nothing more, if so."""
-    superseded: str
-    """Like `fenced`, but already while the newer launch waits for the save in flight. No other should begin."""
     upload: Upload | None
     nodes: NodeSet
     verdicts: list[Verdict]
     restores: int
     unasked: list[int]
     pins: list[Pin]
+    awaits_upload: bool
+    """The launch's next restore is waiting for another launch's save, which is making progress."""
 
 
 class Watched(Message):
@@ -273,6 +280,8 @@ class Occasion(msgspec.Struct, frozen=True, array_like=True):
     step: int
     number: int
     """Of the attempt, or of the restore."""
+    restores: int = 0
+    """Of the attempt."""
 
 
 class Recount(Message):

@@ -106,6 +106,12 @@ class Keep(Message):
     is_kept: bool
 
 
+class Rewind(Message):
+    run: str
+    step: int
+    overwrite: bool
+
+
 class Drain(Message):
     node: str
     is_draining: bool

@@ -1,27 +1,43 @@
 """Numbers the tries at each step, so that ranks agree on which of their saves belong together. Pure."""
 
+from collections import deque
+
 from shardline.format.records import Attempt
 
 _STEPS_REMEMBERED = 10_000
+_EARLY_ABORTS_MAX = 256
 
 
 class Attempts:
-    def __init__(self) -> None:
+    """Those that a rank makes between two restores."""
+
+    def __init__(self, restores: int = 0) -> None:
+        self._restores = restores
         self._next: dict[int, int] = {}
         self._missed: set[int] = set()
         # Steps are forgotten to bound memory. Those up to this one start above any number they have used.
         self._forgotten: Attempt | None = None
+        self._early: deque[Attempt] = deque(maxlen=_EARLY_ABORTS_MAX)
+        """Aborted attempts of ranks that have made more restores than this one."""
+
+    def after_restore(self) -> "Attempts":
+        following = Attempts(self._restores + 1)
+        for aborted in self._early:
+            following.learn(aborted)
+        return following
 
     def begin(self, step: int) -> tuple[Attempt, bool]:
         """Return the next attempt, and whether this rank missed the one before."""
-        attempt, is_late = Attempt(step, self._number(step)), step in self._missed
+        attempt, is_late = Attempt(step, self._number(step), self._restores), step in self._missed
         self._missed.discard(step)
         self._use(attempt)
         return attempt, is_late
 
     def learn(self, aborted: Attempt) -> None:
         """Catch up with an attempt that the other ranks made."""
-        if self._number(aborted.step) <= aborted.number:
+        if aborted.restores > self._restores:
+            self._early.append(aborted)
+        elif aborted.restores == self._restores and self._number(aborted.step) <= aborted.number:
             self._missed.add(aborted.step)
             self._use(aborted)
 

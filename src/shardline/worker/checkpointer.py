@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import numbers
+import os
 import secrets
 import socket
 import threading
@@ -12,10 +13,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Self
 
-import msgspec
-
-from shardline.errors import InvalidInputError, NotFoundError, StagingError, UnavailableError
-from shardline.format.records import Attempt, Verdict, check_run_name
+from shardline.errors import InvalidInputError, NotFoundError, NotSavedError, StagingError, UnavailableError
+from shardline.format.records import check_run_name
 from shardline.limits import CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.wire import agent_api as api
 from shardline.wire.config import parse_store, token_from_environment
@@ -23,10 +22,9 @@ from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.wire.messages import Done
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
-from shardline.worker.attempts import Attempts
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
-from shardline.worker.outcome import Save, log_trouble
+from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
 from shardline.worker.pinned import Pinned
 from shardline.worker.sideline import Sideline
 from shardline.worker.staging import Copy, Stager
@@ -41,16 +39,19 @@ _INT64 = range(-(1 << 63), 1 << 63)
 
 
 @dataclass
-class _InFlight:
-    attempt: Attempt
+class _Copying:
+    """The local copy of a save that was not skipped."""
+
     save: Save
     started: float
-    deadline: float
     copier: threading.Lock = field(default_factory=threading.Lock)
     """Taken for good by whoever makes the copy, or calls it off."""
-    is_handed_over: bool = False
     has_returned: bool = False
     """Until `save` has, only a signal handler can see this, and it must not wait for the call that it interrupted."""
+
+    @property
+    def can_be_waited_for(self) -> bool:
+        return self.has_returned or self.copier.locked()
 
 
 class Checkpointer:
@@ -62,13 +63,16 @@ class Checkpointer:
                 train(state)
                 if step % 100 == 0:
                     ckpt.save(step, state)
+            ckpt.wait()  # so that the last save is not skipped
+            ckpt.save(end, state)
 
     The constructor returns when all ranks have joined. Times are seconds.
 
     store: the coordinators, as `shardline://host:port,...`. The token comes from `SHARDLINE_TOKEN`.
-    launch: equal on all workers of one start, and new for each start. A new launch fences older ones.
+    launch: equal on all workers of one start, and new for each start. Its first save fences older launches.
     host: which agent to use; by default, the machine's name.
     read_only: restores only, and fences nobody.
+    overwrite: lets a job that has not restored begin again under a name that has checkpoints.
     keep_last: how many checkpoints remain after each commit of this launch.
     keep_every: steps that are multiples of it remain too, until an operator releases them.
     stall_limit: a local copy that takes longer is given up, and the save has failed.
@@ -86,11 +90,13 @@ class Checkpointer:
         launch: str,
         host: str | None = None,
         read_only: bool = False,
+        overwrite: bool = False,
         keep_last: int = 3,
         keep_every: int | None = None,
         stall_limit: float = 30,
         save_deadline: float = 600,
         timeout: float = 600,
+        _follows: str = "",
     ) -> None:
         parse_store(store)
         self.run = check_run_name(run)
@@ -103,73 +109,96 @@ class Checkpointer:
         self._save_deadline = _seconds("save_deadline", save_deadline)
         self._timeout = timeout = _seconds("timeout", timeout)
 
-        self._member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), keep_last)
+        member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), keep_last)
+        member.overwrite, member.follows = bool(overwrite), _follows
         if keep_every is not None:
-            self._member.keep_every = _integer("keep_every", keep_every, range(1, _INT64.stop))
+            member.keep_every = _integer("keep_every", keep_every, range(1, _INT64.stop))
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._sideline = Sideline()
         self._stager = Stager(self.rank, self.world_size, self._sideline)
-        self._attempts = Attempts()
-        self._in_flight: _InFlight | None = None
-        self._lock = threading.RLock()
+        self._copying: _Copying | None = None
         self._is_closed = False
-        hello = api.Hello(LaunchId(run, launch), self._member)
-        self._link = AgentLink(store, host or socket.gethostname(), token, hello, self._on_verdict)
+        self._pid = os.getpid()
+        self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member)
+        self._protocol = self._link.protocol
         try:
-            self._member.epoch = self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout).epoch
+            member.epoch = self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout).epoch
         except BaseException:
             self.close()
             raise
+
+    @property
+    def last_commit(self) -> Commit | None:
+        """This launch's newest committed step and its time. Reading it never blocks."""
+        return self._protocol.last_commit
 
     def prepare(self, state: State) -> None:
         """Get the staging memory ready, so that the first save is as quick as the rest."""
         self._prepare(state)
 
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
-        """Copy the state and return. A state that cannot be saved raises; trouble in the store is an outcome.
+        """Copy the state and return. Trouble in the store is an outcome, and never raises.
+
+        It raises `LaunchError` if the launch is fenced, and `InvalidInputError` if the state cannot be saved. Some
+        faults of a state show only once all ranks have saved. If nobody has read that outcome, the next call raises.
 
         With `overlap` it does not wait for the copy. Plain values are taken now, but leave the arrays alone until
         `Save.wait_staged()` has returned.
         """
         started = time.monotonic()
-        self._require_open()
-        if self._member.read_only:
-            raise InvalidInputError(f"This launch of run {self.run!r} is read-only, and cannot save.")
-        save = Save(_integer("step", step, _INT64))
+        self._require_writer("save")
+        copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
         try:
-            with self._lock:
-                attempt, is_late = self._attempts.begin(save.step)
-                flight = _InFlight(attempt, save, started, started + self._save_deadline)
-                self._in_flight = current = self._in_flight or flight
-            if current is not flight:
-                return self._skip(save, attempt, current)
-            copy = self._stager.plan(state)
-            staged = api.Staged(attempt, copy.layout, b"", flight.deadline, is_late, self._member.restores_done)
-            self._sideline.run(partial(self._stage, flight, copy, staged, started + self._stall_limit))
+            with self._link.lock:
+                earlier = self._copying_in_flight()
+                self._copying = earlier or copying
+                skip = self._protocol.begin_save(save)
+            if skip:
+                log_trouble(skip)
+                save._copy_is_over.set()
+                if earlier and earlier.has_returned:  # the state may be changed only when that one's copy is over
+                    save._copy_is_over = earlier.save._copy_is_over
+                return save
+            self._sideline.run(partial(self._stage, copying, self._stager.plan(state)))
             if not overlap:
                 save._copy_is_over.wait()
-            flight.has_returned = True
+            copying.has_returned = True
         except BaseException as error:
-            self._abandon(save, error)
+            self._abandon(copying, error)
             raise
         return save
 
-    def restore(self, state: State, step: int | None = None) -> int | None:
+    def restore(self, state: State, step: int | None = None, *, rewind: bool = False) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
 
         All ranks call this, and all get the same step. If it raises, the arrays hold no usable state.
+
+        With `rewind` the step also becomes the run's latest, so that a crash does not undo the rollback. That aborts
+        the run's uncommitted saves, and fences older launches.
         """
-        with self._pinning(step) as pinned:
+        with self._pinning(step, rewind) as pinned:
             if pinned:
                 self._fill(pinned, state)
         self._prepare_if_possible(state)
         return pinned.checkpoint.step if pinned else None
 
+    def wait(self, timeout: float | None = None) -> Outcome | None:
+        """Return when no save is in flight, with the outcome of the last one that was not skipped.
+
+        Once every rank has waited, the next save is not skipped. Raise `TimeoutError` while the outcome is unknown.
+        """
+        self._require_open()
+        if (copying := self._copying_in_flight()) and not (
+            copying.can_be_waited_for and copying.save._until_over(timeout)
+        ):
+            raise TimeoutError(f"The outcome of step {copying.save.step} is not known yet.")
+        return save.wait(0) if (save := self._protocol.last_not_skipped) else None
+
     def wait_staged(self) -> None:
         """Return when no save is copying the state any more."""
-        if (in_flight := self._in_flight) and (in_flight.has_returned or in_flight.copier.locked()):
-            in_flight.save.wait_staged()
+        if (copying := self._copying_in_flight()) and copying.can_be_waited_for:
+            copying.save.wait_staged()
 
     def steps(self) -> list[int]:
         """The committed steps, latest last."""
@@ -177,30 +206,24 @@ class Checkpointer:
         return self._link.ask_for(api.AskSteps, Steps, min(self._timeout, _STEPS_SECONDS_MAX)).steps
 
     def close(self) -> None:
-        """Wait, within its deadline, for a save in flight."""
-        if self._is_closed:
-            return
-        self._is_closed = True
-        try:
-            if (in_flight := self._in_flight) and in_flight.has_returned:
-                in_flight.save.wait_staged()
-                with contextlib.suppress(TimeoutError):
-                    in_flight.save.wait(in_flight.deadline + _VERDICT_SECONDS - time.monotonic())
-        finally:
-            self._link.close()
-            self._stager.release()
-            self._sideline.close()
-            if in_flight := self._in_flight:
-                log.warning("Closed before the outcome of step %d was known.", in_flight.save.step)
-                in_flight.save._settle(None)
+        """Wait, within its deadline, for a save in flight.
+
+        Raise `NotSavedError` if the last save did not commit, and the program has not read that outcome.
+        """
+        if error := self._close(waits=True):
+            raise error
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        """A rank that has failed must exit at once, or its launcher cannot restart the job. The agent goes on."""
+        if kind is None:
+            self.close()
+        else:
+            self._close(waits=False)
 
-    # The next four are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
+    # The next five are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
 
     def _prepare_if_possible(self, state: State) -> None:
         try:
@@ -209,14 +232,14 @@ class Checkpointer:
             log.warning("Saves will fail: %s", error)
 
     @contextlib.contextmanager
-    def _pinning(self, step: int | None) -> Iterator[Pinned | None]:
+    def _pinning(self, step: int | None, rewind: bool = False) -> Iterator[Pinned | None]:
         """Counts as one restore, however much is read within it."""
-        self._require_open()
-        step = None if step is None else _integer("step", step, _INT64)
-        number = self._member.restores_done
+        self._require_writer("rewind") if rewind else self._require_open()
+        step, has_restored = None if step is None else _integer("step", step, _INT64), False
         try:
+            number = self._protocol.begin_restore()
             self.wait_staged()
-            resolve = partial(api.Resolve, number=number, step=step)
+            resolve = partial(api.Resolve, number=number, step=step, rewind=bool(rewind))
             checkpoint = self._link.ask_for(resolve, api.Resolved, self._timeout).pin.checkpoint
             if checkpoint is None and step is not None:
                 raise NotFoundError(
@@ -224,26 +247,31 @@ class Checkpointer:
                     "or call `steps()` to see what is kept."
                 )
             yield Pinned(checkpoint, number, self._link, self._timeout) if checkpoint else None
+            has_restored = checkpoint is not None
         finally:
-            self._member.restores_done = number + 1
-            self._link.send(api.RestoreDone(number + 1))
+            with self._link.lock:
+                self._protocol.end_restore(has_restored)
 
     def _fill(self, pinned: Pinned, state: State) -> None:
         filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
-        if not self._member.read_only and self._in_flight is None:
+        if self._may_touch_arena():
             with contextlib.suppress(StagingError):  # `prepare` will say so
                 self._stager.begin_preparing(filling.layout)
         pinned.fill(filling)
 
     def _decline(self, step: int, error: BaseException) -> None:
         """For a caller that fails before it gets to `save`. The other ranks must not wait for this one."""
-        with self._lock:
-            attempt, _ = self._attempts.begin(_integer("step", step, _INT64))
-        self._link.refuse(Verdict(attempt, "failed", self._blame(error)))
+        self._require_writer("save")
+        with self._link.lock:
+            self._protocol.decline(Save(_integer("step", step, _INT64)), error, isinstance(error, InvalidInputError))
+
+    def _count_as_restored(self) -> None:
+        """For a caller whose job has restored by way of another launch."""
+        self._protocol.has_restored = True
 
     def _prepare(self, state: State) -> None:
         self._require_open()
-        if not self._member.read_only and self._in_flight is None:
+        if self._may_touch_arena():
             try:
                 self._stager.prepare(state)
             except StagingError:
@@ -251,70 +279,77 @@ class Checkpointer:
                     self._link.ask_for(api.LetGo, Done, CONTROL_SECONDS)
                 self._stager.prepare(state)
 
-    def _blame(self, error: BaseException) -> str:
-        return f"On rank {self.rank}: {str(error) or type(error).__name__}"
+    def _may_touch_arena(self) -> bool:
+        return not self._protocol.member.read_only and self._protocol.in_flight is None
 
-    def _stage(self, flight: _InFlight, copy: Copy, staged: api.Staged, copy_deadline: float) -> None:
-        if not flight.copier.acquire(blocking=False):
+    def _copying_in_flight(self) -> _Copying | None:
+        return copying if (copying := self._copying) and copying.save is self._protocol.in_flight else None
+
+    def _stage(self, copying: _Copying, copy: Copy) -> None:
+        if not copying.copier.acquire(blocking=False):
             return
         try:
-            if reason := self._link.fenced:  # the arena has the last commit, which the newer launch is about to want
-                self._give_up(flight, reason)
-                return
-            if (samples := copy.make(copy_deadline)) is None:
+            if (samples := copy.make(copying.started + self._stall_limit)) is None:
                 raise TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
-            flight.is_handed_over = True
-            copied = flight.started, time.monotonic()
-            self._link.stage(msgspec.structs.replace(staged, samples=samples, copied=copied), copy.arena)
+            deadline, copied = copying.started + self._save_deadline, (copying.started, time.monotonic())
+            with self._link.lock:
+                self._protocol.stage(copy.layout, samples, copy.arena, deadline, copied)
+                verdict = self._protocol.fail_if_unsent()
+            if verdict:
+                log_trouble(verdict)
         except Exception as error:
-            self._give_up(flight, f"On rank {self.rank}, the local copy failed: {error}.")
+            self._give_up(f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}.", error)
         finally:
-            flight.save._copy_is_over.set()
+            copying.save._copy_is_over.set()
 
-    def _abandon(self, save: Save, error: BaseException) -> None:
+    def _abandon(self, copying: _Copying, error: BaseException) -> None:
         """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
         if isinstance(error, StagingError):
             self._link.send(api.LetGo(call=0))
-        if (flight := self._in_flight) and flight.save is save:
-            if flight.copier.acquire(blocking=False):
-                save._copy_is_over.set()
-                self._give_up(flight, self._blame(error))
-            flight.has_returned = True
-            save._copy_is_over.wait()
+        copying.save._is_read = True
+        if copying is self._copying_in_flight():
+            if copying.copier.acquire(blocking=False):
+                copying.save._copy_is_over.set()
+                self._give_up(self._protocol.blame(error), error)
+            copying.has_returned = True
+            copying.save._copy_is_over.wait()
 
-    def _give_up(self, flight: _InFlight, reason: str) -> None:
-        verdict = Verdict(flight.attempt, "failed", reason)
-        self._link.refuse(verdict)
-        self._conclude(flight, verdict)
+    def _give_up(self, reason: str, cause: BaseException) -> None:
+        if verdict := self._protocol.failure(reason, isinstance(cause, InvalidInputError)):
+            log_trouble(verdict)
+            with self._link.lock:
+                self._protocol.give_up(verdict)
 
-    def _skip(self, save: Save, attempt: Attempt, earlier: _InFlight) -> Save:
-        reason = f"On rank {self.rank}, the save of step {earlier.save.step} was still in flight."
-        verdict = Verdict(attempt, "skipped", reason)
-        self._link.refuse(verdict)
-        log_trouble(verdict)
-        save._settle(verdict)
-        save._copy_is_over.set()
-        if earlier.has_returned:  # the state may be changed only when that one's copy is over
-            save._copy_is_over = earlier.save._copy_is_over
-        return save
-
-    def _on_verdict(self, verdict: Verdict) -> None:
-        with self._lock:
-            flight = self._in_flight
-            # A save that is still being copied hears its verdict again once it is staged.
-            if flight is None or flight.attempt != verdict.attempt or not flight.is_handed_over:
-                return self._attempts.learn(verdict.attempt)
-        return self._conclude(flight, verdict)
-
-    def _conclude(self, flight: _InFlight, verdict: Verdict) -> None:
-        log_trouble(verdict)
-        with self._lock:  # as one step, so that a save is skipped exactly while the last has no outcome
-            self._in_flight = None
-            flight.save._settle(verdict)
+    def _close(self, waits: bool) -> NotSavedError | None:
+        if self._is_closed or os.getpid() != self._pid:  # a forked child has nothing to close
+            return None
+        self._is_closed = True
+        try:
+            if (copying := self._copying_in_flight()) and copying.can_be_waited_for:
+                copying.save.wait_staged()
+                if waits:
+                    copying.save._until_over(
+                        copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic()
+                    )
+        finally:
+            self._link.close()
+            self._stager.release()
+            self._sideline.close()
+            if save := self._protocol.in_flight:
+                log.warning("Closed before the outcome of step %d was known.", save.step)
+            with self._link.lock:
+                error = self._protocol.close()
+        return error
 
     def _require_open(self) -> None:
+        require_process(self._pid)
         if self._is_closed:
             raise InvalidInputError("This Checkpointer is closed.")
+
+    def _require_writer(self, verb: str) -> None:
+        self._require_open()
+        if self._protocol.member.read_only:
+            raise InvalidInputError(f"This launch of run {self.run!r} is read-only, and cannot {verb}.")
 
 
 def _integer(name: str, value: object, allowed: range) -> int:

@@ -12,18 +12,19 @@ import socket
 import threading
 import time
 import weakref
-from collections import deque
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from shardline.errors import ShardlineError, UnavailableError
-from shardline.format.records import Verdict
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.wire import agent_api as api
+from shardline.wire.coordinator_api import LaunchId, Member
 from shardline.wire.local import Channel, SharedMemory
 from shardline.wire.messages import Failure, Message
+from shardline.worker.outcome import log_trouble
+from shardline.worker.protocol import WorkerProtocol
 from shardline.worker.spawn import AgentFinder
 
 C = TypeVar("C")
@@ -32,7 +33,6 @@ log = logging.getLogger("shardline")
 
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
 _HEARTBEAT_SECONDS = 1.0
-_REFUSALS_REPEATED = 256
 
 
 class _Received(NamedTuple):
@@ -42,53 +42,36 @@ class _Received(NamedTuple):
 
 
 class AgentLink:
-    def __init__(
-        self, store: str, host: str, token: str, hello: api.Hello, on_verdict: Callable[[Verdict], None]
-    ) -> None:
-        self.fenced = ""
-        """Why the launch is fenced, as far as its present agent has said."""
+    def __init__(self, store: str, host: str, token: str, launch: LaunchId, member: Member) -> None:
+        self.protocol = WorkerProtocol(launch, member, self.send)
+        self.lock = threading.RLock()
+        """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._finder = AgentFinder(store, host, token)
-        self._hello = hello
-        self._on_verdict = on_verdict
-        self._lock = threading.RLock()
         self._closed = threading.Event()
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
         self._calls = 0
-        # What a new agent must be told.
-        self._staged: tuple[api.Staged, SharedMemory] | None = None
-        self._is_staged_sent = False
-        self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
         self._ask: api.Ask | None = None
         self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
         self._thread.start()
         _links.add(self)
 
-    def stage(self, staged: api.Staged, arena: SharedMemory) -> None:
-        with self._lock:
-            self._staged, self._is_staged_sent = (staged, arena), False
-            if self._channel and not self._finder.is_hopeless:
-                self._is_staged_sent = True
-                self.send(staged, arena)
-            self._fail_unsent()
+    def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
+        """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters.
 
-    def refuse(self, verdict: Verdict) -> None:
-        with self._lock:
-            self._refusals.append(api.Refused(verdict))
-            self.send(self._refusals[-1])
-
-    def send(self, message: Message, memory: SharedMemory | None = None) -> None:
-        """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters."""
-        with self._lock:
+        Return False if no agent can have received the message.
+        """
+        with self.lock:
             if self._channel:
                 try:
                     self._channel.send(message, memory)
                 except OSError:
                     self._hang_up()
+            return self._channel is not None
 
     def ask(self, make: Callable[[int], api.Ask], timeout: float) -> Iterator[tuple[api.Content, SharedMemory | None]]:
         """Yield the answers to a question. Raise a failure, or if there is no progress for `timeout` seconds."""
-        with self._lock:
+        with self.lock:
             self._calls += 1
             self._ask = ask = make(self._calls)
             self.send(ask)
@@ -115,7 +98,7 @@ class AgentLink:
                             self._confirm_copy(ask.call, channel)
                         why, deadline = silence, time.monotonic() + timeout
         finally:
-            with self._lock:
+            with self.lock:
                 self._ask = None if self._ask is ask else self._ask
 
     def ask_for(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float) -> C:
@@ -123,15 +106,13 @@ class AgentLink:
 
     def close(self) -> None:
         self._closed.set()
-        with self._lock:
+        with self.lock:
             self._hang_up()
         self._thread.join(CONTROL_SECONDS)  # it cannot end if this is a signal handler, inside a call that has the lock
-        self._staged = None
-        self._on_verdict = lambda _: None  # a cycle with our owner would keep both until Python's next full collection
 
     def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
         """Only to the agent that sent the fill. Its successor would take it as leave to overwrite one of its own."""
-        with self._lock:
+        with self.lock:
             if channel is self._channel:
                 self.send(api.Copied(call))
 
@@ -149,7 +130,7 @@ class AgentLink:
                     try:
                         self._converse(Channel(sock, _DECODER))
                     finally:
-                        with self._lock:
+                        with self.lock:
                             self._channel = None
             except Exception as error:  # without this thread, no save would ever get its outcome
                 if not isinstance(error, OSError):
@@ -162,24 +143,22 @@ class AgentLink:
 
     def _note_loss(self, error: Exception) -> None:
         self._finder.lost(error)
-        with self._lock:
+        with self.lock:
             if self._ask and self._finder.trouble:
                 failure = Failure.of(UnavailableError(self._finder.trouble))
                 content = failure if self._finder.is_hopeless else api.Waiting(failure)
                 self._answers.put(_Received(api.Answer(self._ask.call, content), None, None))
-            self._fail_unsent()
-
-    def _fail_unsent(self) -> None:
-        """A save that no agent has been sent cannot commit, so the worker may fail it by itself."""
-        if self._staged and not self._is_staged_sent and self._finder.is_hopeless:
-            verdict, self._staged = Verdict(self._staged[0].attempt, "failed", self._finder.trouble), None
-            self.refuse(verdict)
-            self._on_verdict(verdict)
+            self.protocol.no_agent = self._finder.trouble if self._finder.is_hopeless else ""
+            verdict = self.protocol.fail_if_unsent()
+        if verdict:
+            log_trouble(verdict)
 
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
-        with self._lock:
-            self._channel, self.fenced = channel, ""
-            self._repeat_everything()
+        with self.lock:
+            self._channel = channel
+            self.protocol.repeat()
+            if self._ask:
+                self.send(self._ask)
         poller = select.poll()
         last_heartbeat = time.monotonic()
         while not self._closed.is_set():
@@ -187,36 +166,22 @@ class AgentLink:
             poller.poll(_HEARTBEAT_SECONDS * 1000)
             while received := channel.receive():
                 self._take(*received)
-            with self._lock:
+            with self.lock:
                 channel.flush()
                 if not channel.outbox and time.monotonic() - last_heartbeat >= _HEARTBEAT_SECONDS:
                     channel.send(api.Alive())
                     last_heartbeat = time.monotonic()
 
-    def _repeat_everything(self) -> None:
-        self.send(self._hello)
-        if self._staged:
-            self._is_staged_sent = True
-            self.send(msgspec.structs.replace(self._staged[0], repeated=True), self._staged[1])
-        for refusal in self._refusals:
-            self.send(refusal)
-        if self._ask:
-            self.send(self._ask)
-
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
-        match message:
-            case api.Answer():
-                self._answers.put(_Received(message, memory, self._channel))
-            case api.Greeting(is_service):
-                with self._lock:
-                    self._finder.greeted(is_service)
-            case api.Fenced(reason):
-                self.fenced = reason
-            case api.Decided(verdict):
-                with self._lock:
-                    if self._staged and self._staged[0].attempt == verdict.attempt:
-                        self._staged = None
-                self._on_verdict(verdict)
+        if isinstance(message, api.Answer):
+            return self._answers.put(_Received(message, memory, self._channel))
+        if isinstance(message, api.Decided) and self.protocol.awaits(message.verdict):
+            log_trouble(message.verdict)
+        with self.lock:
+            if isinstance(message, api.Greeting):
+                self.protocol.no_agent = ""
+                return self._finder.greeted(message.is_service)
+            return self.protocol.hear(message, time.time())
 
 
 _links: weakref.WeakSet[AgentLink] = weakref.WeakSet()
