@@ -1,3 +1,4 @@
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -28,3 +29,20 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
     """A store of the test's own, to do damage to."""
     with Cluster(tmp_path) as own:
         yield own
+
+
+@pytest.fixture
+def small_disks(tmp_path: Path) -> Iterator[Cluster]:
+    """A store whose six nodes have 30 MiB each."""
+    mounted = []
+    try:
+        for number in range(6):
+            (folder := tmp_path / f"node-{number}").mkdir()
+            if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=30m", "tmpfs", folder]).returncode:
+                pytest.skip("mounting a small disk needs root")
+            mounted.append(folder)
+        with Cluster(tmp_path) as cluster:
+            yield cluster
+    finally:
+        for folder in mounted:
+            subprocess.run(["umount", "--lazy", folder], check=True)

@@ -36,6 +36,8 @@ class Proxy:
         """Reset once the server has answered such a request, and the answer has been thrown away."""
         self.bytes_per_second: float | None = None
         """For each connection."""
+        self.delay_seconds = 0.0
+        """Before each reply."""
         self._port = port
         self._lock = threading.Lock()
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -72,6 +74,7 @@ class Proxy:
                 if is_doomed.is_set():
                     self.loses_reply_to = None
                     break
+                time.sleep(self.delay_seconds)
                 client.sendall(chunk)
         with contextlib.suppress(OSError):
             client.shutdown(socket.SHUT_RDWR)

@@ -91,7 +91,7 @@ def test_a_commit_while_one_domain_is_down_survives_the_loss_of_another(tmp_path
             cluster.assert_restores("run", 1, WHOLE)
             outcome = job.save_tensor(2)
         assert outcome.status == "failed" and "different failure domains" in outcome.reason
-        assert "Fewer than two failure domains" in cluster.status().refusal
+        assert "Fewer than two failure domains" in cluster.status().problems[0].cause
 
 
 def test_nodes_on_one_machine_commit_nothing_say_why_and_still_serve_what_they_have(tmp_path: Path) -> None:
@@ -103,7 +103,7 @@ def test_nodes_on_one_machine_commit_nothing_say_why_and_still_serve_what_they_h
         outcome = job.save_tensor(3)
         assert outcome.status == "failed"
         assert "--domain" in outcome.reason and socket.gethostname() in outcome.reason
-        assert "--domain" in shardline(cluster, "status")
+        assert "--domain" in shardline(cluster, "status", exits=9)
         assert "--domain" in shardline(cluster, "drain", "node-0", exits=6)
         assert tolerates(cluster) == [0, 0]
         shardline(cluster, "rm", "run", 1)

@@ -4,9 +4,8 @@ import contextlib
 import errno
 import os
 import shutil
-import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -174,24 +173,8 @@ def test_a_damaged_copy_is_overwritten_in_place_and_no_node_gets_two() -> None:
     assert assign(Segment(0, 1, 4, 2), held, {5: "a"}, list("abcde"), domains) == {5: "e"}
 
 
-@pytest.fixture
-def small_disks(tmp_path: Path) -> Iterator[Cluster]:
-    """Room for two saves of `WHOLE`, and not for three."""
-    mounted = []
-    try:
-        for number in range(6):
-            (folder := tmp_path / f"node-{number}").mkdir()
-            if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=30m", "tmpfs", folder]).returncode:
-                pytest.skip("mounting a small disk needs root")
-            mounted.append(folder)
-        with Cluster(tmp_path) as cluster:
-            yield cluster
-    finally:
-        for folder in mounted:
-            subprocess.run(["umount", "--lazy", folder], check=True)
-
-
 def test_full_disks_fail_the_save_and_retention_still_frees_them(small_disks: Cluster) -> None:
+    """There is room for two saves of `WHOLE`, and not for three."""
     cluster = small_disks
     with cluster.launch("run", 1) as job:
         job.commit(1, WHOLE + 1)

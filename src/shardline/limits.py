@@ -14,6 +14,9 @@ EXTENT_BYTES = SEGMENT_BYTES
 """The most that a restore fetches in one go: any blocks of one segment, adjacent or not."""
 EXTENT_BLOCKS = EXTENT_BYTES // BLOCK_BYTES
 
+RESERVED_BYTES = 4 * MIB
+"""What a node keeps free of fragments, so that a full disk can still take the notes that free it."""
+
 BULK_BYTES = 512 * KIB
 """From this size on, moving or checking bytes is worth a thread."""
 

@@ -51,7 +51,9 @@ def main() -> None:
     # NumPy would start a thread for each core in every server, for linear algebra that none of them does.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    exits = f"Exit codes: 0 done, 1 failed, {', '.join(f'{code} {meaning}' for _, code, meaning in _EXITS)}."
+    exits = (
+        f"Exit codes: 0 done, 1 failed, {', '.join(f'{code} {meaning}' for _, code, meaning in _EXITS)}, 9 no saves."
+    )
     app.callback(help="A checkpoint store for very long training runs.", epilog=exits)(lambda: None)
     # A host starts its agent while a job waits, so load only the verb that is asked for.
     for verb in [verb for verb in _VERBS if verb in sys.argv[1:2]] or _VERBS:

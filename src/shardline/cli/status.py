@@ -1,23 +1,72 @@
 """`shardline status`"""
 
+import asyncio
+import contextlib
 from collections.abc import Iterator
 
 import msgspec
+import typer
 from rich.console import RenderableType
 from rich.filesize import decimal
 from rich.table import Table
 
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
-from shardline.wire import operator
+from shardline.errors import AuthenticationError
+from shardline.wire.client import Client
 from shardline.wire.config import token_from_environment
-from shardline.wire.operator_api import RepairInfo, Status
+from shardline.wire.diagnosis import Findings, diagnose, wrong_token
+from shardline.wire.operator_api import ProblemCode, RepairInfo, Status
+
+_NO_STATUS = Status("", [], 0, [], [], RepairInfo(0, 0, 0, None), [], [], [])
+"""So that the JSON has the same keys whatever the state."""
+_EXITS_WHEN_DOWN: dict[ProblemCode, int] = {"wrong_version": 1, "wrong_token": 4, "catalog_lost": 8}
+_HEADLINES = {
+    "serving": "The store serves.",
+    "no_saves": "NO SAVE CAN COMMIT.",
+    "unreadable": "SOME CHECKPOINTS CANNOT BE RESTORED.",
+    "down": "THE STORE DOES NOT SERVE.",
+}
 
 
-def status(store: Store, json: Json = False, timeout: Timeout = 10) -> None:
-    """Show the leader, the nodes and their space, saves in flight with their slowest hosts, pins and repair."""
-    found = operator.status(store, token_from_environment(), timeout)
-    say(json, msgspec.structs.asdict(found), *_describe(found))
+def status(store: Store, json: Json = False, timeout: Timeout = 5) -> None:
+    """Say whether the store serves, and if not, why and what to do. Show its nodes, saves, pins and repair."""
+    found = asyncio.run(_find(store, timeout))
+    state, exit_code = _judge(found)
+    summary = {"state": state, "problems": found.problems, "coordinators": found.coordinators}
+    say(json, msgspec.structs.asdict(found.status or _NO_STATUS) | summary, _HEADLINES[state], *_explain(found))
+    if exit_code:
+        typer.echo(f"shardline: {found.problems[0].cause}", err=True)
+        raise typer.Exit(exit_code)
+
+
+async def _find(store: str, timeout: float) -> Findings:
+    try:
+        client = Client(token_from_environment())
+    except AuthenticationError as error:
+        return Findings([], [wrong_token(error)])
+    with contextlib.closing(client):
+        return await diagnose(client, store, timeout)
+
+
+def _judge(found: Findings) -> tuple[str, int]:
+    """Return the state and the exit code. While a leader serves, only what it reports itself counts."""
+    if found.status is None:
+        return "down", _EXITS_WHEN_DOWN.get(found.problems[0].code, 3)
+    if any(each.code != "unreadable" for each in found.status.problems):
+        return "no_saves", 9
+    return ("unreadable", 7) if found.status.problems else ("serving", 0)
+
+
+def _explain(found: Findings) -> Iterator[RenderableType]:
+    for problem in found.problems:
+        is_warning = found.status and problem not in found.status.problems
+        yield f"{'Warning' if is_warning else 'Why'}: {problem.cause}"
+        yield f"  What to do: {problem.remedy}"
+    if found.coordinators:
+        yield f"Coordinators: {', '.join(f'{each.address} ({each.role})' for each in found.coordinators)}."
+    if found.status:
+        yield from _describe(found.status)
 
 
 def _describe(status: Status) -> Iterator[RenderableType]:
@@ -25,8 +74,6 @@ def _describe(status: Status) -> Iterator[RenderableType]:
     up = sum(node.up for node in status.nodes)
     yield f"Leader: {status.leader}."
     yield f"{up} of {len(status.nodes)} nodes are up, with {decimal(free)} free of {decimal(total)}."
-    if status.refusal:
-        yield f"NO SAVE CAN COMMIT. {status.refusal}"
     table = Table("node", "domain", "address", "state", "free", "used", box=None)
     for node in status.nodes:
         state = ("up" if node.up else "DOWN") + ", draining" * node.draining

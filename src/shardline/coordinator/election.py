@@ -10,6 +10,7 @@ import contextlib
 import logging
 import threading
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 
 from shardline import runtime
 from shardline.catalog import ABSENT, Catalog
@@ -93,12 +94,21 @@ class Mandate:
             runtime.sleep(_LOOK_SECONDS, unless=self._ended)
 
 
-async def campaign(catalog: Catalog, client: Client, address: str) -> Mandate:
-    """Return once this coordinator leads."""
-    last_trouble = ""
+@dataclass
+class KnownLeader:
+    """What a standby last learnt of the leader."""
+
+    address: str = ""
+    trouble: str = ""
+    """Why it did not say that it leads, if it did not."""
+
+
+async def campaign(catalog: Catalog, client: Client, address: str, known: KnownLeader | None = None) -> Mandate:
+    """Return once this coordinator leads, and keep `known` up to date until then."""
+    last_trouble, known = "", known or KnownLeader()
     while True:
         try:
-            expect = await _find_opening(catalog, client, address)
+            expect = await _find_opening(catalog, client, address, known)
             claim = {_LEADER: address.encode(), _CHALLENGE: None}
             if expect and (revision := await in_thread(catalog.transact, expect, claim)):
                 return Mandate(catalog, revision)
@@ -109,7 +119,7 @@ async def campaign(catalog: Catalog, client: Client, address: str) -> Mandate:
         await asyncio.sleep(_LOOK_SECONDS)
 
 
-async def _find_opening(catalog: Catalog, client: Client, address: str) -> Mapping[str, int] | None:
+async def _find_opening(catalog: Catalog, client: Client, address: str, known: KnownLeader) -> Mapping[str, int] | None:
     """Return what must still be true for a claim to succeed, or None if the leader is well."""
     leader = await in_thread(catalog.get, _LEADER)
     if leader is None:
@@ -117,8 +127,12 @@ async def _find_opening(catalog: Catalog, client: Client, address: str) -> Mappi
     unchanged = {_LEADER: leader.revision}
     if leader.value == address.encode():
         return unchanged
-    with contextlib.suppress(ShardlineError):
+    try:
         await client.call(leader.value.decode(), IsLeading(), Done, silence_seconds=2 * _LOOK_SECONDS)
+    except ShardlineError as error:
+        known.address, known.trouble = leader.value.decode(), str(error)
+    else:
+        known.address, known.trouble = leader.value.decode(), ""
         return None
     posted = await in_thread(catalog.get, _CHALLENGE)
     challenge = posted.revision if posted else await in_thread(catalog.transact, unchanged, {_CHALLENGE: b"?"})

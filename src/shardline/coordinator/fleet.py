@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 from shardline import runtime
+from shardline.coordinator import problems
 from shardline.coordinator.admission import Admission
 from shardline.coordinator.census import Census
 from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState, count_domains
@@ -96,11 +97,7 @@ class Fleet:
         """Nodes that are down count, since a save waits a little for them, and then fails with its own reason."""
         if count_domains(nodes := self.in_service()) != 1:
             return ""
-        return (
-            f"All storage nodes are in one failure domain, {nodes[0].domain!r}, and no checkpoint would survive its "
-            "loss, so the store commits none. Add a node on another machine. To run a store on one machine anyway, "
-            "start each node with a --domain of its own."
-        )
+        return str(problems.one_domain(nodes[0].domain))
 
     def publish(self, note: Note) -> None:
         self.notes[note.key] = note

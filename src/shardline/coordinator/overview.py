@@ -4,15 +4,17 @@ from collections.abc import Iterator, Mapping
 from typing import get_args
 
 from shardline import runtime
+from shardline.coordinator import problems
 from shardline.coordinator.node_state import NodeState, count_domains
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
 from shardline.coordinator.session import Session
 from shardline.format import records
+from shardline.limits import MIB, RESERVED_BYTES
 from shardline.wire.coordinator_api import LaunchId
 from shardline.wire.metrics import Metric
 from shardline.wire.node_api import Inventory, Origin, Traffic
-from shardline.wire.operator_api import NodeInfo, PinInfo, RepairInfo, SaveInfo, Status
+from shardline.wire.operator_api import NodeInfo, PinInfo, Problem, RepairInfo, SaveInfo, Status
 
 _UNHEARD = Inventory("", Origin(), {}, [], Traffic(), 0, 0)
 
@@ -35,9 +37,8 @@ class Overview:
         ]
         writes, drained = self._services.mandate.writes, self._ledger.store.drained
         refused = self._fleet.admission.refused()
-        return Status(
-            self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, self._refusal(), refused
-        )
+        found = [*self._why_saves_fail(is_saving=bool(saves)), *self._why_restores_fail()]
+        return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, found, refused)
 
     def metrics(self) -> Iterator[Metric]:
         runs, outcomes, repairs = self._ledger.runs, self._services.outcomes, self._repairs()
@@ -67,10 +68,25 @@ class Overview:
         yield Metric("fragments_lacking", "Fragments that repair has yet to make.", repairs.lacking)
         yield Metric("fragments_rebuilt_total", "Fragments that repair has made.", repairs.rebuilt)
 
-    def _refusal(self) -> str:
-        if (reason := self._fleet.why_saves_are_refused()) or count_domains(self._fleet.staying()) >= 2:
-            return reason
-        return "Fewer than two failure domains have a node that is up, so saves fail. Start the nodes that are down."
+    def _why_saves_fail(self, is_saving: bool) -> Iterator[Problem]:
+        in_service, staying = self._fleet.in_service(), self._fleet.staying()
+        free = {node: node.inventory.free_bytes - RESERVED_BYTES for node in staying if node.inventory}
+        full = [node for node, size in free.items() if size < MIB]
+        latest = [(run.checkpoints[-1], run.name) for run in self._ledger.runs.values() if run.checkpoints]
+        if count_domains(in_service) == 1:
+            yield problems.one_domain(in_service[0].domain)
+        elif count_domains(staying) < 2:
+            yield problems.too_few_domains_up(in_service)
+        elif count_domains(node for node in staying if node not in full) < 2:
+            yield problems.disks_full(full)
+        elif latest and not is_saving:  # a save in flight has taken some of its room already
+            checkpoint, run = max(latest, key=lambda each: each[0].committed_at)
+            if (room := sum(max(size, 0) for size in free.values())) < checkpoint.size:
+                yield problems.no_room_for_another(run, checkpoint.size, room)
+
+    def _why_restores_fail(self) -> Iterator[Problem]:
+        if runs := sorted({save.run for save, health in self._repair.health.items() if health.tolerates < 0}):
+            yield problems.unreadable(runs, list(self._fleet.nodes.values()))
 
     def _describe(self, node: NodeState) -> NodeInfo:
         inventory = node.inventory or _UNHEARD

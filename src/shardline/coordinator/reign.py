@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from shardline import runtime
-from shardline.coordinator import desk, recovery
+from shardline.coordinator import desk, problems, recovery
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.node_state import count_domains
 from shardline.coordinator.repair import Repair
@@ -54,6 +54,8 @@ class Reign:
         self._admission = services.fleet.admission
         self._repair = Repair(client, services.ledger, services.fleet, services.library)
         self._desk = desk.Desk(services, self._repair, settings.address, settings.pin_seconds)
+        self.failure = ""
+        """The error that ended this term before it served, if one did."""
         self._began = runtime.now()
         self._is_loaded = self._is_serving = self._is_lost = False
         self._starting = asyncio.Lock()
@@ -95,6 +97,21 @@ class Reign:
             )
         assert not isinstance(request, api.IsLeading)  # answered above if we are fit, and refused if not
         return await self._desk.serve(request)
+
+    def problems(self) -> list[operator_api.Problem]:
+        """Why this leader does not serve. It tells of a lost catalog only in `handle`, where it can make sure."""
+        nodes, refused, address = list(self._fleet.nodes.values()), self._admission.refused(), self._settings.address
+        if not self._is_loaded:
+            return [problems.starting(address, "elected, and reads the catalog")]
+        if self._is_lost or (self._is_serving and self._is_fit()):
+            return []
+        if self._ledger.is_blank and not self._ledger.has_heard_enough(self._settings.nodes):
+            return [problems.waiting_for_first_nodes(len(self._fleet.up()), self._settings.nodes, refused)]
+        if not self._is_fit() or not self._ledger.has_heard_enough(self._settings.nodes):
+            return [problems.waiting_for_nodes(nodes, refused)]
+        if unwritable := [node for node in self._fleet.up() if not node.takes_notes]:
+            return [problems.notes_not_taken(unwritable)]
+        return [problems.starting(address, "elected, and tells the catalog and the storage nodes so")]
 
     def metrics(self) -> Iterator[Metric]:
         yield Metric("serving", "Whether the leader serves, and does not wait for nodes.", self._is_serving)
@@ -164,7 +181,12 @@ class Reign:
         return holders + [await ask(node.name, node.address) for node in self._fleet.up()]
 
     def _spawn_vital(self, job: Coroutine[Any, Any, None]) -> None:
-        self._background.spawn(job).add_done_callback(lambda _: self._ended.set())
+        def end(task: asyncio.Task[None]) -> None:
+            if not self._is_serving and not task.cancelled() and (error := task.exception()):
+                self.failure = str(error) or repr(error)
+            self._ended.set()
+
+        self._background.spawn(job).add_done_callback(end)
 
     def _may_begin(self) -> bool:
         # If `--nodes` is too low, the emptied disks of one server must not pass for a whole new store.

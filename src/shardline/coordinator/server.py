@@ -6,25 +6,32 @@ import socket
 from collections.abc import Iterator
 
 from shardline.catalog import Catalog
+from shardline.coordinator import problems, reign
+from shardline.coordinator.catalog_health import MonitoredCatalog
 from shardline.coordinator.desk import JobRequest
-from shardline.coordinator.election import campaign
-from shardline.coordinator.reign import Reign, Request, Settings
+from shardline.coordinator.election import KnownLeader, campaign
+from shardline.coordinator.reign import Reign, Settings
 from shardline.errors import UnavailableError
 from shardline.limits import RETRY_SECONDS
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
 from shardline.wire.messages import Message
 from shardline.wire.metrics import Metric
+from shardline.wire.operator_api import Diagnose, Diagnosis
 from shardline.wire.server import serve
 
 log = logging.getLogger(__name__)
 
+Request = reign.Request | Diagnose
+
 
 class Coordinator:
     def __init__(self, catalog: Catalog, settings: Settings) -> None:
-        self._catalog = catalog
+        self._catalog = MonitoredCatalog(catalog)
         self._settings = settings
         self._reign: Reign | None = None
+        self._leader = KnownLeader()
+        self._last_failure = ""
 
     async def run(self, listener: socket.socket, token: str) -> None:
         await asyncio.gather(serve(listener, token, Request, self._handle, JobRequest), self._lead(Client(token)))
@@ -36,16 +43,34 @@ class Coordinator:
         yield from self._reign.metrics() if self._reign else ()
 
     async def _handle(self, request: Request, _: Connection) -> Message:
+        if isinstance(request, Diagnose):
+            return self._diagnose()
         if self._reign is None:
             raise UnavailableError(f"{self._settings.address} is standing by")
         return await self._reign.handle(request)
 
+    def _diagnose(self) -> Diagnosis:
+        address, leader = self._settings.address, self._leader
+        found = self._catalog.problems(address)
+        own = self._reign.problems() if self._reign else []
+        is_trying_again = any(each.code == "starting" for each in own) if self._reign else not leader.address
+        if self._last_failure and is_trying_again:
+            found.append(problems.term_failed(address, self._last_failure))
+        if self._reign:
+            return Diagnosis("leader", address, found + own)
+        if leader.trouble:
+            found.append(problems.leader_silent(address, leader.address, leader.trouble))
+        if not leader.address and not found:
+            found.append(problems.starting(address, "looking for the leader"))
+        return Diagnosis("standby", leader.address, found)
+
     async def _lead(self, client: Client) -> None:
         while True:
             log.info("Standing by at %s", self._settings.address)
-            mandate = await campaign(self._catalog, client, self._settings.address)
+            mandate = await campaign(self._catalog, client, self._settings.address, self._leader)
             self._reign = Reign(mandate, client, self._settings)
             await self._reign.run()
-            self._reign = None
+            self._last_failure = self._reign.failure
+            self._reign, self._leader = None, KnownLeader()
             log.warning("No longer leading")
             await asyncio.sleep(RETRY_SECONDS)

@@ -29,7 +29,7 @@ from shardline.errors import (
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, SaveId, Term
 from shardline.format.seals import seal, unseal
 from shardline.format.segments import FRAGMENT_BYTES_MAX, Blocks, Segment, check
-from shardline.limits import MIB, SEGMENT_BYTES
+from shardline.limits import RESERVED_BYTES, SEGMENT_BYTES
 from shardline.node.direct import round_up
 from shardline.node.filesystem import FileSystem, Usage
 from shardline.node.identity import TEMPORARY_NAME, IdentityFile
@@ -39,8 +39,6 @@ from shardline.wire.node_api import Fragment, Origin, Shelf
 log = logging.getLogger(__name__)
 
 _FILE_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d+)-([1-8])\+([12])\.(\d)")
-_RESERVED_BYTES = 4 * MIB
-"""Kept free of fragments, so that a full disk can still take the notes that free it."""
 
 
 class Disk:
@@ -114,7 +112,7 @@ class Disk:
         if not self.is_live(fragment.save):
             raise NotFoundError("The save has been aborted or retired.")
         with _disk_errors():
-            if self.usage().free < len(data) + _RESERVED_BYTES:
+            if self.usage().free < len(data) + RESERVED_BYTES:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             self._unsynced.add(fragment)
             try:

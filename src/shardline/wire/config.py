@@ -3,6 +3,7 @@
 import os
 import re
 import socket
+from collections.abc import Iterable
 
 from shardline.errors import AuthenticationError, InvalidInputError
 
@@ -29,6 +30,10 @@ def parse_store(store: str) -> list[str]:
     for address in addresses:
         parse_address(address)
     return addresses
+
+
+def format_store(addresses: Iterable[str]) -> str:
+    return _SCHEME + ",".join(addresses)
 
 
 def token_from_environment() -> str:

@@ -1,14 +1,57 @@
 """What the coordinator can be asked with the operator's token only. Each request is safe to repeat."""
 
+from typing import Literal
+
 import msgspec
 
 from shardline.format.records import SaveId
 from shardline.wire.coordinator_api import SlowHost
 from shardline.wire.messages import Message
 
+ProblemCode = Literal[
+    "catalog_lost",
+    "catalog_unavailable",
+    "catalog_refuses_writes",
+    "term_failed",
+    "waiting_for_nodes",
+    "too_few_domains",
+    "disks_full",
+    "unreadable",
+    "standby_only",
+    "wrong_token",
+    "wrong_version",
+    "catalog_slow",
+    "leader_silent",
+    "starting",
+    "coordinator_silent",
+]
+"""Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """Something that keeps the store from serving, or soon may."""
+
+    code: ProblemCode
+    cause: str
+    remedy: str
+
+    def __str__(self) -> str:
+        return f"{self.cause} {self.remedy}"
+
+
+class Diagnose(Message):
+    """Every coordinator answers this at once with a `Diagnosis`, from what it knows already."""
+
+
+class Diagnosis(Message):
+    role: Literal["leader", "standby"]
+    leader: str
+    """As the catalog last named it. Empty if this coordinator has never read that."""
+    problems: list[Problem]
+
 
 class GetStatus(Message):
-    pass
+    """Only a leader that serves answers this."""
 
 
 class NodeInfo(msgspec.Struct):
@@ -64,8 +107,8 @@ class Status(Message):
     pins: list[PinInfo]
     repair: RepairInfo
     drained: list[str]
-    refusal: str
-    """Why no save can commit now, if the failure domains are the cause."""
+    problems: list[Problem]
+    """Why saves or restores fail although the leader serves."""
     refused: list[RefusedInfo]
 
 

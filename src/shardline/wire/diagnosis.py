@@ -1,0 +1,115 @@
+"""Finds out whether the store serves, and if not, why. It asks all coordinators, and needs none of them to lead."""
+
+import asyncio
+import contextlib
+from typing import Literal, get_args
+
+import msgspec
+
+from shardline import runtime
+from shardline.errors import AuthenticationError, CatalogLostError, ShardlineError, UnavailableError, VersionError
+from shardline.limits import TRANSFER_SECONDS
+from shardline.wire.client import Client, Leader
+from shardline.wire.config import format_store, parse_store
+from shardline.wire.operator_api import Diagnose, Diagnosis, GetStatus, Problem, ProblemCode, Status
+
+_SILENCE_SECONDS = 2.0
+_AGAIN_SECONDS = 0.25
+_FINAL: set[ProblemCode] = {"wrong_token", "wrong_version", "catalog_lost"}
+"""Waiting does not help with these."""
+_WARNINGS: set[ProblemCode] = {"catalog_unavailable", "catalog_refuses_writes", "catalog_slow", "leader_silent"}
+"""What a coordinator can suffer from while the store serves. Its other problems are out of date by then."""
+_CATALOG_LOST = Problem(
+    "catalog_lost",
+    "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is served, and "
+    "nothing is deleted.",
+    "Start all nodes, and run `shardline recover`.",
+)
+
+
+class CoordinatorInfo(msgspec.Struct):
+    address: str
+    role: Literal["leader", "standby", "unknown"]
+
+
+class Findings(msgspec.Struct):
+    coordinators: list[CoordinatorInfo]
+    problems: list[Problem]
+    """The likeliest cause comes first. There is at least one if there is no status."""
+    status: Status | None = None
+    """None unless a leader serves."""
+
+
+async def diagnose(client: Client, store: str, timeout: float) -> Findings:
+    """A store that is starting or changing its leader is given `timeout` seconds to come to serve."""
+    deadline, silence = runtime.now() + timeout, min(max(timeout / 4, _SILENCE_SECONDS), TRANSFER_SECONDS)
+    while True:
+        found = await _look(client, parse_store(store), silence)
+        if found.status or found.problems[0].code in _FINAL or runtime.now() + _AGAIN_SECONDS >= deadline:
+            return found
+        await asyncio.sleep(_AGAIN_SECONDS)
+
+
+def wrong_token(error: AuthenticationError) -> Problem:
+    remedy = "Use the operator's token and the certificates that the servers have, and check --store."
+    return Problem("wrong_token", str(error), remedy)
+
+
+async def _look(client: Client, addresses: list[str], silence_seconds: float) -> Findings:
+    async def ask(address: str) -> Diagnosis | ShardlineError:
+        try:
+            return await client.call(address, Diagnose(), Diagnosis, silence_seconds=_SILENCE_SECONDS)
+        except ShardlineError as error:
+            return error
+
+    answers = dict(zip(addresses, await asyncio.gather(*map(ask, addresses)), strict=True))
+    heard = {address: each for address, each in answers.items() if isinstance(each, Diagnosis)}
+    found = Findings([CoordinatorInfo(each, heard[each].role if each in heard else "unknown") for each in answers], [])
+    problems = [problem for each in heard.values() for problem in each.problems]
+    if any(each.role == "leader" for each in heard.values()):
+        leader = Leader(client, format_store(heard), silence_seconds=silence_seconds)
+        try:
+            with contextlib.suppress(UnavailableError):  # the leader's own diagnosis says more
+                found.status = await leader.call(GetStatus(), Status)
+        except CatalogLostError:
+            problems.append(_CATALOG_LOST)
+    if found.status:
+        found.problems += found.status.problems
+        problems = [each for each in problems if each.code in _WARNINGS]
+    elif heard and not problems:
+        problems.append(_no_word_from_the_leader(heard))
+    problems += [_explain(address, each) for address, each in answers.items() if isinstance(each, ShardlineError)]
+    found.problems += sorted(problems, key=lambda each: get_args(ProblemCode).index(each.code))
+    return found
+
+
+def _no_word_from_the_leader(heard: dict[str, Diagnosis]) -> Problem:
+    address, diagnosis = min(heard.items(), key=lambda each: each[1].role != "leader")
+    if diagnosis.role == "leader":
+        return Problem(
+            "starting",
+            f"The leader at {address} knows of nothing wrong, but has not given its status.",
+            "It may be busy, or be handing over. Ask again, and if it lasts, see its log.",
+        )
+    return Problem(
+        "standby_only",
+        f"Only a standby answers here, at {address}. It is in touch with the leader, {diagnosis.leader}.",
+        "Put every coordinator in --store, and mend the network between this machine and the leader.",
+    )
+
+
+def _explain(address: str, error: ShardlineError) -> Problem:
+    if isinstance(error, AuthenticationError):
+        return wrong_token(error)
+    if isinstance(error, VersionError):
+        return Problem("wrong_version", str(error), "Use the same release for this command and for all servers.")
+    reason = error.__cause__
+    if isinstance(reason, ConnectionRefusedError):
+        cause, remedy = f"Nothing listens at {address}.", "Start the coordinator there, or correct --store."
+    elif isinstance(reason, TimeoutError) and reason.args:  # only the wait for a connection ends without a message
+        cause = f"The coordinator at {address} accepts a connection, and then says nothing."
+        remedy = "It is paused or overloaded, or its machine is. Resume or restart it."
+    else:
+        cause = f"No coordinator answers at {str(error).rstrip('.')}."
+        remedy = "Check that --store names a coordinator, that its machine is up, and the network on the way."
+    return Problem("coordinator_silent", cause, remedy)
