@@ -51,7 +51,7 @@ def layout_of(rank: int, world_size: int, writers: int) -> bytes:
     rows, one = 3 * writers, np.ones(TENSORS, np.int64)
     lo, hi = (np.c_[one * (rows * edge // world_size), one * column] for column, edge in enumerate((rank, rank + 1)))
     tensors = [Tensor(f"model.layers.{number:03}.weight", "uint8", (rows, 1)) for number in range(TENSORS)]
-    return pack_layout(Layout(tensors, Holdings(np.arange(TENSORS), lo, hi, one, one * rank, one * 0, one)))
+    return pack_layout(Layout(tensors, Holdings(np.arange(TENSORS), lo, hi, one, one * rank, one * 0, one, one * 0)))
 
 
 class Mailbox:

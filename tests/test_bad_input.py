@@ -110,7 +110,6 @@ def test_a_shard_cut_among_differing_copies_fails_the_save(job: Job) -> None:
         lambda rank: rank,
         lambda rank: "x" * 999 * rank,
         np.int8,
-        lambda rank: Shard(np.full(4, rank), (4,), (0,), rank, 2),
     ],
 )
 def test_differing_copies_taken_whole_give_a_warning(

@@ -38,14 +38,16 @@ SIDELINE = Sideline()
 
 def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     """Two ranks to a host. Return the index, and the segments by number."""
-    copies = [Stager(rank, len(states), SIDELINE).plan(state) for rank, state in enumerate(states)]
+    copies = [Stager(rank, len(states), SIDELINE).plan(state, step=1) for rank, state in enumerate(states)]
     hosts = [list(range(len(states)))[first : first + 2] for first in range(0, len(states), 2)]
     packings = [Packing(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
     plan = plan_save([unpack_layout(packing.layout) for packing in packings])
     segments, samples = {}, b""
     for ranks, packing, share in zip(hosts, packings, plan.shares, strict=True):
         arenas = [copies[rank].arena for rank in ranks]
-        samples += packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
+        found = packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
+        found[share.hashes] = packing.fingerprints(arenas, np.flatnonzero(share.hashes), step=1)
+        samples += found.tobytes()
         for number, spans in enumerate(packing.segments(arenas, share.uploads), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())
     assert compare_copies(plan.tensors, plan.twins, np.frombuffer(samples, np.uint64)) == []

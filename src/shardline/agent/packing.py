@@ -1,13 +1,17 @@
 """How the arenas of a host's workers become one stream of segments. Pure."""
 
 import hashlib
+import math
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shardline.format.tables import pack_layout, unpack_layout
 from shardline.limits import SEGMENT_BYTES
+from shardline.native.copy import Copies
 from shardline.plan.boxes import Ints, Mask, expand, starts_of
+from shardline.plan.fingerprints import hashed_by_agent
 from shardline.plan.layout import Layout, arena_offsets, combine, owned_parts, packing_order, sizes_of
 from shardline.wire.local import Arena
 
@@ -24,24 +28,47 @@ class Packing:
         self._worker = np.repeat(np.arange(len(workers)), list(map(len, sizes)))[self._order]
         self._offset = np.concatenate([arena_offsets(each)[0] for each in sizes])[self._order]
         self._size = np.concatenate(sizes)[self._order]
+        self._itemsize = host.boxes.itemsize[self._order]
         self.layout = pack_layout(Layout(host.tensors, host.boxes[self._order]))
         self.digest = hashlib.blake2b(self.layout + repr(ranks).encode(), digest_size=16).digest()
 
     def __len__(self) -> int:
         return len(self._order)
 
-    def samples(self, by_worker: Sequence[bytes]) -> bytes:
-        return np.frombuffer(b"".join(by_worker), np.uint64)[self._order].tobytes()
+    def samples(self, by_worker: Sequence[bytes]) -> NDArray[np.uint64]:
+        """Return the fingerprints that the workers have taken."""
+        return np.frombuffer(b"".join(by_worker), np.uint64)[self._order]
+
+    def batches(self, chosen: Mask) -> list[Ints]:
+        """Split the chosen rows into batches of about a segment's bytes."""
+        rows = np.flatnonzero(chosen)
+        return np.split(rows, np.flatnonzero(np.diff(starts_of(self._size[rows]) // SEGMENT_BYTES)) + 1)
+
+    def size_of(self, rows: Ints) -> int:
+        return int(self._size[rows].sum())
+
+    def fingerprints(self, arenas: Sequence[Arena], rows: Ints, step: int) -> NDArray[np.uint64]:
+        """Hash boxes that are staged whole."""
+        pointers, size, itemsize = self._pointers(arenas, rows), self._size[rows], self._itemsize[rows]
+        boxes = Copies.of(pointers, pointers, itemsize, size // np.maximum(itemsize, 1), itemsize, itemsize)
+        found = boxes.fingerprints(hashed_by_agent(size), step, deadline=math.inf)
+        assert found is not None
+        return found
 
     def segments(self, arenas: Sequence[Arena], uploads: Mask) -> list[Ints]:
         """Return each segment as rows of (pointer, size)."""
-        worker, offset, size = self._worker[uploads], self._offset[uploads], self._size[uploads]
-        if (offset + size > np.array([arena.capacity for arena in arenas])[worker]).any():
-            raise ValueError("A worker's arena is smaller than its layout.")
-        start, pointers = starts_of(size), [arena.pointer for arena in arenas]
+        pointers, size = self._pointers(arenas, uploads), self._size[uploads]
+        start = starts_of(size)
         first, last = start // SEGMENT_BYTES, (start + size - 1) // SEGMENT_BYTES
         row, segment = expand(first, last - first + 1)
         lo = np.maximum(start[row], segment * SEGMENT_BYTES)
         hi = np.minimum((start + size)[row], (segment + 1) * SEGMENT_BYTES)
-        spans = np.column_stack([(np.array(pointers)[worker] + offset - start)[row] + lo, hi - lo])
+        spans = np.column_stack([(pointers - start)[row] + lo, hi - lo])
         return np.split(spans, np.flatnonzero(np.diff(segment)) + 1) if len(spans) else []
+
+    def _pointers(self, arenas: Sequence[Arena], rows: Ints | Mask) -> Ints:
+        worker, offset = self._worker[rows], self._offset[rows]
+        if (offset + self._size[rows] > np.array([arena.capacity for arena in arenas])[worker]).any():
+            raise ValueError("A worker's arena is smaller than its layout.")
+        pointers: Ints = np.array([arena.pointer for arena in arenas])[worker] + offset
+        return pointers

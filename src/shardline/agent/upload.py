@@ -16,11 +16,12 @@ from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import Account
 from shardline.limits import RETRY_SECONDS
+from shardline.plan.boxes import Ints, Mask
 from shardline.storage.writer import SEGMENTS_AT_ONCE, SegmentWriter
 from shardline.wire.agent_api import Staged
 from shardline.wire.coordinator_api import GetShare, HostSave, HostShare, LaunchId, NodeSet, Report, Upload
 from shardline.wire.local import Arena
-from shardline.wire.tasks import run_all
+from shardline.wire.tasks import maybe_in_thread, run_all
 
 
 class Staging(NamedTuple):
@@ -82,18 +83,19 @@ class Uploader:
     async def upload(self, upload: Upload, packing: Packing, stagings: list[Staging], stopwatch: Stopwatch) -> Report:
         share = await self._share(GetShare(self._launch, upload.plan_digest, packing.digest))
         stopwatch.begin("uploading")
-        uploads = np.unpackbits(np.frombuffer(share.uploads, np.uint8), count=len(packing)).astype(np.bool_)
+        uploads = _unpack_bits(share.uploads, len(packing))
         arenas, save = [staging.arena for staging in stagings], SaveId(self._launch.run, upload.serial)
         segments = packing.segments(arenas, uploads)
         writer = SegmentWriter(self._services.client, self._services.coding_buffers, save, self._nodes, stopwatch.tally)
         writes = (writer.write(spans, number) for number, spans in enumerate(segments, share.first_segment))
         written = zip(await run_all(writes, SEGMENTS_AT_ONCE), segments, strict=True)
         stored = {segment: StagedSegment(spans, checksums) for (segment, checksums), spans in written}
+        samples = await _fingerprints(packing, stagings, _unpack_bits(share.hashes, len(packing)), upload.attempt.step)
         stopwatch.size = sum(segment.size for segment in stored)
         stopwatch.finish()
         if keeper := self._services.keeper_address:
             self._services.keeper.keep(self._launch, save, arenas, stored)
-        return Report(upload, list(stored), packing.samples([staging.staged.samples for staging in stagings]), keeper)
+        return Report(upload, list(stored), samples, keeper)
 
     async def _share(self, request: GetShare) -> HostShare:
         while self._last_share is None or self._last_share[0] != request:
@@ -102,3 +104,19 @@ class Uploader:
             except (UnavailableError, CatalogLostError):  # the save's verdict will end this
                 await asyncio.sleep(RETRY_SECONDS)
         return self._last_share[1]
+
+
+async def _fingerprints(packing: Packing, stagings: list[Staging], hashes: Mask, step: int) -> bytes:
+    """To the workers' fingerprints, add those of the copies that nobody declared."""
+    found = packing.samples([staging.staged.samples for staging in stagings])
+    arenas = [staging.arena for staging in stagings]
+
+    async def add(rows: Ints) -> None:
+        found[rows] = await maybe_in_thread(packing.size_of(rows), packing.fingerprints, arenas, rows, step)
+
+    await run_all(map(add, packing.batches(hashes)), len(arenas))
+    return found.tobytes()
+
+
+def _unpack_bits(bits: bytes, count: int) -> Mask:
+    return np.unpackbits(np.frombuffer(bits, np.uint8), count=count).astype(np.bool_)

@@ -105,7 +105,7 @@ class Saves:
         if prepared is None or prepared.digest != request.plan_digest or request.layout_digest not in prepared.shares:
             raise UnavailableError("the plan for this save is not ready")
         share = prepared.shares[request.layout_digest]
-        return HostShare(np.packbits(share.uploads).tobytes(), share.first_segment)
+        return HostShare(np.packbits(share.uploads).tobytes(), np.packbits(share.hashes).tobytes(), share.first_segment)
 
     def abandon(self, reason: str) -> None:
         """The launch is fenced, which has already closed its open save in the catalog."""

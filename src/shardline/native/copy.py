@@ -1,6 +1,6 @@
 """Copies of many strided boxes at once. Addresses are raw: the caller keeps their memory alive."""
 
-from ctypes import c_double, c_int, c_int64, c_void_p
+from ctypes import c_double, c_int, c_int64, c_uint64, c_void_p
 from typing import Self
 
 import numpy as np
@@ -11,17 +11,21 @@ from shardline.native.library import kernels
 Ints = NDArray[np.int64]
 
 _TO_TARGETS, _MEASURE, _PACK, _UNPACK = range(4)
-_SAMPLED_ITEMS = 32  # as in copy.c
+HASH_SAMPLE, HASH_WHOLE, HASH_GATHERED_SAMPLE = 1, 2, 4
+"""What `Copies.fingerprints` hashes of a box. The last is for a source that holds only the items of a sample."""
 _TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
 kernels.visit_range.argtypes, kernels.visit_range.restype = [*_TABLE, *[c_int64] * 5], c_int64
-kernels.sample_boxes.argtypes = [*_TABLE, c_void_p]
+kernels.fingerprint_boxes.argtypes = [*_TABLE, c_void_p, c_uint64, c_double, c_void_p]
+kernels.sample_size.argtypes, kernels.sample_size.restype = [c_int64, c_int64], c_int64
+kernels.sampled_positions.argtypes = [c_int64, c_int64, c_uint64, c_void_p]
 
 
-def sampled_positions(volume: int) -> list[int]:
-    """Which items of a box `Copies.sample` takes, counting in C order."""
-    taken = min(volume, _SAMPLED_ITEMS)
-    return [number * (volume - 1) // max(taken - 1, 1) for number in range(taken)]
+def sampled_positions(volume: int, itemsize: int, seed: int) -> Ints:
+    """Which items of a box are in its sample, counting in C order."""
+    positions = np.empty(kernels.sample_size(volume, itemsize), np.int64)
+    kernels.sampled_positions(len(positions), volume, seed, positions.ctypes.data)
+    return positions
 
 
 class Copies:
@@ -58,8 +62,11 @@ class Copies:
     def unpack(self, start: int, stop: int, memory: int, packed: int) -> None:
         kernels.visit_range(*self._arguments, start, stop, memory, _UNPACK, packed)
 
-    def sample(self) -> NDArray[np.uint64]:
-        """Hash a few evenly spread items of each source box."""
-        hashes = np.empty(len(self._table), np.uint64)
-        kernels.sample_boxes(*self._arguments, hashes.ctypes.data)
-        return hashes
+    def fingerprints(self, modes: Ints, seed: int, deadline: float) -> NDArray[np.uint64] | None:
+        """Return a fingerprint of each source box, or None once `time.monotonic()` passes the deadline.
+
+        A fingerprint is two 32-bit hashes, of the box's sample and of the whole. One that `modes` leaves out is 0.
+        """
+        modes, found = np.ascontiguousarray(modes, np.int64), np.zeros(len(self._table), np.uint64)
+        is_done = kernels.fingerprint_boxes(*self._arguments, modes.ctypes.data, seed, deadline, found.ctypes.data)
+        return found if is_done else None

@@ -22,6 +22,8 @@ class Holdings(Boxes):
     rank: Ints
     replica: Ints
     replicas: Ints
+    may_differ: Ints
+    """Not 0 if the job has said that one holder's whole copy will do. Such a box is neither compared nor cut."""
 
 
 @dataclass(frozen=True)
@@ -57,6 +59,7 @@ def owned_parts(layout: Layout) -> Holdings:
     # Starting at a replica picked by name spreads the shards that are too small for all to share.
     names = np.array([zlib.crc32(tensor.name.encode()) for tensor in layout.tensors], np.int64)
     first = (names[shared.tensor] * 0x61C88647 >> 20) + shared.lo.sum(axis=1) * 0x9E37 // 0x10000
+    first[shared.may_differ > 0] = 0  # so that all such boxes come from the same replica
     part = np.minimum((shared.replica - first) % shared.replicas, parts)
     lo, hi = boxes.lo.copy(), boxes.hi.copy()
     hi[rows, axis] = lo[rows, axis] + length * np.minimum(part + 1, parts) // parts
@@ -67,7 +70,8 @@ def owned_parts(layout: Layout) -> Holdings:
 def cuts(boxes: Holdings) -> tuple[Ints, Ints]:
     """Return the axis along which each box is cut among its replicas, and into how many parts."""
     extents = boxes.hi - boxes.lo
-    parts = np.clip(boxes.volumes() * boxes.itemsize // PIECE_BYTES_MIN, 1, boxes.replicas)[:, None]
+    parts_max = np.where(boxes.may_differ > 0, 1, boxes.replicas)
+    parts = np.clip(sizes_of(boxes) // PIECE_BYTES_MIN, 1, parts_max)[:, None]
     # An outer axis keeps the parts contiguous, so take the first that divides about evenly.
     divides = (extents % parts == 0) | (extents >= 8 * parts)
     axis = np.where(divides.any(axis=1), divides.argmax(axis=1), extents.argmax(axis=1))

@@ -15,7 +15,8 @@ from numpy.typing import NDArray
 from shardline.errors import InvalidInputError
 from shardline.limits import PIECE_BYTES_MIN, SEGMENT_BYTES
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, Boxes, Ints, Mask, Tensor, run_starts, shapes_of, starts_of
-from shardline.plan.layout import Holdings, Layout, combine, cuts, owned_parts, sizes_of
+from shardline.plan.fingerprints import differ
+from shardline.plan.layout import Holdings, Layout, combine, owned_parts, sizes_of
 from shardline.plan.ranks import name_ranks
 from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
 
@@ -38,6 +39,8 @@ class Share:
 
     uploads: Mask
     """For each box of its layout, whether it uploads what was staged of it."""
+    hashes: Mask
+    """For each box, whether its agent hashes it: it declares no replicas, and yet it has a copy."""
     first_segment: int
     size: int
 
@@ -50,7 +53,6 @@ class Twins:
     other_rows: Ints
     tensor: Ints
     ranks: Ints
-    is_cut: Mask
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,7 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
 
     layout, counted = _agree_on_tensors(combine(one_by_one()))
     shapes = _shapes_that_hold(layout, counted)
+    _agree_on_may_differ(layout, counted)
     rows, new_box = _group_identical(layout.boxes, shapes, np.flatnonzero(counted))
     chosen = _choose_uploaders(layout, rows, new_box)
     _check_tiling(layout, shapes, rows[new_box])
@@ -81,26 +84,32 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     sizes = sizes_of(owned)
     uploads = np.zeros(len(owned), np.bool_)
     uploads[chosen] = sizes[chosen] > 0
-    addresses, shares = _assign_addresses(sizes * uploads, rows_by_host)
-    chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)
     twins = _pair_twins(layout.boxes, rows, new_box)
+    hashes = np.zeros(len(owned), np.bool_)
+    hashes[twins.rows] = hashes[twins.other_rows] = True
+    addresses, shares = _assign_addresses(sizes * uploads, hashes & (layout.boxes.replicas == 1), rows_by_host)
+    chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)
     return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], shares, twins)
 
 
 def compare_copies(tensors: Sequence[Tensor], twins: Twins, samples: NDArray[np.uint64]) -> list[str]:
-    """Return warnings about copies that differ. Raise if a box would be pieced together from such copies."""
-    differing = np.flatnonzero(samples[twins.rows] != samples[twins.other_rows])
+    """Raise if the copies of a tensor differ. Return warnings about plain values whose copies do."""
+    differing = np.flatnonzero(differ(samples[twins.rows], samples[twins.other_rows]))
 
-    def describe(pair: np.int64) -> str:
-        return (
-            f"{tensors[twins.tensor[pair]].name!r} differs between {name_ranks(twins.ranks[pair])}, which hold "
-            "it as copies of each other. State that differs by rank belongs in PerRank(...)"
+    def describe(number: int) -> str:
+        ranks = name_ranks(twins.ranks[differing[twins.tensor[differing] == number]].ravel())
+        return f"{tensors[number].name!r} differs between {ranks}, which hold it as copies of each other."
+
+    numbers = np.unique(twins.tensor[differing]).tolist()
+    if arrays := [number for number in numbers if tensors[number].is_array]:
+        others = f" {len(arrays) - 1} more differ, up to {tensors[arrays[-1]].name!r}." if arrays[1:] else ""
+        raise InvalidInputError(
+            f"{describe(arrays[0])}{others} If one rank's copy will do, as for batch-norm statistics, name it in the "
+            "Checkpointer's option `may_differ`. If each rank needs its own back, put it in PerRank(...), or give "
+            "each pipeline stage's state a name of its own."
         )
-
-    for pair in differing[twins.is_cut[differing]][:1]:
-        raise InvalidInputError(f"{describe(pair)}. Each copy writes a part, so the result would be a blend.")
-    _, firsts = np.unique(twins.tensor[differing], return_index=True)
-    return [f"{describe(pair)}. Only one copy was saved." for pair in differing[firsts[:_WARNINGS_MAX]]]
+    advice = "Only one copy was saved. State that differs by rank belongs in PerRank(...)."
+    return [f"{describe(number)} {advice}" for number in numbers[:_WARNINGS_MAX]]
 
 
 def _agree_on_tensors(layout: Layout) -> tuple[Layout, Mask]:
@@ -132,6 +141,20 @@ def _shapes_that_hold(layout: Layout, counted: Mask) -> Ints:
     raise InvalidInputError("A box does not fit in its tensor.")
 
 
+def _agree_on_may_differ(layout: Layout, counted: Mask) -> None:
+    """Replicas that disagreed on this would cut a box differently, and leave some of it unwritten."""
+    boxes = layout.boxes
+    is_named = np.zeros(len(layout.tensors), np.bool_)
+    is_named[boxes.tensor[boxes.may_differ > 0]] = True
+    for row in np.flatnonzero(is_named[boxes.tensor] & (boxes.may_differ == 0) & counted)[:1]:
+        holders = boxes[(boxes.tensor == boxes.tensor[row]) & counted]
+        raise InvalidInputError(
+            f"The option `may_differ` names {layout.tensors[boxes.tensor[row]].name!r} on "
+            f"{name_ranks(holders.rank[holders.may_differ > 0])}, but not on "
+            f"{name_ranks(holders.rank[holders.may_differ == 0])}. Give every rank the same patterns."
+        )
+
+
 def _holders(layout: Layout, tensor: Tensor) -> str:
     ranks = layout.boxes.rank[layout.boxes.tensor == layout.tensors.index(tensor)]
     return name_ranks(ranks) if len(ranks) else "a rank whose box is empty"
@@ -160,10 +183,10 @@ def _choose_uploaders(layout: Layout, rows: Ints, new_box: Mask) -> Ints:
     candidates = np.diff(starts, append=len(rows))
     contested = np.flatnonzero(candidates > 1)
     sizes = sizes_of(boxes[rows[starts[contested]]])
-    # Deal the bytes out evenly along the holders. Small things, where copies most often differ by
-    # mistake, come from the lowest rank, as users expect.
+    # Deal the bytes out evenly along the holders. Small things, and those whose copies may differ, come from
+    # the lowest rank, as users expect.
     position = (starts_of(sizes) + sizes / 2) / max(sizes.sum(), 1)
-    position[sizes < PIECE_BYTES_MIN // 64] = 0
+    position[(sizes < PIECE_BYTES_MIN // 64) | (boxes.may_differ[rows[starts[contested]]] > 0)] = 0
     starts[contested] += (position * candidates[contested]).astype(np.int64)
     chosen: Ints = rows[starts]
     return chosen
@@ -200,16 +223,19 @@ def _raise_flaw(layout: Layout, boxes: Holdings, flaw: Flaw) -> NoReturn:
     raise InvalidInputError(f"The boxes of {tensor.name!r} leave a gap: no rank holds {item}.")
 
 
-def _assign_addresses(sizes: Ints, rows_by_host: Sequence[int]) -> tuple[Ints, list[Share]]:
+def _assign_addresses(sizes: Ints, hashes: Mask, rows_by_host: Sequence[int]) -> tuple[Ints, list[Share]]:
     addresses, shares, segment = [], [], 0
-    for host_sizes in np.split(sizes, np.cumsum(rows_by_host)[:-1]):
+    edges = np.cumsum(rows_by_host)[:-1]
+    for host_sizes, host_hashes in zip(np.split(sizes, edges), np.split(hashes, edges), strict=True):
         addresses.append(segment * SEGMENT_BYTES + starts_of(host_sizes))
-        shares.append(Share(host_sizes > 0, segment, int(host_sizes.sum())))
+        shares.append(Share(host_sizes > 0, host_hashes, segment, int(host_sizes.sum())))
         segment += -(-shares[-1].size // SEGMENT_BYTES)
     return np.concatenate(addresses), shares
 
 
 def _pair_twins(boxes: Holdings, rows: Ints, new_box: Mask) -> Twins:
     copies, originals = rows[~new_box], rows[new_box][np.cumsum(new_box)[~new_box] - 1]
+    must_match = boxes.may_differ[copies] == 0
+    copies, originals = copies[must_match], originals[must_match]
     ranks = np.column_stack([boxes.rank[originals], boxes.rank[copies]])
-    return Twins(copies, originals, boxes.tensor[copies], ranks, is_cut=cuts(boxes[originals])[1] > 1)
+    return Twins(copies, originals, boxes.tensor[copies], ranks)

@@ -174,6 +174,8 @@ class GetShare(Message):
 class HostShare(Message):
     uploads: bytes
     """A bit for each box of the host's layout."""
+    hashes: bytes
+    """The same, for the boxes that the agent must hash because they have copies."""
     first_segment: int
 
 

@@ -8,7 +8,7 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Self
@@ -25,6 +25,7 @@ from shardline.wire.tokens import job_token
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
+from shardline.worker.patterns import Patterns
 from shardline.worker.pinned import Pinned
 from shardline.worker.sideline import Sideline
 from shardline.worker.staging import Copy, Stager
@@ -75,6 +76,7 @@ class Checkpointer:
     overwrite: lets a job that has not restored begin again under a name that has checkpoints.
     keep_last: how many checkpoints remain after each commit of this launch.
     keep_every: steps that are multiples of it remain too, until an operator releases them.
+    may_differ: glob patterns for the tensors of which one rank's copy will do. Other copies that differ fail the save.
     stall_limit: a local copy that takes longer is given up, and the save has failed.
     save_deadline: a save that is not complete by then is aborted.
     timeout: bounds joining, and a restore that makes no progress.
@@ -93,6 +95,7 @@ class Checkpointer:
         overwrite: bool = False,
         keep_last: int = 3,
         keep_every: int | None = None,
+        may_differ: Iterable[str] = (),
         stall_limit: float = 30,
         save_deadline: float = 600,
         timeout: float = 600,
@@ -113,10 +116,11 @@ class Checkpointer:
         member.overwrite, member.follows = bool(overwrite), _follows
         if keep_every is not None:
             member.keep_every = _integer("keep_every", keep_every, range(1, _INT64.stop))
+        patterns = Patterns("may_differ", may_differ)
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._sideline = Sideline()
-        self._stager = Stager(self.rank, self.world_size, self._sideline)
+        self._stager = Stager(self.rank, self.world_size, self._sideline, patterns)
         self._copying: _Copying | None = None
         self._is_closed = False
         self._pid = os.getpid()
@@ -160,7 +164,7 @@ class Checkpointer:
                 if earlier and earlier.has_returned:  # the state may be changed only when that one's copy is over
                     save._copy_is_over = earlier.save._copy_is_over
                 return save
-            self._sideline.run(partial(self._stage, copying, self._stager.plan(state)))
+            self._sideline.run(partial(self._stage, copying, self._stager.plan(state, save.step)))
             if not overlap:
                 save._copy_is_over.wait()
             copying.has_returned = True

@@ -2,7 +2,8 @@
 
 import math
 import mmap
-from collections.abc import Callable
+from collections.abc import Callable, Container
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -12,8 +13,9 @@ from shardline.format.tables import pack_layout
 from shardline.format.values import pack_value
 from shardline.limits import MIB
 from shardline.memory import available_bytes
-from shardline.native.copy import Copies, sampled_positions
-from shardline.plan.boxes import PER_RANK, c_strides, dot
+from shardline.native.copy import HASH_GATHERED_SAMPLE, HASH_SAMPLE, HASH_WHOLE, Copies, sampled_positions
+from shardline.plan.boxes import PER_RANK, Ints, c_strides, dot
+from shardline.plan.fingerprints import hashed_by_worker
 from shardline.plan.layout import Layout, arena_offsets, owned_parts, sizes_of
 from shardline.wire.local import Arena
 from shardline.worker.foreign import DeviceArray, Transfer
@@ -33,6 +35,9 @@ class Copy(NamedTuple):
     layout: bytes
     parts: Copies
     whole_boxes: Copies
+    hash_modes: Ints
+    step: int
+    """Chooses the samples, so that all ranks take the same items, and the next save takes others."""
     from_devices: Callable[[float], bool]
     arrays: list[Array | DeviceArray]
     """Kept alive, since the copies know only their addresses."""
@@ -40,32 +45,40 @@ class Copy(NamedTuple):
     """Raises InvalidInputError, with the array's name, if the program has changed one since the copy was planned."""
 
     def make(self, deadline: float) -> bytes | None:
-        """Return samples of the whole boxes, or None if the copy was not done by the deadline."""
+        """Return the fingerprints of the boxes, or None if the copy was not done by the deadline."""
         self.arena.begin_overwriting()
         is_done = self.from_devices(deadline) and self.parts.run(deadline)
-        if is_done and self.require_unchanged:
+        found = self.whole_boxes.fingerprints(self.hash_modes, self.step, deadline) if is_done else None
+        if found is None:
+            return None
+        if self.require_unchanged:
             self.require_unchanged()
-        return self.whole_boxes.sample().tobytes() if is_done else None
+        return found.tobytes()
 
 
 class _Recipe:
     """What to copy where. Working it out costs more than small copies do, so it is kept while the boxes are."""
 
-    def __init__(self, boxes: list[Box], rank: int) -> None:
+    def __init__(self, boxes: list[Box], rank: int, may_differ: Container[str]) -> None:
         self.boxes = boxes
         layout, self.rows = layout_of(boxes, rank)
+        is_named = np.array([tensor.name in may_differ for tensor in layout.tensors], np.int64)
+        layout = replace(layout, boxes=replace(layout.boxes, may_differ=is_named[layout.boxes.tensor]))
         self.packed_layout = pack_layout(layout)
         self.held, self.owned = layout.boxes, owned_parts(layout)
         sizes = sizes_of(self.owned)
         self.offsets, self.size = arena_offsets(sizes)
         self.is_owned = sizes > 0
+        self.hash_modes = hashed_by_worker(self.held)
 
-    def plan(self, arrays: list[Array | DeviceArray], arena: Arena) -> Copy:
+    def plan(self, arrays: list[Array | DeviceArray], arena: Arena, step: int) -> Copy:
         held, owned, arrays = self.held, self.owned, [arrays[row] for row in self.rows]
         mine, extents, transfers = self.is_owned.copy(), held.hi - held.lo, list[Transfer]()
+        modes = self.hash_modes.copy()
         for row, array in enumerate(arrays):
             if isinstance(array, DeviceArray):
-                arrays[row] = stand_in = self._fetch(row, array, arena, transfers)
+                stand_in, modes[row] = self._fetch(row, array, arena, step, transfers)
+                arrays[row] = stand_in
                 mine[row], extents[row] = False, (*stand_in.shape, *[1] * (held.dimensions - stand_in.ndim))
         pointers, strides = locate(arrays, held.dimensions)
         counts = owned.hi - owned.lo
@@ -74,26 +87,33 @@ class _Recipe:
         parts = Copies.of(*(column[mine] for column in columns))
         whole = Copies.of(pointers, pointers, held.itemsize, extents, strides, strides)
         from_devices = transfers[0].array.plan_reads(transfers) if transfers else lambda _: True
-        return Copy(arena, self.packed_layout, parts, whole, from_devices, arrays)
+        return Copy(arena, self.packed_layout, parts, whole, modes, step, from_devices, arrays)
 
-    def _fetch(self, row: int, array: DeviceArray, arena: Arena, transfers: list[Transfer]) -> Array:
-        """Add what must come from a device. Return an array on the host that will have the same sample."""
+    def _fetch(
+        self, row: int, array: DeviceArray, arena: Arena, step: int, transfers: list[Transfer]
+    ) -> tuple[Array, int]:
+        """Add what must come from a device. Return an array on the host to hash in its place, and the mode."""
         first, stop = ((edge[row] - self.held.lo[row]).tolist() for edge in (self.owned.lo, self.owned.hi))
         part = tuple(map(slice, first, stop))[: len(array.shape)]
         shape = tuple(each.stop - each.start for each in part)
+        mode, host = int(self.hash_modes[row]), np.empty(array.itemsize, np.uint8)
         if self.is_owned[row]:
             host = np.ndarray((*shape, array.itemsize), np.uint8, arena.view, int(self.offsets[row]))
             transfers.append(Transfer(array, part, host))
-        if not self.is_owned[row] or shape != array.shape:
-            positions = sampled_positions(math.prod(array.shape))
-            index = np.unravel_index(positions, array.shape) if array.shape else ()
-            host = np.empty((len(positions), array.itemsize) if index else array.itemsize, np.uint8)
-            transfers.append(Transfer(array, index, host))
-        return host.view(f"V{array.itemsize}")[..., 0]
+        is_staged_whole = self.is_owned[row] and shape == array.shape
+        if mode & HASH_WHOLE and not is_staged_whole:
+            host = np.empty((*array.shape, array.itemsize), np.uint8)
+            transfers.append(Transfer(array, (), host))
+        elif mode & HASH_SAMPLE and not is_staged_whole:
+            positions = sampled_positions(math.prod(array.shape), array.itemsize, step)
+            mode, host = HASH_GATHERED_SAMPLE, np.empty((len(positions), array.itemsize), np.uint8)
+            transfers.append(Transfer(array, np.unravel_index(positions, array.shape), host))
+        return host.view(f"V{array.itemsize}")[..., 0], mode
 
 
 class Stager:
-    def __init__(self, rank: int, world_size: int, sideline: Sideline) -> None:
+    def __init__(self, rank: int, world_size: int, sideline: Sideline, may_differ: Container[str] = ()) -> None:
+        self._may_differ = may_differ
         self._rank = rank
         self._world_size = world_size
         self._recipe: _Recipe | None = None
@@ -111,10 +131,10 @@ class Stager:
         self._sideline.finish()
         self._is_touching = False
 
-    def plan(self, state: State) -> Copy:
+    def plan(self, state: State, step: int) -> Copy:
         flat, recipe, arena = self._get_ready(state)
         self._touched_bytes = arena.capacity
-        copy = recipe.plan(flat.arrays, arena)
+        copy = recipe.plan(flat.arrays, arena, step)
         return copy._replace(require_unchanged=state.require_unchanged) if isinstance(state, WatchedState) else copy
 
     def release(self) -> None:
@@ -123,7 +143,7 @@ class Stager:
     def _get_ready(self, state: State) -> tuple[Flat, _Recipe, Arena]:
         flat = self._flatten(state)
         if self._recipe is None or self._recipe.boxes != flat.boxes:
-            self._recipe = _Recipe(flat.boxes, self._rank)
+            self._recipe = _Recipe(flat.boxes, self._rank, self._may_differ)
         return flat, self._recipe, self._arena_of(self._recipe.size)
 
     def _arena_of(self, size: int) -> Arena:

@@ -174,8 +174,8 @@ def layout_of(boxes: Sequence[Box], rank: int) -> tuple[Layout, list[int]]:
     dimensions = max([1, *(len(tensor.shape) for tensor in tensors.values())])
     lo = padded([box.offset for box in held], dimensions, 0)
     hi = lo + padded([box.shape for box in held], dimensions, 1)
-    columns = [(numbers[box.name], box.itemsize, rank, box.replica, box.replicas) for box in held]
-    tensor_column, *others = np.array(columns, np.int64).reshape(-1, 5).T
+    columns = [(numbers[box.name], box.itemsize, rank, box.replica, box.replicas, 0) for box in held]
+    tensor_column, *others = np.array(columns, np.int64).reshape(-1, 6).T
     return Layout([tensors[name] for name in numbers], Holdings(tensor_column, lo, hi, *others)), rows
 
 
