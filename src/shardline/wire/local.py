@@ -78,6 +78,11 @@ class Arena(SharedMemory):
     def generation(self) -> int:
         return int(_GENERATION.unpack_from(self.view, self.capacity)[0])
 
+    def free_pages(self) -> None:
+        """Give the memory back to the host, whoever still has the arena open. It then holds zeros."""
+        os.ftruncate(self.fd, 0)
+        os.ftruncate(self.fd, len(self.view))
+
     def begin_overwriting(self) -> None:
         _GENERATION.pack_into(self.view, self.capacity, self.generation + 1)
 

@@ -164,7 +164,8 @@ class Checkpointer:
                 if earlier and earlier.has_returned:  # the state may be changed only when that one's copy is over
                     save._copy_is_over = earlier.save._copy_is_over
                 return save
-            self._sideline.run(partial(self._stage, copying, self._stager.plan(state, save.step)))
+            copy = self._stager.plan(state, save.step, started + self._stall_limit)
+            self._sideline.run(partial(self._stage, copying, copy))
             if not overlap:
                 save._copy_is_over.wait()
             copying.has_returned = True

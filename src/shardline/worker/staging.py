@@ -2,6 +2,7 @@
 
 import math
 import mmap
+import time
 from collections.abc import Callable, Container
 from dataclasses import replace
 from typing import NamedTuple
@@ -24,7 +25,11 @@ from shardline.worker.state import Array, Box, Flat, State, WatchedState, layout
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
 """Lets plain values grow."""
-_TOUCHED_AT_ONCE = 16 * MIB
+_TOUCHED_AT_ONCE = 8 * MIB
+_RESERVE_BYTES = 64 * MIB
+"""Staging leaves this much of the host's memory free. It covers eight ranks that have looked and not yet touched."""
+_SHARES = 128
+"""After one look at the host's memory a rank takes at most one of this many shares, since others have looked too."""
 _CONVERT = "Convert it to a built-in type, such as a tuple or an int, and back after the restore."
 
 
@@ -47,7 +52,7 @@ class Copy(NamedTuple):
     def make(self, deadline: float) -> bytes | None:
         """Return the fingerprints of the boxes, or None if the copy was not done by the deadline."""
         self.arena.begin_overwriting()
-        is_done = self.from_devices(deadline) and self.parts.run(deadline)
+        is_done = time.monotonic() <= deadline and self.from_devices(deadline) and self.parts.run(deadline)
         found = self.whole_boxes.fingerprints(self.hash_modes, self.step, deadline) if is_done else None
         if found is None:
             return None
@@ -127,13 +132,15 @@ class Stager:
         self._begin_touching(self._arena_of(arena_offsets(sizes_of(owned_parts(layout)))[1]))
 
     def prepare(self, state: State) -> None:
-        self._begin_touching(self._get_ready(state)[2])
-        self._sideline.finish()
-        self._is_touching = False
+        self._touch(self._get_ready(state)[2], math.inf)
 
-    def plan(self, state: State, step: int) -> Copy:
+    def plan(self, state: State, step: int, deadline: float = math.inf) -> Copy:
+        """If the memory is not ready by the deadline, the copy will give up before it writes anything."""
         flat, recipe, arena = self._get_ready(state)
-        self._touched_bytes = arena.capacity
+        if (untouched := arena.capacity - self._touched_bytes) and untouched > available_bytes() / _SHARES:
+            self._touch(arena, deadline)
+        else:  # with so much to spare, the copy may touch the pages as it goes
+            self._touched_bytes = arena.capacity
         copy = recipe.plan(flat.arrays, arena, step)
         return copy._replace(require_unchanged=state.require_unchanged) if isinstance(state, WatchedState) else copy
 
@@ -153,17 +160,39 @@ class Stager:
             self._arena, self._touched_bytes = _allocate(size + _SPARE_BYTES, self._rank), 0
         return self._arena
 
-    def _begin_touching(self, arena: Arena) -> None:
-        """The first write to a page costs many times the copy."""
+    def _touch(self, arena: Arena, deadline: float) -> None:
+        shortage = self._begin_touching(arena, deadline)
+        self._sideline.finish()
+        self._is_touching = False
+        if shortage:
+            raise StagingError(shortage[0])
+
+    def _begin_touching(self, arena: Arena, deadline: float = math.inf) -> list[str]:
+        """Take the arena's pages, since the first write to one costs many times the copy.
+
+        The host's other ranks are taking theirs too, so look again before each step. No rank waits for another, and
+        one that has died leaves nothing to clear away. If memory runs short, the returned list gets the reason.
+        """
+        shortage: list[str] = []
+
+        def is_wanted() -> bool:
+            return self._is_touching and arena is self._arena and time.monotonic() <= deadline
 
         def touch() -> None:
-            while self._is_touching and arena is self._arena and (start := self._touched_bytes) < arena.capacity:
-                stop = min(start + _TOUCHED_AT_ONCE, arena.capacity)
-                np.asarray(arena.view)[start : stop : mmap.PAGESIZE] = 0
-                self._touched_bytes = stop
+            try:
+                while is_wanted() and (start := self._touched_bytes) < arena.capacity:
+                    share = min(_require_room(arena.capacity, start, self._rank) / _SHARES, _TOUCHED_AT_ONCE)
+                    stop = min(start + int(share) // mmap.PAGESIZE * mmap.PAGESIZE, arena.capacity)
+                    np.asarray(arena.view)[start : stop : mmap.PAGESIZE] = 0
+                    self._touched_bytes = stop
+            except (StagingError, OSError) as error:
+                self._arena = None
+                arena.free_pages()  # now, since a traceback can keep the arena alive
+                shortage.append(str(error))
 
         self._is_touching = True
         self._sideline.run(touch)
+        return shortage
 
     def _stop_touching(self) -> None:
         if self._is_touching:
@@ -189,11 +218,23 @@ def pack_plain(name: str, value: object) -> bytes:
 
 
 def _allocate(size: int, rank: int) -> Arena:
-    """The kernel would grant any size, and kill a process once the pages were touched. So look first."""
-    needs = f"Rank {rank} needs {size / MIB:,.0f} MiB of shared memory for staging"
-    if size > (available := available_bytes()):
-        raise StagingError(f"{needs}, and only {available / MIB:,.0f} MiB of memory are available.")
+    _require_room(size, 0, rank)
     try:
         return Arena.create("arena", size)
     except OSError as error:
-        raise StagingError(f"{needs}, and cannot get that memory: {error.strerror}.") from error
+        raise StagingError(f"{_describe_need(size, rank)}, and cannot get that memory: {error.strerror}.") from error
+
+
+def _require_room(size: int, touched: int, rank: int) -> float:
+    """Return the available bytes. The kernel would grant any size, and kill a process once the pages were touched."""
+    available = available_bytes()
+    if size > (room := touched + available - _RESERVE_BYTES):
+        raise StagingError(
+            f"{_describe_need(size, rank)}, and only {max(room, 0) / MIB:,.0f} MiB of memory are available to it. "
+            "Each rank of the host needs its own. Give the job more memory, or declare its replicas."
+        )
+    return available
+
+
+def _describe_need(size: int, rank: int) -> str:
+    return f"Rank {rank} needs {size / MIB:,.0f} MiB of shared memory for staging"
