@@ -17,7 +17,7 @@ from torch.distributed.checkpoint.state_dict import get_model_state_dict, get_st
 from torch.distributed.fsdp import fully_shard
 from torch_ranks import Remote, mesh_of, on_ranks
 
-from shardline import Outcome
+from shardline import Outcome, Shard
 from shardline.torch import Checkpointer, overlap
 
 ITEMS = 1000
@@ -126,6 +126,25 @@ def test_an_inference_tensor_is_taken_at_once(ckpt: Checkpointer) -> None:
         assert save_around(ckpt, {"cache": cache}, lambda: cache[1].zero_()) == Outcome("committed")
     ckpt.restore({"cache": (restored := torch.zeros(ITEMS))})
     assert restored.sum() == ITEMS
+
+
+@pytest.mark.usefixtures("nothing_is_small")
+def test_a_large_numpy_array_is_taken_at_once(ckpt: Checkpointer) -> None:
+    counts = np.ones(ITEMS)
+    assert save_around(ckpt, {"counts": counts}, lambda: counts.put(1, 0)) == Outcome("committed")
+    ckpt.restore({"counts": (restored := np.zeros(ITEMS))})
+    assert restored.sum() == ITEMS
+
+
+@pytest.mark.parametrize("wrap", [lambda shard: shard, lambda shard: [shard]], ids=["one", "list"])
+def test_a_shard_is_taken_at_once_or_watched(ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch, wrap: Any) -> None:
+    counts = np.ones(ITEMS)
+    state = {"counts": wrap(Shard(counts, (ITEMS,), (0,)))}
+    assert save_around(ckpt, state, lambda: counts.fill(2)) == Outcome("committed")
+    ckpt.restore(state)
+    assert counts.sum() == ITEMS
+    monkeypatch.setattr(overlap, "UNKNOWN_BYTES_MAX", 0)
+    assert_failed_for(save_around(ckpt, state, lambda: counts.fill(3), 2), "'counts'")
 
 
 CHANGES: dict[str, tuple[Callable[[Any], Any], Callable[[Any], Any]]] = {

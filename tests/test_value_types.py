@@ -32,10 +32,12 @@ REFUSED = [
     type("Mine", (np.float32,), {})(1),
 ]
 KEPT = [Counter("aab"), OrderedDict(b=1, a=2), defaultdict(list, a=[1]), defaultdict(None), deque([1, (2,)], 5)]
+KEPT += [np.str_(""), np.bytes_(b"")]
 KEPT_OF_TORCH = [
     {(torch.bfloat16, torch.float32): [1], torch.device("cpu"): {torch.int8}},
     deque([torch.ones(2), Counter([torch.Size([1])])]),
     torch.nn.Parameter(torch.ones(2)),
+    torch.ones(2, requires_grad=True),
     torch.nn.BatchNorm1d(1).state_dict(),
 ]
 
@@ -99,6 +101,13 @@ def test_a_counter_does_not_come_back_with_fewer_keys(way: Way, kind: Any) -> No
     for keys in ({}, {3: 0}):
         with refused(r"no place for 'seen\."):
             way.restore({"seen": kind(keys)})
+
+
+@pytest.mark.parametrize("way", ["torch"], indirect=True)
+def test_a_tuple_that_could_not_be_restored_is_not_saved(way: Way) -> None:
+    for value in (PerRank(1), shardline.Shard(np.ones(2), (2,), (0,))):
+        with refused(f"'x' holds a {type(value).__name__} in a tuple"):
+            way.save({"x": (value, 1)})
 
 
 def test_a_default_factory_is_never_looked_up_outside_the_table() -> None:

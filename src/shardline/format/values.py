@@ -71,7 +71,8 @@ def _to_tree(value: Any) -> object:
     if is_numpy and not value.dtype.hasobject:
         is_extension = value.dtype.isbuiltin == 2  # such as bfloat16, which goes by name
         dtype = value.dtype.name if is_extension else dtype_to_descr(value.dtype)
-        return ["array" if kind is np.ndarray else "scalar", _to_tree(dtype), value.shape, value.tobytes()]
+        data = value.tobytes()[: value.nbytes]  # An empty string has no bytes, but `tobytes` gives it one character.
+        return ["array" if kind is np.ndarray else "scalar", _to_tree(dtype), value.shape, data]
     raise TypeError(f"{kind.__qualname__} is not a plain value")
 
 

@@ -20,15 +20,15 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from shardline.errors import InvalidInputError
 from shardline.limits import MIB
 from shardline.torch.optimizers import parameters_of
-from shardline.torch.tensors import parts_of, storage_id
+from shardline.torch.tensors import OnDevice, parts_of, storage_id
 from shardline.torch.tree import Tree
 from shardline.worker import Shard
 from shardline.worker.foreign import Typed
 from shardline.worker.state import WatchedState
 
 UNKNOWN_BYTES_MAX = 16 * MIB
-"""How much is cloned of tensors that no known module or optimizer has, smallest first. The rest are watched.
-Some trainers hold all their weights as bare tensors, and cloning those would need the model's memory twice."""
+"""How much is cloned of Shards, and of tensors that no known module or optimizer has, smallest first. The rest are
+watched. Some trainers hold all their weights that way, and cloning those would need the model's memory twice."""
 _SAMPLED_ITEMS = 16
 _OWNERS = torch.nn.Module, torch.optim.Optimizer
 
@@ -57,6 +57,8 @@ class OverlapGuard:
                 owner = owners.get(name, tensor)
                 parts = parts_of(tensor) if owner is tensor else parts_of(owner) + parts_of(tensor)
                 watch.add(name, parts, tree.flat[name])
+        for name in sorted(tree.shards.keys() - to_clone):
+            watch.add(name, [], tree.flat[name])
         return WatchedState(tree.flat | {name: _clone(tree.flat[name]) for name in to_clone}, watch.require_unchanged)
 
     def _classify(self, tree: Tree) -> tuple[set[str], dict[str, torch.Tensor], set[str]]:
@@ -64,8 +66,8 @@ class OverlapGuard:
         given = [each for each in tree.objects.values() if isinstance(each, _OWNERS)]
         inner = [module for each in given if isinstance(each, torch.nn.Module) for module in each.modules()]
         stepped, buffers = _tensors_of({id(each): each for each in (*given, *inner, *self._found.values())}.values())
-        to_clone, owners = set(), {}
-        sizes = [(leaf.nbytes, name) for name, leaf in tree.flat.items() if isinstance(leaf, np.ndarray)]
+        to_clone = {name for name, leaf in tree.flat.items() if isinstance(leaf, np.ndarray)}  # It has no version.
+        sizes, owners = [(sum(map(_size_of, shards)), name) for name, shards in tree.shards.items()], {}
         for name, tensor in tree.tensors.items():
             if isinstance(tensor, torch.nn.Parameter):
                 continue
@@ -74,7 +76,7 @@ class OverlapGuard:
                 to_clone.add(name)
             elif storage in stepped:
                 owners[name] = stepped[storage]
-            elif tensor.is_inference():  # It has no version to watch.
+            elif tensor.is_inference():  # Nor has this.
                 to_clone.add(name)
             else:
                 sizes.append((sum(map(_size_of, tree.flat[name])), name))
@@ -108,7 +110,7 @@ class _Watch:
         _watches[id(self)] = self
 
     def add(self, name: str, parts: list[torch.Tensor], shards: list[Shard]) -> None:
-        arrays = [shard.data.array for shard in shards if isinstance(shard.data, Typed)]
+        arrays = [array for array in map(_data_of, shards) if isinstance(array, np.ndarray)]
         self._watched.append(_Watched(name, parts, arrays, _versions_of(parts), _samples_of(arrays)))
 
     def note_step(self, optimizer: torch.optim.Optimizer) -> None:
@@ -117,7 +119,7 @@ class _Watch:
     def require_unchanged(self) -> None:
         _watches.pop(id(self), None)
         for name, parts, arrays, versions, samples in self._watched:
-            is_stepped = bool(self._stepped) and storage_id(parts[-1]) in self._stepped
+            is_stepped = bool(self._stepped and parts) and storage_id(parts[-1]) in self._stepped
             if is_stepped or _versions_of(parts) != versions or _samples_of(arrays) != samples:
                 raise InvalidInputError(
                     f"{name!r} was changed while an overlapped save was copying it. Call `wait_before_step(optimizer)` "
@@ -174,16 +176,21 @@ def _by_storage(values: list[Any]) -> dict[int, torch.Tensor]:
 
 def _versions_of(parts: list[torch.Tensor]) -> list[int]:
     """With the storage's size, which shows that its memory was freed and must not be sampled."""
-    return [parts[-1].untyped_storage().nbytes(), *(part._version for part in parts if not part.is_inference())]
+    sizes = [part.untyped_storage().nbytes() for part in parts[-1:]]
+    return sizes + [part._version for part in parts if not part.is_inference()]
 
 
 def _samples_of(arrays: list[NDArray[Any]]) -> list[bytes]:
     return [array.flat[:: array.size // _SAMPLED_ITEMS + 1].tobytes() for array in arrays]
 
 
+def _data_of(shard: Shard) -> Any:
+    return shard.data.array if isinstance(shard.data, Typed) else shard.data
+
+
 def _size_of(shard: Shard) -> int:
-    data = shard.data.array if isinstance(shard.data, Typed) else shard.data
-    return int(math.prod(data.shape) * data.itemsize)
+    data = _data_of(shard)
+    return int(math.prod(data.shape) * data.itemsize) if isinstance(data, np.ndarray | OnDevice) else 0
 
 
 def _clone(leaf: NDArray[Any] | list[Shard]) -> Any:
@@ -193,4 +200,6 @@ def _clone(leaf: NDArray[Any] | list[Shard]) -> Any:
 
 
 def _clone_data(data: Any) -> Any:
-    return Typed(data.array.copy(), data.dtype) if isinstance(data, Typed) else data.clone()
+    if isinstance(data, Typed):
+        return Typed(data.array.copy(), data.dtype)
+    return data.clone() if isinstance(data, OnDevice) else data.copy() if isinstance(data, np.ndarray) else data

@@ -40,6 +40,8 @@ class Tree:
         self.flat: dict[str, Any] = {}
         self.dtensors: dict[str, DTensor] = {}
         self.tensors: dict[str, torch.Tensor] = {}
+        self.shards: dict[str, list[Shard]] = {}
+        """The entries that the program gave as Shards."""
         self.objects: dict[str, Any] = {}
         """Those whose `state_dict()` was taken."""
         self._numbered: dict[str, torch.optim.Optimizer] = {}
@@ -55,8 +57,11 @@ class Tree:
             if isinstance(value, DTensor):
                 self.dtensors[name] = value
             self._add(name, self._sharder.shards(name, value))
-        elif _is_array(value):
+        elif isinstance(value, np.ndarray):
             self._add(name, value)
+        elif _is_array(value):
+            self.shards[name] = [value] if isinstance(value, Shard) else list(value)
+            self._add(name, self.shards[name])
         elif isinstance(value, PerRank):
             self._add(name, self._per_rank(name, value))
         elif is_stateful(value):

@@ -12,6 +12,7 @@ from torch.distributed.tensor import DTensor
 
 from shardline.errors import InvalidInputError
 from shardline.torch.tensors import bytes_of, dtype_named, name_of, require_dense
+from shardline.worker import PerRank, Shard
 
 _TAG = "\0shardline.torch"
 """Begins each tuple that stands for something else."""
@@ -23,8 +24,13 @@ def to_plain(name: str, value: Any) -> Any:
     match value:
         case DTensor() | ShardedTensor():
             raise InvalidInputError(f"{name!r} holds a sharded tensor in a tuple or a PerRank. Use a list or a dict.")
+        case Shard() | PerRank():
+            kind = type(value).__name__
+            raise InvalidInputError(f"{name!r} holds a {kind} in a tuple or a PerRank. Use a list or a dict.")
         case torch.nn.Parameter() if type(value) is torch.nn.Parameter:
             return _TAG, "parameter", to_plain(name, value.data), value.requires_grad
+        case torch.Tensor() if type(value) is torch.Tensor and value.requires_grad:
+            return _TAG, "requires_grad", to_plain(name, value.detach())
         case torch.Tensor() if type(value) is torch.Tensor:
             require_dense(name, value)
             return _TAG, "tensor", name_of(value.dtype), tuple(value.shape), bytes_of(value).cpu().numpy().tobytes()
@@ -48,6 +54,9 @@ def from_plain(name: str, value: Any, old: Any = None) -> Any:
             case "parameter", data, requires_grad:
                 tensor = from_plain(name, data, old)
                 return tensor if tensor is old else torch.nn.Parameter(tensor, requires_grad)
+            case "requires_grad", data:
+                tensor = from_plain(name, data, old)
+                return tensor if tensor is old else tensor.requires_grad_()
             case "size", *lengths:
                 return torch.Size(lengths)
             case "dtype", dtype:
