@@ -6,7 +6,10 @@ SOURCES := pyproject.toml $(wildcard src/shardline/native/*.[ch])
 # Most tests run a store of a dozen processes, so each gets about three cores.
 JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
 
-.PHONY: demo test wheel
+# The simulator makes about 60 faults a seed.
+SEEDS ?= 10000
+
+.PHONY: demo test simulate wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -19,6 +22,9 @@ test: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 	$(BIN)/pytest --numprocesses $(JOBS)
+
+simulate: .venv/installed
+	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS)
 
 # The wheel is built from the sdist, and tried where the checkout cannot make up for a file that either lacks.
 wheel: | $(BIN)/pip

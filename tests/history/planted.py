@@ -72,9 +72,9 @@ BUGS = {
 }
 
 
-def plant(name: str, folder: Path) -> None:
+def plant(name: str, folder: Path, bugs: dict[str, Bug] = BUGS) -> None:
     """Make `folder` an entry for PYTHONPATH that has the bug."""
-    bug = BUGS[name]
+    bug = bugs[name]
     path = shutil.copytree(Path(shardline.__file__).parent, folder / "shardline", dirs_exist_ok=True) / bug.file
     source = path.read_text()
     for old, new in bug.edits.items():

@@ -1,0 +1,74 @@
+"""The simulator's command line."""
+
+import os
+import re
+from typing import Annotated
+
+import typer
+
+from simulation.planted import BUGS, hunt
+from simulation.progress import AFTERMATHS
+from simulation.report import Totals, describe, run_seeds, violations_of
+from simulation.scenario import simulate
+
+app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_is_help=True)
+
+_CORES = len(os.sched_getaffinity(0))
+_TRACE_LINES = 60
+
+Jobs = Annotated[int, typer.Option(help="How many processes to use.")]
+Aftermath = Annotated[str, typer.Option(help=f"In place of each seed's own. One of: {', '.join(AFTERMATHS)}.")]
+
+
+@app.command()
+def run(seeds: int, first: int = 0, jobs: Jobs = _CORES, aftermath: Aftermath = "") -> None:
+    """Run that many seeds, and end with the line `F faults, C commits, V violations`."""
+    totals = Totals()
+    for result in run_seeds(range(first, first + seeds), jobs, aftermath):
+        if result.violations and not totals.violations:
+            print(describe(simulate(result.seed, aftermath), _TRACE_LINES))
+            option = f" --aftermath '{aftermath}'" * bool(aftermath)
+            print(
+                f"For the whole trace: PYTHONPATH=tests python -m simulation replay {result.seed}{option}", flush=True
+            )
+        elif result.violations:
+            print(*violations_of(result), sep="\n", flush=True)
+        totals.add(result)
+    print(totals.summary())
+    raise typer.Exit(bool(totals.violations))
+
+
+@app.command()
+def find(pattern: str, seeds: int = 2000, jobs: Jobs = _CORES) -> None:
+    """Run seeds until the name of a violation matches the pattern, and say how many that took."""
+    for result in run_seeds(range(seeds), jobs):
+        if found := [each for each in result.violations if re.search(pattern, each.name)]:
+            return print(f"{result.seed + 1} seeds ({found[0].name}: {found[0].detail})")
+    print(f"not found in {seeds} seeds")
+    raise typer.Exit(1)
+
+
+@app.command()
+def planted(seeds: int = 2000, jobs: Jobs = _CORES) -> None:
+    """Plant each known bug in a copy of the source, and say how many seeds it takes to find it."""
+    searches = []
+    for name in BUGS:
+        searches.append(search := hunt(name, seeds, jobs))
+        print(f"{name}: {search.stdout.strip()}{search.stderr * bool(search.returncode)}", flush=True)
+    raise typer.Exit(any(search.returncode for search in searches))
+
+
+@app.command()
+def replay(
+    seed: int,
+    aftermath: Aftermath = "",
+    messages: Annotated[bool, typer.Option(help="Show every message between machines too.")] = False,
+) -> None:
+    """Run one seed, and print all that happens."""
+    print(describe(result := simulate(seed, aftermath, messages)))
+    print(f"seed {seed} has digest {result.digest}")
+    raise typer.Exit(bool(result.violations))
+
+
+if __name__ == "__main__":
+    app()

@@ -1,0 +1,40 @@
+"""Bugs that the simulator must find. Each is planted in a copy of the source, and `breaks` matches its violations."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from history import planted
+from history.planted import Bug
+
+BUGS = {
+    "no-fencing": planted.BUGS["no-fencing"]._replace(breaks="^fence"),
+    "no-pin": planted.BUGS["no-pin"]._replace(breaks="^pin"),
+    "no-fsync": planted.BUGS["no-fsync"]._replace(breaks="unsafe commit|survives"),
+    "no-redundancy-check": Bug(
+        "unsafe commit", "coordinator/saves.py", {"await self._confirm(save, [*segments, *manifest])": "pass"}
+    ),
+    "nodes-told-first": Bug(
+        "wrong deletion|false catalog loss",
+        "coordinator/ledger.py",
+        {
+            "await self._write(note)\n        self._fleet.publish(note)": (
+                "self._fleet.publish(note)\n        await self._write(note)"
+            )
+        },
+    ),
+    "blend-after-rollback": Bug(
+        "one step|final outcome", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
+    ),
+}
+
+
+def hunt(name: str, seeds: int, jobs: int) -> subprocess.CompletedProcess[str]:
+    """Run `python -m simulation find` on source that has the bug."""
+    with tempfile.TemporaryDirectory() as folder:
+        planted.plant(name, Path(folder), BUGS)
+        command = [sys.executable, "-m", "simulation", "find", BUGS[name].breaks, f"--seeds={seeds}", f"--jobs={jobs}"]
+        path = os.pathsep.join([folder, str(Path(__file__).parents[1])])
+        return subprocess.run(command, env=os.environ | {"PYTHONPATH": path}, capture_output=True, text=True)

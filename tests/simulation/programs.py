@@ -1,0 +1,272 @@
+"""Training programs, the careful and the careless, and the scheduler that starts and kills them."""
+
+import asyncio
+import math
+from dataclasses import dataclass, field
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+
+from shardline import errors, runtime
+from shardline.wire.coordinator_api import LaunchId, Member
+from shardline.wire.tasks import Pulse
+from shardline.worker.outcome import Save
+from simulation.cluster import Cluster
+from simulation.history import History, Launch, Restore, Rewind, SaveCall, box_of
+from simulation.loop import Process
+from simulation.worker import Worker
+
+_BROKEN_PROMISES = {errors.DataLossError: "survives", errors.PinExpiredError: "pin"}
+
+
+class Model(NamedTuple):
+    run: str
+    shape: tuple[int, int] = 12, 16
+    has_replicas: bool = False
+    """Without any, the store has no second way to notice that ranks have saved different states."""
+
+
+@dataclass
+class Action:
+    verb: Literal["save", "save again", "restore", "restore older", "rewind"]
+    after_seconds: float = 0
+    waits: bool = True
+    left_out_by: int | None = None
+    overrun_by: int | None = None
+    """The rank whose local copy takes too long."""
+    step: int | None = None
+    """For a restore by name. The first rank to get there chooses it for all."""
+
+
+@dataclass
+class Program:
+    actions: list[Action]
+    world_size: int
+    read_only: bool = False
+    overwrite: bool = False
+    keep_last: int = 2
+    first_step: int = 0
+    save_deadline: float = 600
+    timeout: float = 600
+    is_in_lockstep: bool = True
+    ignores_errors: bool = False
+    reuses: str = ""
+    """The name of an earlier launch, which this one takes again by mistake."""
+
+
+@dataclass
+class _Rank:
+    number: int
+    process: Process
+    step: int
+    action: int = -1
+    is_done: bool = False
+    unheard: list[tuple[Save, SaveCall]] = field(default_factory=list)
+
+
+class Job:
+    def __init__(self, cluster: Cluster, history: History, model: Model, program: Program) -> None:
+        self.changed = Pulse()
+        self.errors: list[str] = []
+        self.outcomes: list[str] = []
+        self.is_stopping = False
+        self._cluster, self._history, self._model, self._program = cluster, history, model, program
+        name, size, random = f"launch{len(history.launches)}", program.world_size, cluster.random
+        self.launch = Launch(model.run, name, size, program.overwrite, program.keep_last, cluster.loop.now)
+        self._axes = random.randrange(2), random.randrange(2)
+        history.launches.append(self.launch)
+        powered = [host for host in cluster.hosts if host not in cluster.network.dark]
+        hosts = random.sample(powered, random.randint(1, len(powered))) if powered else []
+        self._ranks = [
+            _Rank(rank, cluster.new_process(f"{name}/{rank}", hosts[rank * len(hosts) // size]), program.first_step)
+            for rank in range(size if hosts else 0)
+        ]
+        options = {key: value for key, value in vars(program).items() if key != "actions"}
+        cluster.note(f"starts on {model.run} with {options}", name)
+        for rank in self._ranks:
+            rank.process.on_death.append(self.changed.fire)
+            rank.process.spawn(self._run(rank)).add_done_callback(lambda task: task.result())
+
+    @property
+    def is_over(self) -> bool:
+        return not any(rank.process.is_alive for rank in self._ranks)
+
+    @property
+    def is_broken(self) -> bool:
+        return any(not rank.process.is_alive and not rank.is_done for rank in self._ranks)
+
+    @property
+    def action(self) -> int:
+        """The one that the slowest rank is at, or -1 while it is joining."""
+        return min(rank.action for rank in self._ranks)
+
+    def kill(self) -> None:
+        if not self.is_over:
+            self._cluster.note("is killed", self.launch.name)
+        for rank in self._ranks:
+            rank.process.kill()
+
+    def stop(self) -> None:
+        self.is_stopping = True
+        self.changed.fire()
+
+    async def _run(self, rank: _Rank) -> None:
+        cluster, program = self._cluster, self._program
+        await asyncio.sleep(cluster.random.expovariate(20))
+        member = Member(runtime.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
+        member.overwrite = program.overwrite
+        launch = LaunchId(self.launch.run, program.reuses or self.launch.name)
+        worker = Worker(cluster, rank.process, launch, member, program.timeout)
+        worker.on_news = lambda: self._hear_outcomes(rank)
+        try:
+            await worker.join()
+            self.launch.admitted = min(self.launch.admitted, cluster.loop.now)
+            for number, action in enumerate(program.actions):
+                if not await self._get_ready(rank, number, action):
+                    break
+                await (self._save if action.verb.startswith("save") else self._restore)(rank, worker, action)
+            await worker.wait(program.save_deadline + 2)
+            rank.is_done = True
+        except errors.ShardlineError as error:
+            cluster.note(f"exits with {error!r}")
+            self.errors.append(repr(error))
+        rank.process.kill()
+
+    async def _get_ready(self, rank: _Rank, number: int, action: Action) -> bool:
+        rank.action = number
+        self.changed.fire()
+        if self._program.is_in_lockstep:
+            await self.changed.until(lambda: self.action >= number or self.is_stopping, None)
+        await asyncio.sleep(action.after_seconds + self._cluster.random.expovariate(100))
+        return not self.is_stopping
+
+    async def _save(self, rank: _Rank, worker: Worker, action: Action) -> None:
+        rank.step += action.verb == "save"
+        if action.left_out_by == rank.number:
+            return self._cluster.note(f"leaves out the save of step {rank.step}")
+        version = self._history.version(self.launch, worker.protocol.member.restores_done, rank.step)
+        save, call = Save(rank.step), SaveCall(rank.number, self._cluster.loop.now)
+        version.calls.append(call)
+        rank.unheard.append((save, call))
+        self._cluster.note(f"saves {version}")
+        try:
+            state = self._state(self._axes[0], rank, version.number)
+            await worker.save(save, state, self._program.save_deadline, action.overrun_by == rank.number)
+        finally:
+            self._hear_outcomes(rank)
+        return await worker.wait(None if action.waits else 0)
+
+    def _hear_outcomes(self, rank: _Rank) -> None:
+        for save, call in [each for each in rank.unheard if each[0]._outcome]:
+            assert save._outcome is not None  # looked at from outside: the program may or may not have read it
+            rank.unheard.remove((save, call))
+            call.status, call.heard = save._outcome.status, self._cluster.loop.now
+            self.outcomes.append(f"{call.status} {save._outcome.reason}".strip())
+            self._cluster.note(f"hears of step {save.step}: {self.outcomes[-1]}")
+
+    async def _restore(self, rank: _Rank, worker: Worker, action: Action) -> None:
+        cluster, history, launch = self._cluster, self._history, self.launch
+        if action.verb != "restore" and action.step is None:
+            action.step = cluster.random.choice([each.step for each in history.committed(launch.run)[-3:]] or [1])
+        restore = Restore(launch, worker.protocol.member.restores_done, action.step, cluster.loop.now)
+        history.restores.append(restore)
+        rewind = Rewind(launch.run, action.step or 0, launch, cluster.loop.now)
+        if action.verb == "rewind":
+            history.rewinds.append(rewind)
+        state, garbled = self._state(self._axes[1], rank, 0), cluster.network.garbled
+        cluster.note(f"{action.verb} {action.step or 'latest'}")
+        try:
+            step = await worker.restore(state, action.step, action.verb == "rewind")
+        except errors.ShardlineError as error:
+            if (name := _BROKEN_PROMISES.get(type(error))) and (name == "pin" or cluster.network.garbled == garbled):
+                cluster.violate("safety", name, f"restore {restore.number} of {launch} raised {error!r}")
+            if not self._program.ignores_errors and not isinstance(error, errors.NotFoundError | errors.RefusedError):
+                raise
+            return cluster.note(f"goes on after {error!r}")
+        if step is not None:
+            launch.has_restored, rank.step, blank = True, step, self._state(self._axes[1], rank, 0)
+            found = [history.identify(state["w"].data, blank["w"].data)]
+            if self._model.has_replicas:
+                found += [history.identify(state["bias"], blank["bias"])]
+            restore.version = version = found[0][0]
+            if any(each != [version] for each in found) or version is None:
+                what = " and ".join(str(version or "garbage") for each in found for version in each[:3])
+                cluster.violate("safety", "bytes" if "garbage" in what else "one step", f"a restore got {what}")
+            elif version.step != step or action.step not in (None, step) or version.launch.run != launch.run:
+                cluster.violate("safety", "one step", f"a restore got {version}, and says that it is step {step}")
+        restore.ended = rewind.ended = cluster.loop.now
+        return cluster.note(f"has restored {restore.version}")
+
+    def _state(self, axis: int, rank: _Rank, version: int) -> dict[str, Any]:
+        state: dict[str, Any] = {"w": box_of(self._model.shape, axis, rank.number, self._program.world_size, version)}
+        if self._model.has_replicas:
+            state["bias"] = np.array(box_of((1, 8), 0, 0, 1, version).data)
+        return state
+
+
+class Scheduler:
+    """Keeps one job running, and now and then lets another loose on the same run."""
+
+    def __init__(self, cluster: Cluster, history: History, model: Model) -> None:
+        self.jobs: list[Job] = []
+        self._cluster, self._history, self._model, self._random = cluster, history, model, cluster.random
+
+    async def run(self) -> None:
+        await asyncio.gather(self._keep_training(), self._let_visitors_in())
+
+    async def _keep_training(self) -> None:
+        while True:
+            await self._supervise(self._trainer(), self._random.choice([3, 8, 20, math.inf]))
+            await asyncio.sleep(self._random.expovariate(3))
+
+    async def _let_visitors_in(self) -> None:
+        random = self._random
+        while True:
+            await asyncio.sleep(random.expovariate(1 / 6))
+            program = self._trainer()
+            match random.choice(["evaluator"] * 3 + ["forgets read_only", "forgets restore", "second job", "old name"]):
+                case "evaluator" | "forgets read_only" as visitor:
+                    program.actions = [Action(random.choice(["restore", "restore", "restore older"]))]
+                    program.read_only = visitor == "evaluator"
+                case "forgets restore":
+                    program.actions, program.first_step = program.actions[1:5], random.choice([0, 0, 100])
+                case "old name" if admitted := [job.launch for job in self.jobs if job.launch.admitted < math.inf]:
+                    program.reuses = random.choice(admitted).name
+            await self._supervise(program, 10)
+
+    async def _supervise(self, program: Program, seconds: float) -> None:
+        self.jobs.append(job := Job(self._cluster, self._history, self._model, program))
+        await job.changed.until(lambda: job.is_over or job.is_broken, min(seconds, 1000))
+        if self._random.random() < 0.85:  # otherwise the scheduler has lost track of it, and it runs on
+            await job.changed.until(lambda: job.is_over, self._random.uniform(0, 2))
+            job.kill()
+
+    def _trainer(self) -> Program:
+        random = self._random
+        size, actions = random.randint(1, 4), [Action("restore")]
+        for _ in range(random.randint(2, 12)):
+            save = Action("save", random.choice([0, 0.2, 1, 2]), waits=random.random() < 0.6)
+            save.overrun_by = random.randrange(size) if random.random() < 0.03 else None
+            match random.choice(["save"] * 12 + ["leave out", "leave out and roll back", "again", "roll back"]):
+                case "leave out":
+                    save.left_out_by, save.waits = random.randrange(size), False
+                    actions += [save, *[Action("save again", random.choice([0, 4]))] * random.randrange(2)]
+                case "leave out and roll back":
+                    save.left_out_by, save.waits = random.randrange(size), False
+                    actions += [save, Action("restore"), Action("save")]
+                case "again":
+                    actions += [save, Action("save again")]
+                case "roll back":
+                    actions += [save, Action(random.choice(["restore", "restore older", "rewind"]))]
+                case _:
+                    actions += [save]
+        return Program(
+            actions,
+            size,
+            overwrite=random.random() < 0.15,
+            keep_last=random.choice([1, 1, 2, 3]),
+            save_deadline=random.choice([3, 10, 600]),
+            timeout=random.choice([4, 20, 600]),
+            is_in_lockstep=random.random() < 0.7,
+            ignores_errors=random.random() < 0.2,
+        )

@@ -1,0 +1,339 @@
+"""After the storm: some faults stay for good, and the store must work in spite of them, within a bound.
+
+Each aftermath leaves a catalog majority, a coordinator that everybody can reach, and enough healthy nodes.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine
+from itertools import islice
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from shardline.format.records import STORE_KEY, SaveId
+from shardline.format.segments import Segment
+from simulation.auditor import Auditor
+from simulation.cluster import ROOT, Cluster
+from simulation.disk import Drive, Mount
+from simulation.etcd import MEMBERS, Etcd
+from simulation.faults import next_message
+from simulation.history import History
+from simulation.operators import Operator
+from simulation.programs import Action, Job, Model, Program
+
+CALL_SECONDS = 45.0
+"""For joining, a restore or a commit: a transfer that a fault has silenced (30 s), and then a change of leader."""
+FAILURE_SECONDS = 30.0
+"""For a save that cannot commit to say so."""
+REDUNDANCY_SECONDS = 90.0
+"""A transfer that a fault has silenced, the wait for a node that may return (15 s), a round of the scrub, and slack."""
+_CALM_SECONDS = 10.0
+
+
+class _StuckError(Exception):
+    pass
+
+
+class Progress:
+    def __init__(self, cluster: Cluster, history: History, auditor: Auditor, operator: Operator, model: Model) -> None:
+        self.waits: dict[str, float] = {}
+        """The longest wait that ended within its bound, by what was waited for."""
+        self._cluster, self._history, self._auditor, self._operator = cluster, history, auditor, operator
+        self._model, self._random = model, cluster.random
+        self._dead: set[str] = set()
+        self._unwritable: set[str] = set()
+
+    async def check(self, jobs: list[Job], aftermath: str) -> None:
+        cluster = self._cluster
+        cluster.phase = "all healed"
+        try:
+            await self._settle(jobs)
+            if len(self._domains()) >= AFTERMATHS[aftermath].domains:  # or an operator has drained too many
+                cluster.phase = aftermath
+            cluster.note(cluster.phase, "AFTERMATH")
+            await AFTERMATHS[cluster.phase].run(self)
+        except _StuckError:
+            pass
+
+    async def _settle(self, jobs: list[Job]) -> None:
+        for job in jobs:
+            job.stop()
+
+        async def why_not_serving() -> str:
+            await self._operator.undo_drains()
+            return "" if await self._operator.ls() is not None and not self._auditor.store.draining else "`ls` fails"
+
+        async def why_running() -> str:
+            for job in jobs:
+                if job.is_broken:
+                    job.kill()
+            return " ".join(f"{job.launch} still waits." for job in jobs if not job.is_over)
+
+        async def why_unwitnessed() -> str:
+            drives = self._cluster.drives
+            blank = [name for name in self._nodes() if not Mount(drives[name]).exists(Path(ROOT, "notes", STORE_KEY))]
+            return " ".join(f"{name} has no note of the store." for name in blank)
+
+        await self._within("serving", CALL_SECONDS, why_not_serving)
+        await self._within("calls in flight", CALL_SECONDS, why_running)
+        await self._within("notes", CALL_SECONDS, why_unwitnessed)
+        await self._until_redundant()
+
+    async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
+        loop, began = self._cluster.loop, self._cluster.loop.now
+        while reason := await why_not():
+            if loop.now - began > seconds:
+                self._fail(what, f"after {seconds:g} s: {reason}")
+            await asyncio.sleep(0.5)
+        self.waits[what] = max(self.waits.get(what, 0), loop.now - began)
+
+    def _fail(self, what: str, detail: str) -> None:
+        self._cluster.violate("progress", what, detail)
+        raise _StuckError
+
+    def _nodes(self) -> list[str]:
+        return [name for name in self._cluster.nodes if name not in {*self._dead, *self._auditor.store.drained}]
+
+    def _domains(self) -> list[str]:
+        """Those that can take a fragment."""
+        return list(dict.fromkeys(self._cluster.nodes[name] for name in self._nodes() if name not in self._unwritable))
+
+    def _best_margin(self, segment: Segment) -> int:
+        """With its fragments spread evenly over the domains, and at most one on each node that can take one."""
+        room = Counter(self._cluster.nodes[name] for name in self._nodes() if name not in self._unwritable)
+        turns = (domain for turn in range(segment.width) for domain, nodes in room.items() if turn < nodes)
+        held = sorted(Counter(islice(turns, segment.width)).values(), reverse=True)
+        return sum(sum(held[lost:]) >= segment.k for lost in range(segment.m + 1)) - 1
+
+    async def _until_redundant(self) -> None:
+        async def why_not() -> str:
+            margins: dict[SaveId, int] = {}
+            for save, segment, margin in self._auditor.margins(self._nodes()):
+                if margin < (wanted := self._best_margin(segment)):
+                    return (
+                        f"{save} can lose {margin} domains and not {wanted}, with {self._auditor.whereabouts(segment)}"
+                    )
+                margins[save] = min(margin, margins.get(save, margin))
+            if (listed := await self._operator.ls()) is None:
+                return "`ls` fails"
+            said, true = sorted(each.tolerates for each in listed), sorted(margins.values())
+            return "" if said == true else f"`ls` says that the checkpoints tolerate {said}, and they tolerate {true}"
+
+        await self._within("redundancy", REDUNDANCY_SECONDS, why_not)
+
+    async def _probe(self, saves: int = 1) -> None:
+        """A careful job restores, and then saves. It tries each save again until it has committed."""
+        reader = self._start([Action("restore"), *[Action("restore older")] * self._random.randrange(2)], True)
+        await self._until_over("restore", reader, CALL_SECONDS)
+        if reader.errors:
+            self._fail("restore", reader.errors[0])
+        if saves:
+            writer = self._start([Action("restore"), *(Action("save") for _ in range(saves + 100))], False)
+            for count in range(1, saves + 1):
+
+                async def why_not(count: int = count) -> str:
+                    is_done = writer.outcomes.count("committed") >= count * writer.launch.world_size
+                    return "" if is_done else [f"commit {count} has no outcome", *writer.outcomes, *writer.errors][-1]
+
+                await self._within("commit", CALL_SECONDS, why_not)
+            writer.stop()
+
+    def _start(self, actions: list[Action], read_only: bool) -> Job:
+        for action in actions[1:]:
+            action.after_seconds = 0.4
+        program = Program(actions, self._random.randint(2, 4), read_only)
+        return Job(self._cluster, self._history, self._model, program)
+
+    async def _until_over(self, what: str, job: Job, seconds: float) -> None:
+        async def why_not() -> str:
+            return "" if job.is_over else f"{job.launch} is {'joining' if job.action < 0 else 'waiting'}"
+
+        await self._within(what, seconds, why_not)
+
+    def _lose_domain(self) -> None:
+        machine = self._random.choice(self._domains())
+        self._cluster.note(f"{machine} is gone for good", "FAULT")
+        self._dead.update(self._cluster.nodes_on(machine))
+        if self._random.random() < 0.5:
+            self._cluster.power_off(machine)
+        for name in self._cluster.nodes_on(machine):
+            self._cluster.kill(name)
+
+    def _break_disks(self, ailment: str, machines: list[str]) -> None:
+        self._cluster.note(f"{ailment} for good: {' '.join(machines)}", "FAULT")
+        for name in self._cluster.nodes_on(*machines):
+            setattr(self._cluster.drives[name], ailment, True)
+            self._unwritable.add(name)
+
+    def _cut(self, these: set[str], those: set[str]) -> None:
+        self._cluster.note(f"cut for good: {' '.join(sorted(these))} from {' '.join(sorted(those))}", "FAULT")
+        self._cluster.network.cuts += [(these, those), (those, these)]
+
+    def _restart_leader(self) -> None:
+        self._cluster.note(f"restart: {(leader := self._cluster.leader())}", "FAULT")
+        self._cluster.kill(leader)
+        self._cluster.start(leader)
+
+    async def _stays_calm(self) -> None:
+        """A store that nobody uses writes nothing, so writes show that its processes are fighting."""
+        await asyncio.sleep(_CALM_SECONDS)
+        revision = self._cluster.etcd.revision
+        await asyncio.sleep(_CALM_SECONDS)
+        if (writes := self._cluster.etcd.revision - revision) >= 3:
+            self._fail("calm", f"{writes} writes to the catalog in {_CALM_SECONDS:g} idle seconds")
+
+    async def _stop_first_coordinator(self) -> str:
+        """Clients try that one first. Return its name when the other one serves."""
+        self._cluster.note(f"stopped: {(name := self._cluster.coordinators[0])}", "FAULT")
+        self._cluster.kill(name)
+        await self._probe(saves=0)
+        return name
+
+    async def all_healed(self) -> None:
+        await self._probe()
+
+    async def dead_domain(self) -> None:
+        self._lose_domain()
+        if self._random.random() < 0.5:
+            self._restart_leader()
+        await self._probe()
+        await self._until_redundant()
+
+    async def two_dead_domains(self) -> None:
+        """One after the other, with a repair in between and after. Then the leader changes."""
+        for _ in range(2):
+            self._lose_domain()
+            await self._until_redundant()
+        self._restart_leader()
+        await self._probe()
+
+    async def full_disks(self) -> None:
+        self._break_disks("is_full", self._domains())
+        await self._probe(saves=0)
+        self._restart_leader()
+        await self._probe(saves=0)
+
+    async def hung_disk(self) -> None:
+        """Enough saves to use up the node's buffers, and then a second node refuses writes."""
+        self._break_disks("is_hung", [self._random.choice(self._domains())])
+        await self._probe(saves=36 if self._random.random() < 0.5 else 1)
+        self._break_disks("is_read_only", [self._random.choice(self._domains())])
+        await self._probe(saves=3)
+
+    async def repair_with_a_read_only_disk(self) -> None:
+        self._break_disks("is_read_only", [self._random.choice(self._domains())])
+        self._lose_domain()
+        await self._until_redundant()
+        await self._probe()
+
+    async def leader_cut_off_from_hosts(self) -> None:
+        self._cut({self._cluster.leader()}, set(self._cluster.hosts))
+        await self._probe()
+
+    async def leader_reaches_one_node(self) -> None:
+        self._cut({self._cluster.leader()}, set(self._cluster.nodes.values()) - {self._random.choice(self._domains())})
+        await self._probe()
+
+    async def host_cut_off_from_a_node(self) -> None:
+        self._cut({self._random.choice(self._cluster.hosts)}, {self._random.choice(self._domains())})
+        await self._probe()
+
+    async def slow_node(self) -> None:
+        self._cluster.network.delays[self._random.choice(self._domains())] = self._random.choice([0.2, 1, 3])
+        await self._probe()
+
+    async def slow_catalog(self) -> None:
+        self._cluster.etcd.write_seconds = 1.1
+        self._restart_leader()
+        await self._probe()
+
+    async def dead_leader_and_etcd_member(self) -> None:
+        self._cluster.power_off(self._cluster.leader())
+        self._cluster.network.dark.add(self._random.choice(MEMBERS))
+        await self._probe()
+
+    async def two_machines_lost_in_a_save(self) -> None:
+        """The save may fail, but must not keep the job waiting to hear so."""
+        job = self._start([Action("restore"), Action("save")], False)
+        for _ in range(self._random.randint(1, 3)):
+            await next_message(self._cluster, "PutFragment", 5)
+        await asyncio.sleep(self._random.uniform(0, 20) * self._cluster.network.latency)
+        for machine in self._random.sample(self._domains(), 2):
+            self._cluster.note(f"power loss for good: {machine}", "FAULT")
+            self._cluster.power_off(machine)
+        if job.action == 1:
+            await self._until_over("outcome", job, FAILURE_SECONDS)
+
+    async def standby_with_a_catalog_of_its_own(self) -> None:
+        """As when it was started without `--etcd`."""
+        name = await self._stop_first_coordinator()
+        self._cluster.start_coordinator(name, Etcd(self._cluster.network), f"{name}:7000")
+        await self._stays_calm()
+        await self._probe()
+
+    async def standby_with_the_leaders_address(self) -> None:
+        name = await self._stop_first_coordinator()
+        self._cluster.start_coordinator(name, self._cluster.etcd, f"{self._cluster.leader()}:7000")
+        await self._stays_calm()
+        await self._probe()
+
+    async def another_store_on_the_same_etcd(self) -> None:
+        cluster = self._cluster
+        cluster.start_coordinator("stranger", cluster.etcd, "stranger:7000", token="other")
+        for name in ("theirs0", "theirs1"):
+            cluster.start_node(name, name, f"{name}:7100", Drive(), "shardline://stranger:7000", token="other")
+        await asyncio.sleep(2)
+        cluster.kill(leader := cluster.leader())
+        await asyncio.sleep(self._random.uniform(0, 8))
+        cluster.start(leader)
+        await self._probe()
+
+    async def replaced_machine_boots_again(self) -> None:
+        """Its node was started under the same name on a new machine, with an empty disk."""
+        cluster, name = self._cluster, self._random.choice(self._nodes())
+        machine, drive = cluster.nodes[name], cluster.drives[name]
+        cluster.note(f"{name} is replaced", "FAULT")
+        cluster.kill(name)
+        cluster.nodes[name], cluster.drives[name] = "replacement", Drive()
+        self._auditor.watch(name)
+        cluster.start(name)
+
+        async def why_not_enrolled() -> str:
+            return "" if self._auditor.store.nodes[name].startswith("replacement") else "the old address is in use"
+
+        await self._within("replacement", CALL_SECONDS, why_not_enrolled)
+        await self._until_redundant()
+        cluster.note(f"the old {name} boots again", "FAULT")
+        cluster.start_node(f"old {name}", name, f"{machine}:7099", drive, cluster.store)
+        await self._stays_calm()
+        await self._probe()
+
+
+class Aftermath(NamedTuple):
+    run: Callable[[Progress], Coroutine[Any, Any, None]]
+    weight: float
+    domains: int = 0
+    """The fewest that leave enough healthy ones. The same goes for the next two."""
+    spares: int = 0
+    coordinators: int = 1
+
+
+AFTERMATHS = {
+    "all healed": Aftermath(Progress.all_healed, 8),
+    "dead domain": Aftermath(Progress.dead_domain, 2, domains=3),
+    "two dead domains": Aftermath(Progress.two_dead_domains, 0.5, domains=7, spares=2),
+    "full disks": Aftermath(Progress.full_disks, 1),
+    "hung disk": Aftermath(Progress.hung_disk, 0.5, domains=5),
+    "repair with a read-only disk": Aftermath(Progress.repair_with_a_read_only_disk, 0.5, domains=7, spares=2),
+    "leader cut off from hosts": Aftermath(Progress.leader_cut_off_from_hosts, 1, coordinators=2),
+    "leader reaches one node": Aftermath(Progress.leader_reaches_one_node, 1, coordinators=2),
+    "host cut off from a node": Aftermath(Progress.host_cut_off_from_a_node, 1, domains=3),
+    "slow node": Aftermath(Progress.slow_node, 1, domains=3),
+    "slow catalog": Aftermath(Progress.slow_catalog, 1),
+    "dead leader and etcd member": Aftermath(Progress.dead_leader_and_etcd_member, 1, coordinators=2),
+    "two machines lost in a save": Aftermath(Progress.two_machines_lost_in_a_save, 1, domains=4),
+    "standby with a catalog of its own": Aftermath(Progress.standby_with_a_catalog_of_its_own, 0.5, coordinators=2),
+    "standby with the leader's address": Aftermath(Progress.standby_with_the_leaders_address, 0.5, coordinators=2),
+    "another store on the same etcd": Aftermath(Progress.another_store_on_the_same_etcd, 0.5),
+    "replaced machine boots again": Aftermath(Progress.replaced_machine_boots_again, 0.5),
+}

@@ -1,0 +1,163 @@
+"""One seed from start to end: build a store, run programs and an operator through a storm, then check progress."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
+from functools import cache, partial
+from random import Random
+from typing import TypeVar
+
+from shardline.wire.tasks import cancel_all
+from simulation.auditor import Auditor
+from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_trace
+from simulation.disk import Folder
+from simulation.faults import Storm
+from simulation.history import History
+from simulation.loop import Loop
+from simulation.operators import Operator
+from simulation.programs import Action, Job, Model, Program, Scheduler
+from simulation.progress import AFTERMATHS, Aftermath, Progress
+
+T = TypeVar("T")
+
+_STORM_SECONDS = 30.0
+_LAYOUTS = [(3, 1, 0), (4, 1, 0), (4, 1, 1), (5, 1, 0), (6, 1, 0), (6, 1, 1), (7, 1, 2), (3, 2, 0), (4, 2, 0)]
+"""Domains, disks in each, and how many of the domains are spare."""
+
+
+@dataclass
+class Result:
+    seed: int
+    aftermath: str
+    faults: Counter[str]
+    commits: int
+    restores: int
+    violations: list[Violation]
+    waits: dict[str, float]
+    seconds: float
+    """Of virtual time."""
+    digest: str
+    trace: list[tuple[float, str, str]]
+
+
+def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> Result:
+    """`aftermath` overrides the one that the seed would choose."""
+    foreign_disk = _foreign_disk()
+    loop = Loop(seed)
+    drawn = loop.random.choices(list(AFTERMATHS), [each.weight for each in AFTERMATHS.values()])[0]
+    aftermath, history = aftermath or drawn, History()
+    cluster = Cluster(loop, _draw_shape(loop.random, AFTERMATHS[aftermath]))
+    if traces_messages:
+        cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
+    with _traced(cluster):
+        return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk))
+
+
+async def _storm_and_check(
+    cluster: Cluster, history: History, seed: int, aftermath: str, foreign_disk: Folder
+) -> Result:
+    random, auditor = cluster.random, Auditor(cluster, history)
+    auditor.may_lose_catalog = random.random() < 0.15
+    models = [
+        Model(run, random.choice([(12, 16), (12, 16), (96, 300)]), random.random() < 0.5)
+        for run in ("main", "other")[: random.choice([1, 1, 1, 2])]
+    ]
+    operator = Operator(cluster, history, auditor, [model.run for model in models])
+    schedulers = [Scheduler(cluster, history, model) for model in models]
+    storm, progress = Storm(cluster, auditor, foreign_disk), Progress(cluster, history, auditor, operator, models[0])
+    cluster.note(f"seed {seed}: {cluster.shape}")
+    cluster.start_servers()
+    await asyncio.sleep(1.5)
+    users = [asyncio.create_task(job) for job in (operator.meddle(), *(each.run() for each in schedulers))]
+    for task in users:
+        task.add_done_callback(lambda task: task.cancelled() or task.result())
+    await asyncio.sleep(random.uniform(0, 2))
+    await storm.rage(_STORM_SECONDS, mean_gap=random.choice([0.25, 0.5, 1]))
+    await cancel_all(users)
+    cluster.note("the storm is over")
+    await progress.check([job for scheduler in schedulers for job in scheduler.jobs], aftermath)
+    for name, detail in history.check():
+        cluster.violate("safety", name, detail)
+    restores = len({(each.launch, each.number) for each in history.restores if each.version})
+    return Result(
+        seed,
+        aftermath,
+        storm.counts,
+        len(history.committed()),
+        restores,
+        list(cluster.violations),  # ending the processes runs code that a real kill would not
+        progress.waits,
+        cluster.loop.now,
+        cluster.network.digest.hexdigest(),
+        list(cluster.trace),
+    )
+
+
+def _draw_shape(random: Random, needs: Aftermath) -> Shape:
+    layout = random.choice([each for each in _LAYOUTS if each[0] >= needs.domains and each[2] >= needs.spares])
+    return Shape(
+        *layout,
+        coordinators=max(needs.coordinators, random.choice([1, 2, 2])),
+        hosts=random.randint(1, 3),
+        latency=random.choice([0.0002, 0.002, 0.01]),
+        sync_seconds=random.choice([0, 0.002, 0.02]),
+        is_warm=random.random() < 0.4,
+    )
+
+
+@cache
+def _foreign_disk() -> Folder:
+    """From another store, whose run has the same name and has got further, so that its notes would delete ours."""
+    cluster = Cluster(Loop(-1), Shape(domains=2))
+
+    async def train() -> Folder:
+        cluster.start_servers()
+        job = Job(cluster, History(), Model("main"), Program([Action("save")] * 30, 1))
+        await job.changed.until(lambda: job.is_over, 100)
+        await asyncio.sleep(5)
+        assert job.outcomes.count("committed") == 30, "a store with no faults does not commit"
+        cluster.drives["node0"].root.sync_all()
+        return cluster.drives["node0"].root.after_power_cut()
+
+    with _traced(cluster):
+        return cluster.loop.run(train())
+
+
+def play(script: Callable[[Cluster, History], Awaitable[T]], shape: Shape, seed: int = 0) -> T:
+    """Run a script of one's own on a new store, in place of a storm. Raise if it breaks a promise or an invariant."""
+    cluster, history = Cluster(Loop(seed), shape), History()
+
+    async def main() -> T:
+        Auditor(cluster, history)
+        cluster.start_servers()
+        try:
+            result = await script(cluster, history)
+            assert [*cluster.violations, *history.check()] == []
+        except AssertionError as error:
+            error.add_note(format_trace(cluster.trace))
+            raise
+        return result
+
+    with _traced(cluster):
+        return cluster.loop.run(main())
+
+
+@contextlib.contextmanager
+def _traced(cluster: Cluster) -> Iterator[None]:
+    """The garbage collector is off meanwhile: what it finalises can run code, at a time that no seed decides."""
+    logger = logging.getLogger("shardline")
+    with contextlib.ExitStack() as undo:
+        undo.callback(partial(setattr, logger, "propagate", logger.propagate))
+        undo.callback(logger.setLevel, logger.level)
+        undo.callback(logger.removeHandler, handler := TraceHandler(cluster))
+        undo.callback(gc.enable)
+        logger.propagate = False
+        logger.setLevel(logging.INFO)
+        logger.addHandler(handler)
+        gc.collect()
+        gc.disable()
+        yield

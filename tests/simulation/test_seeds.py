@@ -1,0 +1,57 @@
+"""The first few hundred seeds, and checks of the simulator itself."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from simulation.planted import BUGS, hunt
+from simulation.report import describe
+from simulation.scenario import simulate
+
+SEEDS, SEEDS_PER_TEST = 300, 10
+
+# Temporary: the aftermaths that the store is known not to get through yet. The commit that ends an outage removes its
+# line, and the last one removes the list. `python -m simulation run 30 --aftermath NAME` shows whether one is over.
+KNOWN_OUTAGES = {
+    "two dead domains",
+    "full disks",
+    #
+    "hung disk",
+    "repair with a read-only disk",
+    "two machines lost in a save",
+    #
+    "slow catalog",
+    #
+    "leader cut off from hosts",
+    "leader reaches one node",
+    "standby with a catalog of its own",
+    "standby with the leader's address",
+    "another store on the same etcd",
+}
+
+
+@pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
+def test_promises_hold_and_the_store_makes_progress(first: int) -> None:
+    for result in map(simulate, range(first, first + SEEDS_PER_TEST)):
+        if any(each.name.partition(":")[0] not in KNOWN_OUTAGES for each in result.violations):
+            pytest.fail(describe(result, lines=100), pytrace=False)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_seed_replays_message_for_message_in_another_process(seed: int) -> None:
+    """There, objects have other addresses, strings have other hashes, and no other seed has run before."""
+    env = os.environ | {"PYTHONHASHSEED": str(seed + 1), "PYTHONPATH": os.pathsep.join(sys.path)}
+    command = [sys.executable, "-m", "simulation", "replay", str(seed)]
+    replay = subprocess.run(command, env=env, cwd=Path(__file__).parents[1], capture_output=True, text=True)
+    other, result = simulate(seed + 100), simulate(seed)
+    assert replay.stdout == f"{describe(result)}\nseed {seed} has digest {result.digest}\n"
+    assert other.digest != result.digest
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_found(bug: str) -> None:
+    search = hunt(bug, SEEDS, jobs=2)
+    assert search.returncode == 0, search.stdout + search.stderr

@@ -1,0 +1,186 @@
+"""A rank on virtual time: the real `WorkerProtocol`, `Stager` and `Filling`, without the threads around them."""
+
+import asyncio
+import contextlib
+import math
+import os
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+from typing import Any, TypeVar
+
+import msgspec
+
+from shardline import runtime
+from shardline.agent.link import Link
+from shardline.errors import NotFoundError, ShardlineError, UnavailableError
+from shardline.format.tables import pack_layout
+from shardline.wire import agent_api as api
+from shardline.wire.coordinator_api import LaunchId, Member
+from shardline.wire.local import SharedMemory
+from shardline.wire.messages import Failure, Message
+from shardline.wire.tasks import Pulse
+from shardline.worker.filling import Filling
+from shardline.worker.outcome import Save
+from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.staging import Stager
+from shardline.worker.state import State
+from simulation.cluster import Cluster
+from simulation.loop import Process
+
+C = TypeVar("C")
+
+_Packets = asyncio.Queue[tuple[bytes, SharedMemory | None] | None]
+"""One direction of the socket between a worker and its agent. None is its end."""
+
+_FROM_WORKER: msgspec.msgpack.Decoder[api.FromWorker] = msgspec.msgpack.Decoder(api.FromWorker)
+_FROM_AGENT: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
+
+
+def _put(packets: _Packets, message: Message, memory: SharedMemory | None) -> None:
+    packets.put_nowait((msgspec.msgpack.encode(message), SharedMemory(os.dup(memory.fd)) if memory else None))
+
+
+class _AgentEnd(Link):
+    is_backed_up = False
+
+    def __init__(self) -> None:
+        self.last_heard, self.is_open = runtime.now(), True
+        self.to_agent: _Packets = asyncio.Queue()
+        self.to_worker: _Packets = asyncio.Queue()
+
+    async def messages(self) -> AsyncIterator[tuple[api.FromWorker, SharedMemory | None]]:
+        while packet := await self.to_agent.get():
+            self.last_heard = runtime.now()
+            yield _FROM_WORKER.decode(packet[0]), packet[1]
+
+    def send(self, message: Message, memory: SharedMemory | None = None) -> None:
+        if self.is_open:
+            _put(self.to_worker, message, memory)
+
+    def close(self) -> None:
+        self.is_open = False
+        self.to_worker.put_nowait(None)
+
+
+class Worker:
+    """Has the calls of a `Checkpointer`. Make and use it inside its process."""
+
+    def __init__(self, cluster: Cluster, process: Process, launch: LaunchId, member: Member, timeout: float) -> None:
+        self.protocol = WorkerProtocol(launch, member, self._send)
+        self.on_news: Callable[[], None] = lambda: None
+        self._cluster, self._process, self._timeout = cluster, process, timeout
+        no_thread: Any = None
+        self._stager = Stager(member.rank, member.world_size, no_thread)
+        self._link: _AgentEnd | None = None
+        self._answers: asyncio.Queue[tuple[api.Answer, SharedMemory | None, _AgentEnd]] = asyncio.Queue()
+        self._calls = 0
+        self._question: api.Ask | None = None
+        self._news = Pulse()
+        process.on_death.append(lambda: self._link.to_agent.put_nowait(None) if self._link else None)
+        for job in (self._listen(), self._beat()):
+            process.spawn(job).add_done_callback(lambda task: task.result())
+
+    async def join(self) -> None:
+        self.protocol.member.epoch = (await self._ask(partial(api.Join, timeout=self._timeout), api.Admitted)).epoch
+
+    async def save(self, save: Save, state: State, deadline_seconds: float, overruns: bool) -> None:
+        started = runtime.now()
+        if self.protocol.begin_save(save):
+            return
+        copy = self._stager.plan(state, save.step)
+        samples = copy.make(math.inf)
+        assert samples is not None
+        await asyncio.sleep(self._cluster.random.expovariate(100))
+        if overruns and (verdict := self.protocol.failure("The copy overran.", False)):
+            self.protocol.give_up(verdict)
+        else:
+            self.protocol.stage(copy.layout, samples, copy.arena, started + deadline_seconds, (started, runtime.now()))
+
+    async def wait(self, seconds: float | None) -> None:
+        await self._news.until(lambda: self.protocol.in_flight is None, seconds)
+
+    async def restore(self, state: State, step: int | None, rewind: bool) -> int | None:
+        number, member, checkpoint = self.protocol.begin_restore(), self.protocol.member, None
+        try:
+            resolve = partial(api.Resolve, number=number, step=step, rewind=rewind)
+            if found := (await self._ask(resolve, api.Resolved)).pin.checkpoint:
+                filling = Filling(state, member.rank, member.world_size, found.world_size)
+                layout = pack_layout(filling.layout)
+                read = partial(api.Read, number=number, serial=found.serial, layout=layout, timeout=self._timeout)
+                await self._ask(read, api.Filled, filling)
+                filling.finish()
+            elif step is not None:
+                raise NotFoundError(f"The run has no committed step {step}.")
+            checkpoint = found
+        finally:
+            self.protocol.end_restore(checkpoint is not None)
+        return checkpoint.step if checkpoint else None
+
+    async def _ask(self, make: Callable[[int], api.Ask], kind: type[C], filling: Filling | None = None) -> C:
+        self._calls += 1
+        self._question = question = make(self._calls)
+        self._send(question, None)
+        why: ShardlineError = UnavailableError("The store did not answer in time.")
+        try:
+            async with asyncio.timeout(self._timeout) as timeout:
+                while True:
+                    answer, memory, link = await self._answers.get()
+                    match answer.content:
+                        case _ if answer.call != question.call:
+                            continue
+                        case Failure() as failure:
+                            raise failure.error()
+                        case api.Waiting(Failure() as failure):
+                            why = failure.error()
+                            continue
+                        case api.Plan() as plan if filling and memory:
+                            filling.begin(plan, memory)
+                        case api.Fill() as fill if filling:
+                            filling.copy(fill)
+                            if link is self._link:
+                                self._send(api.Copied(question.call), None)
+                        case content if isinstance(content, kind):
+                            return content
+                    if not timeout.expired():
+                        timeout.reschedule(self._cluster.loop.now + self._timeout)
+        except TimeoutError:
+            raise why from None
+        finally:
+            self._question = None
+
+    def _send(self, message: Message, memory: SharedMemory | None) -> bool:
+        if self._link:
+            _put(self._link.to_agent, message, memory)
+        return self._link is not None
+
+    async def _listen(self) -> None:
+        while True:
+            self._link = link = self._connect()
+            self.protocol.repeat()
+            if self._question:
+                self._send(self._question, None)
+            while packet := await link.to_worker.get():
+                if isinstance(message := _FROM_AGENT.decode(packet[0]), api.Answer):
+                    self._answers.put_nowait((message, packet[1], link))
+                elif not isinstance(message, api.Greeting):
+                    self.protocol.hear(message, runtime.calendar_time())
+                    self.on_news()
+                    self._news.fire()
+            self._link = None
+            await asyncio.sleep(self._cluster.random.uniform(0.01, 0.8))  # so the ranks find a new agent one by one
+
+    def _connect(self) -> _AgentEnd:
+        (process, agent), link = self._cluster.agent(self._process.machine), _AgentEnd()
+
+        async def attend() -> None:
+            with contextlib.closing(link):
+                await agent.attend(link)
+
+        process.on_death.append(link.close)
+        process.spawn(attend()).add_done_callback(lambda task: task.result())
+        return link
+
+    async def _beat(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            self._send(api.Alive(), None)
