@@ -214,8 +214,8 @@ class HostLaunch:
             are_alive = any(runtime.now() - each.link.last_heard < _ALIVE_SECONDS for each in self.present())
             # Large jobs hold longer, so that the coordinator's idle load stays the same.
             hold = _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
-            saving_rank = next((rank for save in self._saves.values() for rank in save.stagings), None)
-            watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive, saving_rank)
+            saving = next((save.packing.digest for save in self._saves.values() if save.packing is not None), None)
+            watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive, saving)
             try:
                 view = (await self._services.leader.call(watch, Watched, held_seconds=hold)).view
                 self.view, self.trouble = view or old, None

@@ -63,10 +63,11 @@ class Gathering:
             self._host_of.update(dict.fromkeys(save.ranks, digest))
         if save.report and digest in self._hosts:
             self._reports[digest] = save.report
-        self.hear_from(save.ranks[0], now)
+        self.hear_from(digest, now)
 
-    def hear_from(self, rank: int, at: float) -> None:
-        if digest := self._host_of.get(rank):
+    def hear_from(self, digest: bytes, at: float) -> None:
+        """An agent that has only some of a host's ranks has another digest, and cannot upload that host's share."""
+        if digest in self._hosts:
             self._heard[digest] = at
 
     def open(self, upload: Upload, now: float) -> None:
@@ -79,6 +80,10 @@ class Gathering:
     @property
     def is_staged(self) -> bool:
         return len(self._host_of) == self._world_size
+
+    def needs_plan(self) -> bool:
+        """Also after it has had one, if a new agent has since found more of a host's ranks."""
+        return self.is_staged and (self.upload is None or self.upload.plan_digest != self.plan_digest())
 
     def has_layouts_among(self, digests: Set[bytes]) -> bool:
         return self._hosts.keys() <= digests
@@ -101,7 +106,7 @@ class Gathering:
         A host's word is enough. Its writer gives a transfer up when no bytes move, and then fails the save.
         """
         silent = {
-            each for each in self._hosts.keys() - self._reports.keys() if now - self._heard[each] > _SILENT_HOST_SECONDS
+            each for each in self._hosts.keys() - self._reported() if now - self._heard[each] > _SILENT_HOST_SECONDS
         }
         unheard = (
             set(range(self._world_size)) - self._host_of.keys() if now - self.began > _SILENT_HOST_SECONDS else set()
@@ -149,6 +154,10 @@ class Gathering:
 
         return [describe(*host) for host in list(hosts.items())[:_SLOW_HOSTS_MAX]]
 
+    def _reported(self) -> set[bytes]:
+        """A report counts until there is a plan that it is not of."""
+        return {digest for digest, report in self._reports.items() if self.upload in (None, report.upload)}
+
     def _unreported(self) -> set[int]:
-        done = {digest for digest, report in self._reports.items() if report.upload == self.upload}
+        done = self._reported()
         return {rank for digest, ranks in self._hosts.items() if digest not in done for rank in ranks}

@@ -181,12 +181,16 @@ class Reign:
         return holders + [await ask(node.name, node.address) for node in self._fleet.up()]
 
     def _spawn_vital(self, job: Coroutine[Any, Any, None]) -> None:
-        def end(task: asyncio.Task[None]) -> None:
-            if not self._is_serving and not task.cancelled() and (error := task.exception()):
-                self.failure = str(error) or repr(error)
-            self._ended.set()
+        async def run() -> None:
+            try:
+                await job
+            except Exception as error:
+                if not self._is_serving:
+                    self.failure = str(error) or repr(error)
+                if not isinstance(error, UnavailableError):  # an ended mandate is no cause for a traceback
+                    raise
 
-        self._background.spawn(job).add_done_callback(end)
+        self._background.spawn(run()).add_done_callback(lambda _: self._ended.set())
 
     def _may_begin(self) -> bool:
         # If `--nodes` is too low, the emptied disks of one server must not pass for a whole new store.

@@ -129,7 +129,7 @@ class Saves:
     async def _advance(self, gathering: Gathering, launch: Launch) -> Verdict | None:
         if reason := rules.why_rewound(launch, gathering.attempt):
             return Verdict(gathering.attempt, "failed", reason)
-        if gathering.upload is None and gathering.is_staged:
+        if gathering.needs_plan():
             await self._open(gathering)
         if reports := gathering.reports():
             await self._commit(gathering, reports)
@@ -150,7 +150,7 @@ class Saves:
         serial = await self._ledger.update(
             self._launch.run, lambda run: rules.open_save(run, token, attempt, seconds, spares_others)
         )
-        for superseded in [each.attempt for each in self.gatherings.values() if each.upload]:
+        for superseded in [each.attempt for each in self.gatherings.values() if each.upload and each is not gathering]:
             del self.gatherings[superseded]
         gathering.open(Upload(attempt, serial, plan_digest), runtime.now())
 

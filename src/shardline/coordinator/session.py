@@ -93,9 +93,9 @@ class Session:
         if watch.workers_are_alive:
             self._workers_heard = self._agents_heard
         hold = min(watch.hold_seconds, _HOLD_SECONDS_MAX)
-        if watch.saving_rank is not None:
+        if watch.saving_layout is not None:
             for gathering in self.saves.gatherings.values():
-                gathering.hear_from(watch.saving_rank, self._agents_heard + hold)
+                gathering.hear_from(watch.saving_layout, self._agents_heard + hold)
 
         def differs() -> bool:
             return (self._view.session, self._view.version) != (watch.session, watch.version)

@@ -45,6 +45,7 @@ class Disk:
     def __init__(self, root: Path, files: FileSystem | None = None) -> None:
         self._root = root
         self._files = files or FileSystem()
+        self._unsynced_folders: set[Path] = set()
         self._make_folders(root)
         try:
             self._files.claim(root)
@@ -57,6 +58,8 @@ class Disk:
         # What a killed node had renamed but not yet synced is about to be listed as held.
         for folder in self._files.folders_under(root):
             self._files.sync_folder(folder)
+        with contextlib.suppress(PermissionError):  # then somebody else has made the node's folder
+            self._files.sync_folder(root.parent)
         self.notes = {note.key: note for note in self._read_notes()}
         self._notes_lock = runtime.lock()
         self._folders_lock = runtime.lock()
@@ -298,14 +301,13 @@ class Disk:
         self._files.sync_folder(path.parent)
 
     def _make_folders(self, folder: Path) -> None:
-        if not self._files.is_folder(folder):
+        """A folder whose name could not be synced is there all the same, so that has to be remembered."""
+        if folder in self._unsynced_folders or not self._files.is_folder(folder):
             self._make_folders(folder.parent)
             self._files.make_folder(folder)
-            try:
-                self._files.sync_folder(folder.parent)
-            except OSError:
-                self._files.remove_folder(folder)
-                raise
+            self._unsynced_folders.add(folder)
+            self._files.sync_folder(folder.parent)
+            self._unsynced_folders.remove(folder)
 
     def _folder(self, save: SaveId) -> Path:
         return self._root / f"saves/{save.run}/{save.serial}"

@@ -86,10 +86,6 @@ class FileSystem:
     def remove_file(self, path: Path) -> None:
         path.unlink(missing_ok=True)
 
-    def remove_folder(self, folder: Path) -> None:
-        """It must be empty."""
-        folder.rmdir()
-
     def remove_tree(self, folder: Path) -> None:
         """Remove as much as can be removed, and raise nothing."""
         shutil.rmtree(folder, ignore_errors=True)

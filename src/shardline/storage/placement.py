@@ -42,7 +42,7 @@ def choose_stripe(total_domains: int, usable_sizes: Collection[int]) -> Stripe:
     would get none of the stripe, because repair would then spread the pairs and so copy half of them.
     """
     k, m = choose_code(total_domains, len(usable_sizes))
-    if m == 1 and len(usable_sizes) == k + m and min(usable_sizes) >= 2:
+    if m == 1 and len(usable_sizes) == k + m and min(usable_sizes, default=0) >= 2:
         return Stripe(2 * k, 2, 2)
     return Stripe(k, m, 1)
 

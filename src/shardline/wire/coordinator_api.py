@@ -128,8 +128,8 @@ class Watch(Message):
     version: int
     hold_seconds: Seconds
     workers_are_alive: bool
-    saving_rank: Rank | None = None
-    """A rank whose save this host is still working on. It shows a restart that the save is worth waiting for."""
+    saving_layout: bytes | None = None
+    """The layout's digest, of a save that this host still works on. It shows a restart that waiting is worthwhile."""
 
 
 class NodeSet(msgspec.Struct, frozen=True):

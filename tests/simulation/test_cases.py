@@ -1,0 +1,109 @@
+"""Bugs that seeds have found, each cut down to the few faults that it takes."""
+
+import asyncio
+
+from simulation.cluster import ROOT, Cluster, Shape
+from simulation.faults import next_message
+from simulation.history import History
+from simulation.programs import Action, Job, Model, Program
+from simulation.scenario import play
+
+MODEL = Model("main")
+
+
+def start(cluster: Cluster, history: History, *actions: Action, ranks: int = 2) -> Job:
+    return Job(cluster, history, MODEL, Program(list(actions), ranks))
+
+
+async def finish(job: Job, seconds: float = 20) -> list[str]:
+    assert await job.changed.until(lambda: job.is_over, seconds), f"{job.launch} still waits"
+    assert not job.errors
+    return job.outcomes
+
+
+def test_a_node_that_was_killed_as_it_made_its_folder_keeps_its_files_through_a_power_cut() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        is_made = asyncio.Event()
+
+        def kill_before_the_first_sync(verb: str, path: str) -> None:
+            if verb == "sync" and not is_made.is_set():
+                is_made.set()
+                cluster.kill("node0")
+
+        cluster.drives["node0"].watchers.append(kill_before_the_first_sync)
+        await is_made.wait()
+        cluster.start("node0")
+        assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
+
+    play(script, Shape(domains=2))
+
+
+def test_a_folder_that_could_not_be_synced_is_synced_before_a_fragment_in_it_counts() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        drive, has_failed = cluster.drives["node0"], asyncio.Event()
+
+        def fail_and_turn_read_only(verb: str, path: str) -> None:
+            if (verb, path) == ("sync", f"{ROOT}/saves") and not has_failed.is_set():
+                drive.fails_syncs = drive.is_read_only = True
+                has_failed.set()
+
+        drive.watchers.append(fail_and_turn_read_only)
+        job = start(cluster, history, Action("save"))
+        await has_failed.wait()
+        await asyncio.sleep(0.5)
+        drive.fails_syncs = drive.is_read_only = False
+        assert await finish(job) == ["committed"] * 2
+
+    play(script, Shape(domains=2))
+
+
+def test_a_save_with_no_node_left_fails_for_that_reason() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, Action("save"), ranks=1)
+        await next_message(cluster, "GetShare", 10)
+        for drive in cluster.drives.values():
+            drive.is_read_only = True
+        assert "Fewer than two storage nodes" in (await finish(job))[0]
+
+    play(script, Shape(domains=2))
+
+
+def test_a_leader_that_loses_the_catalog_as_it_begins_steps_down_without_a_traceback() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await next_message(cluster, "Survey", 10)
+        cluster.etcd.keys.clear()
+        assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
+
+    play(script, Shape(domains=2))
+
+
+def test_a_restart_does_not_wait_for_an_agent_that_has_only_some_of_the_staged_ranks() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, Action("save"))
+        await next_message(cluster, "GetShare", 10)
+        cluster.processes["launch0/1"].pause()
+        cluster.kill("agent@host0")
+        await asyncio.sleep(3)
+        job.kill()
+        await finish(start(cluster, history, Action("restore")))
+
+    play(script, Shape(domains=2))
+
+
+def test_a_save_is_planned_again_when_a_new_agent_finds_the_rest_of_its_ranks() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, Action("save", after_seconds=1))
+        await job.changed.until(lambda: job.action == 0, None)
+        cluster.kill("coordinator0")
+        await asyncio.sleep(2)
+        ranks = [cluster.processes[f"launch0/{rank}"] for rank in range(2)]
+        for present, absent in (ranks, ranks[::-1]):  # the leader takes them for two hosts of one rank each
+            absent.pause()
+            cluster.kill("agent@host0")
+            present.resume()
+            cluster.start("coordinator0")
+            await asyncio.sleep(4)
+        ranks[0].resume()
+        assert await finish(job) == ["committed"] * 2
+
+    play(script, Shape(domains=2))
