@@ -9,14 +9,14 @@ like any other, and `shardline etcd-member` has to be one command for every kind
 
 ## The design
 
-No member trusts its directory. Until it may start, the command listens on the member's peer port and tells the
+A member relies on its directory only as a last resort. Until it may start, the command listens on the member's peer port and tells the
 others the last (term, index) in its write-ahead log. The rules are in `local/etcd_rules.py`.
 
 | The others | What the member does |
 |---|---|
 | run as a majority | Commits a write through them, removes its old ID, and catches up as a learner in a scratch directory. Then it stops the learner, is promoted, moves the files into place and starts. |
-| no majority, and one is silent | Waits, and logs why. |
-| no majority, and all are heard | The freshest waiting log starts, then the next, until a bare majority runs. The rest take the first row. |
+| no majority, and one is silent | Waits, and logs why. After 5 s, members with [intact directories](#a-restart-while-another-member-is-down) start if they are a majority. |
+| no majority, and all are heard | The freshest waiting log starts, then the next (intact ones first), until a bare majority runs. The rest take the first row. |
 | all empty | Founds the cluster. |
 
 The command ends in `exec`, so its pid is etcd's. The learner is a child that dies with it.
@@ -48,6 +48,42 @@ and repeats it only after 7 s. Now a learner that has a snapshot and does not se
 | Closed ports | 18 | 8 | 1.0 to 1.4 s |
 | With the restart | 57 | 0 | 0.6 to 2.4 s |
 
+## A restart while another member is down
+
+At first no member ever trusted its directory. So with C down, say for a repair that takes days, a plain restart of B stopped the store until C was back.
+
+**What cannot be done.** Take two histories. In one, B and C die and B returns intact. In the other, A is cut off, B and C commit a write, both die, and
+B returns on a snapshot of its disk from before that write. A and B hold the same bytes in both. So no rule among the members can serve in
+the first and wait in the second. What is left is to make the second history rare, and harmless.
+
+| Option | Verdict |
+|---|---|
+| Wait for C | The outage. |
+| Start whenever another member runs | Loses the write with any old copy, if A is behind. With the check for copies taken out, `test_an_old_disk_makes_no_majority_with_a_member_that_missed_a_write` fails. |
+| Remove C from the cluster once it is silent, so that A has every commit | Not built. It is sound even for snapshots, but helps only if it happens before B dies, and A and C could no longer outlive the loss of B's disk. |
+| Require B's log to reach A's commit index | Not built. It finds most snapshots, but also refuses an intact B that merely died before C did. |
+| **Let the directory show that it is no copy** | Chosen. |
+
+**The mark** (`local/etcd_origin.py`). No tool can copy an inode's change time. A file holds the inode number and change time of an empty file beside it, and
+the newest log's change time must equal its time of last write, which `rsync` and `cp -a` break. A directory is marked at the founding, when a learner has caught up, or
+by the gate once etcd has served a read through a quorum. A disk that was laid aside and put back is no copy, but its member ID has been removed, and a running member is asked about that.
+
+A snapshot of the whole disk still passes. That matters only if the other live member has also missed a commit and the third is down. The nodes' notes are then ahead of the
+catalog, and the store answers nothing until `shardline recover`, after which the commit restores (`test_a_snapshot_that_passes_for_intact_loses_no_checkpoint`).
+
+**Three mistakes of the first draft**, all found by reading it again.
+
+- It marked a directory whenever etcd started on it. An old copy that started after a full stop, and was killed before it had caught up, was then intact.
+- A member is silent for a moment between its beacon and its etcd. An intact but lagging B would take that for death and start beside a C that was starting
+  on an old copy, and the two could outvote A. Now intact logs go first once a member runs, so such a C never starts; a test tries every combination of who hears whom.
+  The 5 s of grace are not needed for that. They keep the older guarantee, that with all members heard from even a snapshot loses nothing.
+- It required the other member to have served since its start, so a restart of both A and B was still an outage. The gate now tells whether a running member's directory is intact.
+
+**Measured** at a load average of 70 to 100 on 32 cores. With C dead, B served 5.7 to 7.0 s after its restart, and A and B together after 7.2 to 7.5 s (five trials each).
+A random run under writes kept one member down, paused another in half of the rounds, killed one or both, killed them again as they recovered, and in three rounds of five gave one member an
+empty or old directory. In four seeds (123 rounds, 409 kills) every member ended each round with all 16,021 acknowledged writes at their revisions. In the 54 rounds that waited for two
+intact members to serve alone, they did after 5.9 to 10.4 s.
+
 ## Times
 
 etcd 3.4.23, three members on loopback, 500 keys of 1 KiB, on 32 cores shared with other work (load up to 16). From
@@ -71,8 +107,8 @@ finds a dead or paused member before a write is sent to it. These times are from
 - **One doubtful disk at a time.** A member that is rejoining counts as one. If a second loses its disk then, the
   members wait for ever or come up with an older catalog. Empty all their directories, and recover the catalog from
   the storage nodes.
-- **With two of three down, both must return** (one of them may be empty) before the catalog serves again.
-  One that returns alone cannot show that it was not rolled back. Bare etcd would serve here, rightly or not.
+- **With two of three down, one that returns on an empty or copied directory waits for the other.** So does one whose files had their owner or
+  label changed, one from before there were marks, and one that was in the middle of a rejoin.
 - After a loss of quorum, the second member to start does vote before it has caught up. The freshest log is then in
   every majority, so that vote cannot elect a leader that lacks a committed write.
 - Every restart beside a live majority copies the whole catalog and changes the member's ID.

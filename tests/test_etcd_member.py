@@ -17,10 +17,11 @@ from shardline.catalog import Entry
 from shardline.catalog.gateway import Gateway
 from shardline.local.etcd_member import find_etcd, is_serving
 from shardline.local.etcd_peers import PeerTls
-from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
+from shardline.local.etcd_rules import Running, Verdict, Waiting, decide
 from shardline.local.etcd_wal import EMPTY, Position, read_position
 
 Disk = Literal["intact", "empty", "old"]
+Seen = Running | Position | None
 A, B, C = EVERYONE = ("etcd-0", "etcd-1", "etcd-2")
 
 
@@ -220,5 +221,6 @@ OLD, NEW = Position(term=2, entry=90), Position(term=3, entry=50)
         (OLD, running(), running(has_served=False), Verdict.REJOIN),
     ],
 )
-def test_what_member_a_does(a: Position, b: Sighting, c: Sighting, verdict: Verdict) -> None:
-    assert decide("a", a, {"b": b, "c": c}) is verdict
+def test_what_member_a_does(a: Position, b: Seen, c: Seen, verdict: Verdict) -> None:
+    others = {name: Waiting(seen) if isinstance(seen, Position) else seen for name, seen in {"b": b, "c": c}.items()}
+    assert decide("a", Waiting(a), others) is verdict

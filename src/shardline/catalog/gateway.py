@@ -50,11 +50,11 @@ class Gateway:
     def get(self, path: str) -> Any:
         return self._request("GET", path, None, {})
 
-    def call(self, method: str, request: dict[str, Any]) -> Any:
+    def call(self, method: str, request: dict[str, Any], needs_leader: bool = True) -> Any:
         if self._connection.sock is None:
             self.get("/version")  # for the challenge
         # With this header a member that has no leader refuses at once, where it would have us wait.
-        headers = {"Grpc-Metadata-hasleader": "true"} | self._proof
+        headers = ({"Grpc-Metadata-hasleader": "true"} if needs_leader else {}) | self._proof
         return self._request("POST", f"/v3/{method}", json.dumps(request).encode(), headers)
 
     def _request(self, verb: str, path: str, body: bytes | None, headers: dict[str, str]) -> Any:

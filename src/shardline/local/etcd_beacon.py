@@ -1,4 +1,4 @@
-"""Stands in for etcd on its peer port, and tells the other members how far our log goes."""
+"""Stands in for etcd on its peer port, and tells the other members how far our log goes and whether it is intact."""
 
 import json
 import socket
@@ -11,13 +11,13 @@ from typing import Any
 
 from shardline.catalog.gateway import ATTEMPT_SECONDS, split_url
 from shardline.errors import UnavailableError
-from shardline.local.etcd_wal import Position
+from shardline.local.etcd_rules import Waiting
 
 _POLL_SECONDS = 0.05
 
 
 class Beacon(ThreadingHTTPServer):
-    position: Position
+    state: Waiting
     tls: ssl.SSLContext
 
     def get_request(self) -> tuple[socket.socket, Any]:
@@ -39,20 +39,21 @@ class _Handler(BaseHTTPRequestHandler):
             return
         self.send_response(200)
         self.end_headers()
-        self.wfile.write(json.dumps(self.server.position._asdict()).encode())
+        state = self.server.state
+        self.wfile.write(json.dumps(state.position._asdict() | {"is_intact": state.is_intact}).encode())
 
     def log_message(self, *_: Any) -> None:
         """Say nothing of each request."""
 
 
 @contextmanager
-def run_beacon(name: str, peer_url: str, position: Position, tls: ssl.SSLContext) -> Iterator[Beacon]:
+def run_beacon(name: str, peer_url: str, state: Waiting, tls: ssl.SSLContext) -> Iterator[Beacon]:
     host, _, port = split_url(peer_url)[1].rpartition(":")
     try:
         beacon = Beacon((host, int(port)), _Handler)
     except OSError as error:
         raise UnavailableError(f"Cannot listen on {peer_url}: {error}. Is {name} still running?") from error
-    beacon.position = position
+    beacon.state = state
     beacon.tls = tls
     threading.Thread(target=beacon.serve_forever, args=(_POLL_SECONDS,), daemon=True).start()
     with beacon:

@@ -2,6 +2,8 @@
 
 etcd's own users and roles would not do: they leave anyone free to raise an alarm that stops all writes. So etcd
 serves its clients on a private Unix socket, and no byte from a stranger ever reaches it.
+
+The gate is also all of our code that runs beside etcd, so it speaks for the member's directory (`etcd_origin`).
 """
 
 import asyncio
@@ -24,12 +26,17 @@ from pathlib import Path
 
 from shardline.catalog.gateway import CHALLENGE_HEADER, PROOF_HEADER, prove, split_url
 from shardline.errors import UnavailableError
+from shardline.local.etcd_origin import is_intact, mark_intact
 from shardline.wire.config import family_of, parse_address
 from shardline.wire.tls import etcd_context, etcd_tls_folder
 
 ETCD_SOCKET = "client:0"
 """In etcd's working directory. It takes only names of this form."""
 
+INTACT_PATH = "/intact"
+"""The gate answers this itself, since an etcd that has had no quorum since it started answers nothing."""
+
+MARK_POLL_SECONDS = 0.2
 STRANGERS_MAX = 256
 STRANGER_SECONDS = 30.0
 HEAD_BYTES_MAX = 4096
@@ -43,7 +50,7 @@ _REFUSED = b"401 Unauthorized", "This takes the operator's token, the one that t
 _NOT_RUNNING = b"503 Service Unavailable", "etcd is not running yet. The member's log says what it waits for."
 
 
-def start_gate(client_url: str, token: str) -> Path:
+def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
     """Fork a gate, and return the folder in which etcd must run. When either process ends, so does the other."""
     host, port = parse_address(split_url(client_url)[1])
     tls = etcd_context(certificates, ssl.PROTOCOL_TLS_SERVER) if (certificates := etcd_tls_folder()) else None
@@ -53,7 +60,7 @@ def start_gate(client_url: str, token: str) -> Path:
         raise UnavailableError(f"Cannot listen on {client_url}: {error}. Is the member still running?") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    folder = _make_folder()
+    folder, data_dir = _make_folder(), data_dir.absolute()
     ours, theirs = socket.socketpair()
     if os.fork() == 0:
         try:
@@ -63,7 +70,7 @@ def start_gate(client_url: str, token: str) -> Path:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             _signal_when_closed(theirs.fileno(), signal.SIGCONT)  # paused, we would hold the port for ever
             os.chdir(folder)
-            asyncio.run(_Gate(token, tls).serve(listener, lifeline=theirs))
+            asyncio.run(_Gate(token, tls, data_dir).serve(listener, lifeline=theirs))
         except Exception:
             traceback.print_exc()
         finally:
@@ -97,9 +104,10 @@ def _signal_when_closed(lifeline: int, number: signal.Signals) -> None:
 
 
 class _Gate:
-    def __init__(self, token: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, token: str, tls: ssl.SSLContext | None, data_dir: Path) -> None:
         self._token = token
         self._tls = tls
+        self._data_dir = data_dir
         self._strangers: dict[asyncio.Timeout, str] = {}
         """The host of each, oldest first."""
         self._etcd = _Etcd()
@@ -108,7 +116,22 @@ class _Gate:
         lifeline.setblocking(False)
         with closing(await asyncio.start_server(self._attend, sock=listener, backlog=ACCEPTS_AT_ONCE)):
             listener.listen(socket.SOMAXCONN)  # asyncio has one number for both
+            marking = asyncio.create_task(self._mark_once_caught_up())
             await asyncio.get_running_loop().sock_recv(lifeline, 1)
+            marking.cancel()
+
+    async def _mark_once_caught_up(self) -> None:
+        """A directory that etcd started on in doubt is intact again once it has served a read through a quorum."""
+        while True:
+            await asyncio.sleep(MARK_POLL_SECONDS)
+            if self._is_in_doubt():
+                with suppress(OSError, ValueError):
+                    status, _ = await self._etcd.ask(b"GET /health")
+                    if status.startswith(b"200") and self._is_in_doubt():
+                        mark_intact(self._data_dir)
+
+    def _is_in_doubt(self) -> bool:
+        return (self._data_dir / "member").exists() and not is_intact(self._data_dir)
 
     async def _attend(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:
@@ -153,7 +176,10 @@ class _Gate:
                 return head
             await reader.readexactly(min(int(headers.get(b"content-length", 0)), CHUNK_BYTES))
             probe = _PROBE.match(request_line)
-            status, body = await self._etcd.ask(probe[1]) if probe else _error(*_REFUSED)
+            if request_line.startswith(f"GET {INTACT_PATH} ".encode()):
+                status, body = b"200 OK\r\nConnection: close", json.dumps(is_intact(self._data_dir)).encode()
+            else:
+                status, body = await self._etcd.ask(probe[1]) if probe else _error(*_REFUSED)
             ours = f"Content-Length: {len(body)}\r\n{CHALLENGE_HEADER}: {challenge}\r\n\r\n"
             writer.write(b"HTTP/1.1 " + status + b"\r\n" + ours.encode() + body)
             await writer.drain()

@@ -18,10 +18,11 @@ from shardline.catalog.gateway import Gateway, encode, require_safe_version, spl
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.files import sync_directory
 from shardline.local.etcd_beacon import run_beacon
-from shardline.local.etcd_gate import ETCD_SOCKET, start_gate
+from shardline.local.etcd_gate import ETCD_SOCKET, INTACT_PATH, start_gate
+from shardline.local.etcd_origin import is_intact, mark_intact, unmark, unmark_if_copied
 from shardline.local.etcd_peers import PeerTls
-from shardline.local.etcd_rules import Running, Sighting, Verdict, decide
-from shardline.local.etcd_wal import Position, read_position
+from shardline.local.etcd_rules import Running, Sighting, Verdict, Waiting, decide
+from shardline.local.etcd_wal import Position, read_member_id, read_position
 from shardline.local.ports import await_free
 from shardline.wire.config import parse_address
 from shardline.wire.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
@@ -116,13 +117,16 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Mem
     me = next(member for member in members if member.name == name)
 
     await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
-    workdir = start_gate(me.client_url, token)
+    unmark_if_copied(data_dir)
+    workdir = start_gate(me.client_url, token, data_dir)
     keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     data_dir.chmod(0o700)  # etcd insists
     while True:
         verdict, cluster = _await_turn(data_dir, me, others, keys)
         argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND) + keys.peers.etcd_options
+        if verdict is Verdict.FOUND:
+            mark_intact(data_dir)
         if verdict is not Verdict.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
             os.chdir(workdir)
             os.execve(binary, [*argv, f"--data-dir={data_dir}"], _etcd_environment())
@@ -151,11 +155,19 @@ def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Key
     """Return how to start and with whom. To rejoin, we are by then enrolled as a learner with no data."""
     everyone = [me, *others]
     said = ""
-    with run_beacon(me.name, me.peer_url, read_position(data_dir), keys.peers.server) as beacon:
+    heard_at = {other.name: time.monotonic() for other in others}
+    with run_beacon(me.name, me.peer_url, _read_state(data_dir), keys.peers.server) as beacon:
         while True:
-            verdict = decide(me.name, beacon.position, {other.name: _sight(other, keys) for other in others})
+            sightings, now = {other.name: _sight(other, keys) for other in others}, time.monotonic()
+            heard_at |= {name: now for name, seen in sightings.items() if seen}
+            silent_seconds = min((now - heard_at[name] for name, seen in sightings.items() if not seen), default=0.0)
+            verdict = decide(me.name, beacon.state, sightings, silent_seconds)
+            if verdict is Verdict.RESUME and beacon.state.is_intact and _was_replaced(data_dir, me, others, keys.token):
+                unmark(data_dir)
+                beacon.state = _read_state(data_dir)
+                continue
             if verdict.value != said:
-                log.info("%s, at %s: %s", me.name, beacon.position, said := verdict.value)
+                log.info("%s, %s: %s", me.name, beacon.state, said := verdict.value)
             if verdict in (Verdict.FOUND, Verdict.RESUME):
                 return verdict, everyone
             if verdict is Verdict.REJOIN:
@@ -163,10 +175,25 @@ def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Key
                     with suppress(UnavailableError), Gateway(other.client_url, keys.token) as gateway:
                         _resign(gateway, me)
                         _discard(data_dir)
-                        beacon.position = read_position(data_dir)
+                        beacon.state = _read_state(data_dir)
                         peer_urls = _enrol_as_learner(gateway, me, others, keys.token)
                         return verdict, [member for member in everyone if member.peer_url in peer_urls]
             time.sleep(POLL_SECONDS)
+
+
+def _read_state(data_dir: Path) -> Waiting:
+    return Waiting(read_position(data_dir), is_intact(data_dir))
+
+
+def _was_replaced(data_dir: Path, me: Member, others: Sequence[Member], token: str) -> bool:
+    """Whether this disk, though untouched, was laid aside while the member went on with another and a new ID."""
+    for other in others:
+        with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
+            entries = gateway.call("cluster/member/list", {}, needs_leader=False)["members"]
+            return read_member_id(data_dir) not in [
+                int(each["ID"]) for each in entries if me.peer_url in each["peerURLs"]
+            ]
+    return False
 
 
 def _sight(member: Member, keys: _Keys) -> Sighting:
@@ -176,7 +203,7 @@ def _sight(member: Member, keys: _Keys) -> Sighting:
     except UnavailableError:
         return None
     if isinstance(reply, dict):
-        return Position(**reply)
+        return Waiting(Position(reply["term"], reply["entry"]), reply.get("is_intact", False))
     if any(url.startswith("http:") for entry in reply or () for url in entry["peerURLs"]):
         raise InvalidInputError(
             "This etcd was founded without TLS between its members, who can no longer reach each other. "
@@ -187,7 +214,14 @@ def _sight(member: Member, keys: _Keys) -> Sighting:
         # A member publishes its client URLs through Raft before it opens to clients.
         has_served=any(entry.get("clientURLs") for entry in reply or ()),
         leads=status is not None and status.get("leader") == status["header"]["member_id"],
+        is_intact=_says_intact(member, keys.token),
     )
+
+
+def _says_intact(member: Member, token: str) -> bool:
+    with suppress(UnavailableError), Gateway(member.client_url, token) as gateway:
+        return bool(gateway.get(INTACT_PATH))
+    return False
 
 
 def _status(member: Member, token: str) -> Any | None:
@@ -231,6 +265,7 @@ def _earn_vote(
     status = _catch_up([*argv, f"--data-dir={scratch}"], workdir, scratch, me, others, token)
     if not status:
         return False
+    mark_intact(scratch)
     for other in others:
         with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
             gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
