@@ -18,7 +18,7 @@ from history import isolation
 from history.check import Violation, check, figures, idleness
 from history.conductor import Conductor
 from history.faults import KINDS, NEED_NAMESPACES, Faults
-from history.planted import BUGS, plant
+from history.planted import BUGS, LOW_LIMITS, copy_with, plant
 from history.record import Entry, Stuck
 from history.roles import HOSTS, NODES, Roles, Supervisor, names
 
@@ -28,6 +28,7 @@ Out = Annotated[Path, typer.Option(help="A new folder for the record and the log
 Plant = Annotated[str, typer.Option("--plant", help=f"A bug to plant: {', '.join(BUGS)}.")]
 Machines = Annotated[str, typer.Option(help="Ten IP addresses, with commas: the conductor, six servers, three hosts.")]
 
+_CATALOGS = "A store for each, side by side. In domains-sqlite and domains-etcd, several nodes fail together."
 _RECORD = "history.jsonl"
 
 
@@ -35,15 +36,16 @@ _RECORD = "history.jsonl"
 def run(
     out: Out,
     faults: Annotated[int, typer.Option(help="At least this many in all.")] = 1000,
-    catalogs: Annotated[str, typer.Option(help="A store for each, side by side.")] = "sqlite,etcd," * 2 + "sqlite,etcd",
+    catalogs: Annotated[str, typer.Option(help=_CATALOGS)] = "sqlite,etcd," * 2 + "sqlite,etcd",
     seed: int = 1,
     kinds: Annotated[str, typer.Option(help="The kinds of fault, with commas.")] = ",".join(KINDS),
     bug: Plant = "",
     namespaces: Annotated[bool, typer.Option(help="Where possible. Partitions and full disks need them.")] = True,
+    low_limits: Annotated[bool, typer.Option(help="Restore in rounds, and use the leader's threads.")] = False,
 ) -> None:
     """Run stores on this machine under random faults. With a planted bug, stop once it is caught."""
     out.mkdir(parents=True)
-    _prepare_environment(bug, out)
+    _prepare_environment(bug, out, low_limits)
     os.environ["SHARDLINE_TOKEN"] = secrets.token_hex(16)
     isolated = namespaces and isolation.is_possible()
     if not isolated:
@@ -65,7 +67,7 @@ def run(
 @app.command(hidden=True)
 def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_at: str) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    everyone, disks = names(etcd=folder.name.endswith("etcd")), folder / "disks"
+    everyone, disks = names(folder.name.endswith("etcd"), "domains" in folder.name), folder / "disks"
     disks.mkdir(parents=True)
     walls = isolation.Isolation(everyone, disks) if isolated else None
     roles = Roles(walls.addresses if walls else isolation.loopback_addresses(everyone))
@@ -83,7 +85,7 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
             faults.prove_rot_harmless()
             conductor.expect_quiet()
             faults.wipe_memories()
-            with supervisor.down([NODES[seed % len(NODES)]]):
+            with supervisor.down(roles.domain(NODES[seed % len(NODES)])[1]):
                 conductor.audit()
     if crashes := [each for each in supervisor.exits if each[1] < 0]:
         conductor.note(Stuck(f"these died of a signal that nobody sent: {crashes}"))
@@ -146,10 +148,18 @@ def _spread(machines: str, etcd: bool) -> Roles:
     return Roles({name: addresses[places[name]] for name in ["conductor", *names(etcd)]})
 
 
-def _prepare_environment(bug: str, out: Path) -> None:
+def _prepare_environment(bug: str, out: Path, low_limits: bool = False) -> None:
+    if bug and low_limits:
+        raise typer.BadParameter("Give either --plant or --low-limits.")
     if bug:
         plant(bug, out / "planted")
-    search_path = [out / "planted" if bug else "", Path(__file__).parent.parent, os.environ.get("PYTHONPATH", "")]
+    elif low_limits:
+        copy_with(LOW_LIMITS, out / "planted")
+    search_path = [
+        out / "planted" if bug or low_limits else "",
+        Path(__file__).parent.parent,
+        os.environ.get("PYTHONPATH", ""),
+    ]
     os.environ["PYTHONPATH"] = os.pathsep.join(map(str, filter(None, search_path)))
     os.environ.update(OPENBLAS_NUM_THREADS="1", PYTHONFAULTHANDLER="1")
 

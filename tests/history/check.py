@@ -1,66 +1,26 @@
 """Judges a history. Pure, and it knows nothing of how the store works.
 
 A save whose outcome nobody heard may have committed at any time, or never. Only what no such choice can
-explain is a violation.
+explain is a violation. The rules about programs' and operators' mistakes are in `check_slips.py`.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
 from math import inf
-from typing import NamedTuple
 
-from history import record
-from history.record import PIN_SECONDS, STALL_LIMIT, WARM, Entry, Launch
+from history import check_slips, record
+from history.model import CATALOG_FAULTS, REFUSALS, Change, Model, Restore, Save, Violation
+from history.record import PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Entry, Launch
 
-CATALOG_FAULTS = ("empty catalog", "old catalog")
+__all__ = ["CATALOG_FAULTS", "Violation", "check", "figures", "idleness"]
+
 _OVERRAN = "On rank {}, the local copy failed: overran"
 _SCHEDULING_SECONDS = 0.5
 
 
-class Violation(NamedTuple):
-    promise: str
-    detail: str
-
-
-@dataclass
-class Save:
-    launch: Launch
-    step: int
-    calls: dict[int, record.Saving] = field(default_factory=dict)
-    statuses: set[str] = field(default_factory=set)
-    known: float = inf
-    """When a client first knew it to be committed, by being told so or by restoring it."""
-
-    @property
-    def possible(self) -> float:
-        """The earliest that it can have committed."""
-        if len(self.calls) < len(self.launch.hosts) or self.statuses - {"committed"}:
-            return inf
-        return inf if self.had("dies") else max(call.at for call in self.calls.values())
-
-    def had(self, copying: record.Copying) -> bool:
-        return any(call.copying == copying for call in self.calls.values())
-
-    def __str__(self) -> str:
-        return f"step {self.step} of launch {self.launch.number}"
-
-
-@dataclass
-class Restore:
-    """The n-th restore of a launch, on all its ranks."""
-
-    launch: Launch
-    number: int
-    began: float
-    answers: list[record.Restored] = field(default_factory=list)
-
-    def __str__(self) -> str:
-        return f"restore {self.number} of launch {self.launch.number}"
-
-
 def check(history: Sequence[Entry]) -> list[Violation]:
-    return list(_Judge(history).violations())
+    judge = _Judge(history)
+    return [*judge.violations(), *check_slips.violations(judge)]
 
 
 def idleness(history: Sequence[Entry]) -> list[Violation]:
@@ -77,6 +37,9 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
         least |= {"swift-warm: copies that overran": least["warm: copies that overran"]}
         least |= {"swift-warm: kB from memory": least["warm: kB from memory"]}
         least |= {"swift-warm: kB from memory during a fault": least["warm: kB from memory during a fault"]}
+    if counts["faults against: domain"]:
+        least |= {"domains that lost all their disks": counts["faults"] // 150}
+    least |= check_slips.floors(counts)
     lacks = [f"only {counts[name]} {name}" for name in least if counts[name] < least[name]]
     if counts["kB from memory"]:
         lacks.append("a cold run was served from memory, and so says too little about the nodes")
@@ -84,8 +47,8 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
 
 
 def figures(history: Sequence[Entry]) -> Counter[str]:
-    """The warm runs are counted apart, so that they cannot make up for what the others fail to do."""
-    counts: Counter[str] = Counter()
+    """The warm runs and those with slips are counted apart, so that they cannot make up for the others."""
+    counts = check_slips.figures(Model(history))
     decided, overlapped, restored, in_force = set(), set(), Counter[tuple[int, int]](), 0
     launches = {each.number: each for each in history if isinstance(each, Launch)}
     being_written: set[str] = set()
@@ -97,12 +60,16 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
     for event in history:
         is_warm = isinstance(event, record.OfRank) and launches[event.launch].is_warm
         sort = "warm: " if is_warm or (isinstance(event, record.Passed) and event.host.endswith(WARM)) else ""
+        if isinstance(event, record.OfRank) and launches[event.launch].run.endswith(SLIPS):
+            sort = "slips: "
         if is_warm and isinstance(event, record.Decided) and _OVERRAN.format(event.rank) in event.reason:
             counts.update(f"{whose}: copies that overran" for whose in ("warm", launches[event.launch].run))
         match event:
             case record.Fault():
                 in_force += 1
                 counts.update(["faults", f"faults: {event.kind}", f"faults against: {event.target.split('-')[0]}"])
+                is_lost = event.kind in ("empty disk", "old disk") and event.target.startswith("domain")
+                counts["domains that lost all their disks"] += is_lost
             case record.Lifted():
                 in_force -= 1
             case Launch():
@@ -118,8 +85,8 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
                 being_written.discard(launches[event.launch].run)
             case record.Rotted():
                 counts["warm: arenas with flipped bits"] += 1
-            case record.Decided() if (event.launch, event.step) not in decided:
-                decided.add((event.launch, event.step))
+            case record.Decided() if (event.launch, event.step, event.rollbacks) not in decided:
+                decided.add((event.launch, event.step, event.rollbacks))
                 add(f"{sort}saves {event.status}")
                 for whose in (sort, f"{launches[event.launch].run}: "):
                     counts[f"{whose}saves {event.status}, overlapped"] += (event.launch, event.step) in overlapped
@@ -132,47 +99,12 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
                 counts[f"{sort}kB from memory after the writers left"] += 0 if being_written else event.size // 1000
             case record.Passed():
                 add(f"{sort}kB from peers", event.size // 1000)
-            case record.Raised():
+            case record.Raised() | record.Refused():
                 counts[f"ranks that raised: {event.error}"] += 1
     return +counts
 
 
-class _Judge:
-    def __init__(self, history: Sequence[Entry]) -> None:
-        self.history = history
-        self.launches = {each.number: each for each in history if isinstance(each, Launch)}
-        self.joined: dict[int, float] = {}
-        self.saves: dict[int, Save] = {}
-        self.restores: dict[tuple[int, int], Restore] = {}
-        self.catalog_lost = inf
-        for event in history:
-            self._take(event)
-        self.saves_of: dict[str, list[Save]] = defaultdict(list)
-        for save in self.saves.values():
-            self.saves_of[save.launch.run].append(save)
-
-    def _take(self, event: Entry) -> None:
-        match event:
-            case record.Fault() if event.kind in CATALOG_FAULTS:
-                self.catalog_lost = min(self.catalog_lost, event.at)
-            case record.Joined():
-                self.joined.setdefault(event.launch, event.at)
-            case record.Saving():
-                launch = self.launches[event.launch]
-                self.saves.setdefault(launch.stamp(event.step), Save(launch, event.step)).calls[event.rank] = event
-            case record.Decided():
-                save = self.saves[self.launches[event.launch].stamp(event.step)]
-                save.statuses.add(event.status)
-                if event.status == "committed":
-                    save.known = min(save.known, event.at)
-            case record.Restoring():
-                restore = Restore(self.launches[event.launch], event.number, event.at)
-                self.restores.setdefault((event.launch, event.number), restore)
-            case record.Restored():
-                self.restores[event.launch, event.number].answers.append(event)
-                for stamp in self.saves.keys() & event.stamps:
-                    self.saves[stamp].known = min(self.saves[stamp].known, event.at)
-
+class _Judge(Model):
     def violations(self) -> Iterator[Violation]:
         for save in self.saves.values():
             yield from self._of_save(save)
@@ -194,12 +126,12 @@ class _Judge:
             yield Violation("final", f"{save} was {sorted(save.statuses)}, and ranks {sorted(save.calls)} saved it")
         if "skipped" in save.statuses and not any(call.busy for call in save.calls.values()):
             yield Violation("skip", f"{save} was skipped with no save in flight")
-        if save.known < inf:
-            if save.had("overruns"):
-                yield Violation("stall", f"{save} committed, though a copy went on past the limit")
-            for number, joined in self.joined.items():
-                if joined < save.possible < inf and self._replaces(self.launches[number], save.launch):
-                    yield Violation("fence", f"{save} committed, though it began after launch {number} had joined")
+        if save.known < inf and save.had("overruns"):
+            yield Violation("stall", f"{save} committed, though a copy went on past the limit")
+        if save.known < inf and (began := save.possible) < inf:
+            for change in self.changes_of(save.launch.run):
+                if change.known < began and self.fences(change, save.launch):
+                    yield Violation("fence", f"{save} committed, though it began after {change} was confirmed")
                     break
 
     def _of_return(self, event: record.Returned) -> Iterator[Violation]:
@@ -218,7 +150,7 @@ class _Judge:
             yield Violation("stall", f"{copy} was not given up at the limit")
 
     def _copying(self, event: record.Returned | record.Staged) -> record.Copying:
-        return self.saves[self.launches[event.launch].stamp(event.step)].calls[event.rank].copying
+        return self.save_of(event).calls[event.rank].copying
 
     def _of_restore(self, restore: Restore) -> Iterator[Violation]:
         firsts = {(each.step, *each.stamps): each for each in reversed(restore.answers)}
@@ -230,7 +162,7 @@ class _Judge:
         for answer in firsts.values():
             if answer.step is None:
                 for save in reversed(earlier):
-                    if asked is None or not self._may_be_retired(save, answer.at):
+                    if asked is None or not self.may_be_retired(save, answer.at):
                         yield Violation("kept", f"{restore} found nothing, though {save} was committed")
                         break
                 continue
@@ -239,17 +171,20 @@ class _Judge:
                 yield Violation("bytes", f"{restore} asked for {asked}, got step {answer.step} as {answer.stamps}")
             elif got.possible > answer.at:
                 yield Violation("final", f"{restore} got {got}, which was partial or {sorted(got.statuses)}")
-            elif newer := next((each for each in reversed(earlier) if self._precedes(got, each)), None):
-                yield Violation("latest", f"{restore} got {got}, though {newer} was committed since")
+            elif newer := self._supplanter(got, restore, answer.at):
+                promise = "latest" if isinstance(newer, Save) else "rewind"
+                yield Violation(promise, f"{restore} got {got}, though {newer} was confirmed since")
 
     def _of_error(self, event: record.Raised) -> Iterator[Violation]:
         promise = "errors"
         match event.error:
             case "UnavailableError":
                 return
-            case "LaunchError" if event.restore is None:  # ranks are missing, or a newer launch was quicker
-                return
-            case "CatalogLostError" if self.catalog_lost < event.at:
+            case "LaunchError" if (event.launch, event.rank) not in self.members:
+                return  # ranks are missing, or a newer launch was quicker
+            case error if error in (*REFUSALS, "LaunchError") and self.is_of_rewind(event):
+                return  # `check_slips` asks whether it had cause
+            case "CatalogLostError" if min(self.catalog_losses, default=inf) < event.at:
                 return
             case "PinExpiredError" if event.restore is not None:
                 if event.at - self.restores[event.launch, event.restore].began > PIN_SECONDS:
@@ -259,16 +194,15 @@ class _Judge:
                 promise = "survives"
         yield Violation(promise, f"rank {event.rank} of launch {event.launch} raised {event.error}: {event.text}")
 
-    def _replaces(self, new: Launch, old: Launch) -> bool:
-        return new.run == old.run and bool(new.saves) and self.joined.get(old.number, inf) < new.at
-
-    def _precedes(self, first: Save, second: Save) -> bool:
-        """Whether, if both committed, it can only have been in this order."""
-        if first.launch is second.launch:
-            return first.step < second.step
-        return first.known < second.possible or self._replaces(second.launch, first.launch)
-
-    def _may_be_retired(self, save: Save, at: float) -> bool:
-        others = (each for each in self.saves_of[save.launch.run] if each.step != save.step)
-        later_steps = {each.step for each in others if each.possible < at and not self._precedes(each, save)}
-        return len(later_steps) >= save.launch.keep_last
+    def _supplanter(self, got: Save, restore: Restore, at: float) -> Change | None:
+        """Return a change that the restore should have seen instead of the save that it got, if there is one."""
+        run = restore.launch.run
+        earlier = [each for each in reversed(self.changes_of(run)) if each.known < restore.began]
+        again = (each for each in earlier if isinstance(each, Save) and each.step == got.step)
+        replacement = next((each for each in again if self.precedes(got, each)), None)
+        if replacement or restore.launch.restores[restore.number] is not None:
+            return replacement
+        rewinds = (each for each in self.rewinds_of[run] if each.step == got.step and each.possible < at)
+        causes: list[Change] = [got, *(each for each in rewinds if not self.precedes(each, got))]
+        newer = [next((each for each in earlier if self.precedes(cause, each)), None) for cause in causes]
+        return newer[-1] if all(newer) else None

@@ -14,7 +14,7 @@ import msgspec
 from history import record
 from history.record import Entry, Launch
 from history.roles import Roles
-from history.workload import RUNS, draw_launch
+from history.workload import RESTARTED, REWOUND, RUNS, draw_launch, draw_slip
 
 PATIENCE = 120.0
 _DECODER: msgspec.json.Decoder[Entry | record.Poll] = msgspec.json.Decoder(Entry | record.Poll)
@@ -41,6 +41,8 @@ class Conductor:
         self._polled: dict[str, float] = {}
         self._commits: defaultdict[str, list[int]] = defaultdict(list)
         self._answers: Counter[int] = Counter()
+        self._rewound: tuple[int, int] | None = None
+        """The step of the last rewind by a launch, and how long its run's list of commits was then."""
         self._joined: set[int] = set()
         self._ended: set[int] = set()
         """Launches of which a rank has gone, or will never come."""
@@ -51,6 +53,7 @@ class Conductor:
             for run in RUNS
             for writes in (True, False)
         ]
+        self._lanes.append(threading.Thread(target=self._keep_rewinding, daemon=True))
         listener = socket.create_server(roles.conductor, backlog=256)
         threading.Thread(target=self._accept, args=(listener,), daemon=True).start()
 
@@ -67,6 +70,9 @@ class Conductor:
                     self._commits[self._launches[event.launch].run].append(event.step)
                 case record.Restored():
                     self._answers[event.launch] += 1
+                    launch = self._launches[event.launch]
+                    if event.number == launch.rewind and event.step is not None:
+                        self._rewound = event.step, len(self._commits[launch.run])
 
     def expect(self, what: str, condition: Callable[[], object]) -> bool:
         if not (has_happened := happens(condition)):
@@ -89,7 +95,7 @@ class Conductor:
             has_saved = any(isinstance(each, record.Decided) and each.status == "committed" for each in news)
             return has_saved and any(isinstance(each, record.Restored) and each.stamps for each in news)
 
-        groups = [run for run in RUNS if not run.endswith(record.WARM)], [f"swift{record.WARM}"]
+        groups = [run for run in RUNS if not record.sort_of(run)], [f"swift{record.WARM}"]
         return self.expect("a commit and a restore after the faults", lambda: all(map(has_progressed, groups)))
 
     def finish(self) -> None:
@@ -112,6 +118,8 @@ class Conductor:
         listing = self._roles.listing() or []
         for run, settings in RUNS.items():
             steps = {each["step"] for each in listing if each["run"] == run} | set(self._commits[run][-1:])
+            if run == RESTARTED:  # a kept step that was retired by mistake is not listed
+                steps.update(self._commits[run])
             with self._lock:
                 number, hosts = len(self._launches), self._roles.hosts
                 self._begin(Launch(number, run, hosts, settings.keep_last, [None, *steps], [], number, PATIENCE))
@@ -132,13 +140,29 @@ class Conductor:
                 )
                 if not hosts or len({number for number, _ in self._working}.intersection(mine)) >= _OVERLAPPING_MAX:
                     continue
-                mine.append(number := len(self._launches))
-                self._begin(draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:]))
+                number = len(self._launches)
+                if run.endswith(record.SLIPS):
+                    earlier = [self._launches[each] for each in mine]
+                    self._begin(draw_slip(draw, number, run, writes, hosts, self._commits[run], earlier, self._rewound))
+                else:
+                    self._begin(draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:]))
+                mine.append(number)
             # The next launch often comes while this one is still at work, as after a false alarm.
             self._linger(number, 20, self._joined)
             self._linger(number, draw.uniform(1, 10), set())
             if writes and self._commits[run]:
                 self._stopping.wait(RUNS[run].rest_seconds)
+            elif run.endswith(record.SLIPS):  # these launches are brief, and would crowd out the other runs
+                self._stopping.wait(1)
+
+    def _keep_rewinding(self) -> None:
+        draw = random.Random(f"{self._seed} operator")
+        while not self._stopping.wait(draw.uniform(4, 12)):
+            if steps := list(dict.fromkeys(reversed(self._commits[REWOUND])))[1:3]:
+                step, overwrite = draw.choice(steps), draw.random() < 0.5
+                self.note(record.Rewinding(REWOUND, step, overwrite))
+                result = self._roles.attempt("rewind", REWOUND, str(step), *["--overwrite"] * overwrite)
+                self.note(record.Rewound(result.returncode, result.stderr))
 
     def _linger(self, launch: int, seconds: float, or_until_in: set[int]) -> None:
         deadline = time.monotonic() + seconds

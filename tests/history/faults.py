@@ -1,4 +1,4 @@
-"""Seeded faults on one machine. They overlap freely, but for the rule that one disk at a time is in doubt."""
+"""Seeded faults on one machine. They overlap freely, but for the rule that one disk or domain at a time is in doubt."""
 
 import contextlib
 import itertools
@@ -17,7 +17,7 @@ from history import record
 from history.check import CATALOG_FAULTS
 from history.conductor import Conductor, happens
 from history.isolation import Isolation
-from history.roles import HOSTS, NODES, Roles, Supervisor, children, role_of, send
+from history.roles import HOSTS, Roles, Supervisor, children, role_of, send
 from shardline.local.etcd_member import is_serving
 
 _PASSING = {"kill": 20, "pause": 20, "kill all": 1, "partition": 10, "one-way partition": 10, "full disk": 6}
@@ -92,6 +92,7 @@ class Faults:
 
     def _inject(self, kind: str, draw: random.Random) -> None:
         seconds = draw.uniform(3, 8) if draw.random() < 0.2 else draw.uniform(0.1, 2)
+        nodes = self._roles.nodes
         match kind:
             case "kill" | "pause":
                 self._strike(kind, draw, seconds)
@@ -107,9 +108,11 @@ class Faults:
                 with self._fault(kind, name, [name]), self._isolation.full(name):
                     time.sleep(seconds)
             case "empty disk" | "old disk":
-                name = self._pick(draw, [*NODES, *self._roles.named("etcd")])
-                with self._doubting(name), self._fault(kind, name, [name]):
-                    self._replace_disks([name], seconds if kind == "old disk" else None)
+                together = [each for each in nodes if len(self._roles.domain(each)[1]) > 1]
+                name = self._pick(draw, together or [*nodes, *self._roles.named("etcd")])
+                domain, members = self._roles.domain(name)
+                with self._doubting(members[0]), self._fault(kind, domain, members):
+                    self._replace_disks(members, seconds if kind == "old disk" else None)
             case "empty catalog" | "old catalog":
                 holders = self._roles.named("etcd") or self._roles.named("coordinator")
                 with self._doubting("catalog"), self._fault(kind, "catalog", holders):
@@ -118,7 +121,7 @@ class Faults:
                     time.sleep(seconds)
                     self._recover()
             case _:
-                name = self._doubtful if self._doubtful in NODES and draw.random() < 0.5 else draw.choice(NODES)
+                name = self._doubtful if self._doubtful in nodes and draw.random() < 0.5 else draw.choice(nodes)
                 with self._doubting(name), self._fault(kind, name, [name]):
                     self._spoil(kind, name, draw)
 
@@ -130,8 +133,8 @@ class Faults:
             if not found:
                 raise NotNowError
             with self._fault(kind, f"{role}-of-{name}", []):
-                # One of each sort, so that neither is struck less for the other being there.
-                sorts = [[pid for pid in found if _is_warm(pid) == is_warm] for is_warm in (False, True)]
+                # One of each sort, so that none is struck less for the others being there.
+                sorts = [[pid for pid in found if _sort_of(pid) == sort] for sort in ("", record.WARM, record.SLIPS)]
                 victims = [draw.choice(pids) for pids in sorts if pids]
                 if kind == "kill":
                     send(victims, signal.SIGKILL)
@@ -139,18 +142,19 @@ class Faults:
                     _pause(victims, seconds)
             return
         name = draw.choice(self._roles.named(role_of(role)))
-        with self._fault(kind, name, [name]):
+        domain, members = self._roles.domain(name)
+        with self._fault(kind, domain, members):
             if kind == "pause":
-                _pause([*self._supervisor.pids([name]), *self._offspring(name, lambda _: True)], seconds)
+                _pause([*self._supervisor.pids(members), *self._offspring(name, lambda _: True)], seconds)
             else:
-                with self._supervisor.down([name]):
+                with self._supervisor.down(members):
                     time.sleep(seconds)
 
     def _partition(self, kind: str, draw: random.Random, seconds: float) -> None:
         assert self._isolation
         everyone = [*self._servers, *HOSTS]
         name = self._pick(draw, everyone)
-        side = {name, *draw.sample(everyone, draw.choice([0, 0, 1, 5]))}
+        side = {*self._roles.domain(name)[1], *draw.sample(everyone, draw.choice([0, 0, 1, 5]))}
         others = [each for each in everyone if each not in side]
         if draw.random() < 0.3:  # only from one role, so that third parties disagree about who is there
             role = role_of(self._pick(draw, others))
@@ -216,7 +220,7 @@ class Faults:
 
     def wipe_memories(self) -> None:
         """From now on, the warm runs too have only the nodes to restore from."""
-        send(filter(_is_warm, (pid for host in HOSTS for pid in self._offspring(host, _is_agent))), signal.SIGKILL)
+        send(filter(_sort_of, (pid for host in HOSTS for pid in self._offspring(host, _is_agent))), signal.SIGKILL)
 
     def _rot(self) -> list[Path]:
         """The files that are still as we damaged them."""
@@ -225,7 +229,7 @@ class Faults:
     @contextlib.contextmanager
     def _doubting(self, name: str) -> Iterator[None]:
         """Go on to another disk only once the store says that it can lose one."""
-        if name != self._doubtful or name not in NODES:
+        if name != self._doubtful or name not in self._roles.nodes:
             is_noticed = time.monotonic() - self._doubtful_since > _NOTICED_SECONDS
             if self._catalog_is_lost or not is_noticed or self._rot():
                 raise NotNowError
@@ -266,10 +270,11 @@ def _is_agent(argv: bytes) -> bool:
     return b"\0agent\0" in argv
 
 
-def _is_warm(pid: int) -> bool:
+def _sort_of(pid: int) -> str:
     with contextlib.suppress(OSError):
-        return any(record.WARM in Path(f"/proc/{pid}/{name}").read_text() for name in ("comm", "cmdline"))
-    return False
+        names = "".join(Path(f"/proc/{pid}/{name}").read_text() for name in ("comm", "cmdline"))
+        return next((sort for sort in (record.WARM, record.SLIPS) if sort in names), "")
+    return ""
 
 
 def _pause(pids: Sequence[int], seconds: float) -> None:

@@ -1,6 +1,7 @@
 """Bugs that the checker must catch, planted in a copy of the source."""
 
 import shutil
+from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -67,18 +68,54 @@ BUGS = {
         },
     ),
     "rotten-memory": Bug("bytes", "agent/keeper.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
+    "blend-after-rollback": Bug("final", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}),
+    "fence-at-joining": Bug(
+        "bystander",
+        "coordinator/rules.py",
+        {
+            "    _unfenced(run, token).roster = roster\n": """    (launch := _unfenced(run, token)).roster = roster
+    if not launch.read_only:
+        _take_over(run, launch.job, launch.epoch)
+"""
+        },
+    ),
+    "no-fresh-start-guard": Bug("fresh", "coordinator/rules.py", {"attempt.step <= highest": "False"}),
+    "found-steps-not-kept": Bug("kept", "coordinator/rules.py", {"if retention.spares_others and": "if False and"}),
+    "rewind-not-durable": Bug(
+        "rewind",
+        "coordinator/rules.py",
+        {"run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]": "pass"},
+    ),
+    "rewind-at-every-start": Bug("rewind", "coordinator/rules.py", {"if progress and not overwrite:": "if False:"}),
+    "silent-close": Bug(
+        "told", "worker/checkpointer.py", {"error := self._close(waits=True):": "self._close(True) and False:"}
+    ),
+    "unread-failure": Bug("told", "worker/protocol.py", {"failed._outcome and not failed._is_read:": "False:"}),
+    # Only a store with several nodes in a domain shows this one.
+    "no-domains": Bug("survives", "node/server.py", {"self._domain = domain or name": "self._domain = name"}),
     # Only a real power cut shows this one.
     "no-fsync": Bug("survives", "node/disk.py", {"sync=True": "sync=False", "self._files.sync_folder(": "str("}),
 }
 
 
+LOW_LIMITS = {
+    "plan/overlaps.py": {"PIECES_AT_ONCE = ": "PIECES_AT_ONCE = 4  # "},
+    "coordinator/fleet.py": {"_SEGMENTS_ON_THE_LOOP_MAX = ": "_SEGMENTS_ON_THE_LOOP_MAX = 0  # "},
+}
+"""These are no bugs. They send the checker's small states down the paths that only large ones take."""
+
+
 def plant(name: str, folder: Path, bugs: dict[str, Bug] = BUGS) -> None:
     """Make `folder` an entry for PYTHONPATH that has the bug."""
-    bug = bugs[name]
-    path = shutil.copytree(Path(shardline.__file__).parent, folder / "shardline", dirs_exist_ok=True) / bug.file
-    source = path.read_text()
-    for old, new in bug.edits.items():
-        if old not in source:
-            raise LookupError(f"The bug {name} can no longer be planted: {bug.file} lacks {old!r}.")
-        source = source.replace(old, new)
-    path.write_text(source)
+    copy_with({bugs[name].file: bugs[name].edits}, folder)
+
+
+def copy_with(edits_by_file: Mapping[str, Mapping[str, str]], folder: Path) -> None:
+    package = shutil.copytree(Path(shardline.__file__).parent, folder / "shardline", dirs_exist_ok=True)
+    for file, edits in edits_by_file.items():
+        source = (package / file).read_text()
+        for old, new in edits.items():
+            if old not in source:
+                raise LookupError(f"An edit in {__file__} no longer applies: {file} lacks {old!r}.")
+            source = source.replace(old, new)
+        (package / file).write_text(source)

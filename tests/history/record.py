@@ -15,9 +15,29 @@ PIN_SECONDS = 30.0
 STEPS = 256
 WARM = "-warm"
 """Ends the names of the runs whose saves are kept in memory, and those of their agents and workers."""
+SLIPS = "-slips"
+"""Likewise for the runs whose programs and operators make mistakes."""
+
+Program = Literal[
+    "",
+    "resumes",
+    "rolls back",
+    "saves copies that differ",
+    "reads no outcome",
+    "forgets read_only",
+    "starts afresh",
+    "rewinds",
+    "rewinds itself",
+]
+"""What a launch of those runs does. `programs.py` has each. Other launches, and plain readers, have none."""
 
 Copying = Literal["plain", "overlapped", "overruns", "dies"]
 """The last two are overlapped too. Half way through, the copy is held up past the stall limit, or the rank killed."""
+
+
+def sort_of(run: str) -> str:
+    """Each sort of run has agents of its own, whose names end in this."""
+    return next((suffix for suffix in (WARM, SLIPS) if run.endswith(suffix)), "")
 
 
 class Event(msgspec.Struct, tag=True, kw_only=True):
@@ -35,17 +55,26 @@ class Launch(Event):
     keep_last: int
     restores: list[int | None]
     saves: list[int]
-    """Rising, and below `STEPS`. A launch with none is read-only."""
+    """Rising, and below `STEPS`. A launch with none, and no program, is read-only."""
     seed: int = 0
     timeout: float = 15
+    overwrite: bool = True
+    program: Program = ""
+    """A program may restore between its saves, and then save a step again."""
+    rewind: int | None = None
+    """The number of the restore that passes `rewind=True`."""
+
+    @property
+    def is_read_only(self) -> bool:
+        return not (self.saves or self.program)
 
     @property
     def is_warm(self) -> bool:
         return self.run.endswith(WARM)
 
-    def stamp(self, step: int) -> int:
+    def stamp(self, step: int, rollbacks: int = 0) -> int:
         """Names a save, and is written into every word of it."""
-        return self.number * STEPS + step
+        return (rollbacks << 24) + self.number * STEPS + step
 
 
 class OfRank(Event):
@@ -57,22 +86,40 @@ class Joined(OfRank):
     pass
 
 
-class Saving(OfRank):
+class OfSave(OfRank, kw_only=True):
+    rollbacks: int = 0
+    """How often the rank had restored since its first save. With the step, it tells which save is meant."""
+
+
+class Saving(OfSave):
     step: int
     busy: bool
     """Whether the save before still had no outcome."""
     copying: Copying = "plain"
+    differs: bool = False
+    """Whether this rank's copy of a tensor is unlike the others'."""
+    unread: bool = False
+    """Whether the program has not looked at the save before. It then cannot know `busy`, and says yes."""
 
 
-class Returned(OfRank):
+class Refused(OfSave):
+    """`save` has raised."""
+
+    step: int
+    error: str
+    text: str = ""
+
+
+class Returned(OfSave):
     step: int
     seconds: float
     busy: bool
     """Whether the save before had no outcome even now."""
     status: str | None
+    """None while it has no outcome, and "unread" if the program did not look."""
 
 
-class Staged(OfRank):
+class Staged(OfSave):
     """`wait_staged` has returned."""
 
     step: int
@@ -85,10 +132,36 @@ class Rotted(OfRank):
     """Bits were flipped in the memory where the rank had staged a save that has committed."""
 
 
-class Decided(OfRank):
+class Decided(OfSave):
     step: int
     status: str
     reason: str = ""
+
+
+class Waited(OfRank):
+    """`Checkpointer.wait` has returned. The outcomes of all the rank's saves are written down before this."""
+
+    status: str | None
+    reason: str = ""
+    busy: bool = False
+    """Whether a save still had no outcome."""
+
+
+class LastCommit(OfRank):
+    """What `last_commit` said, with the outcomes of all the rank's saves written down."""
+
+    step: int | None
+
+
+class Closed(OfRank):
+    """`close` has ended, with no exception leaving the `with` block."""
+
+    not_saved: bool
+    """Whether it raised `NotSavedError`."""
+    unread: bool = False
+    """Whether the program had not looked at its last save."""
+    status: str | None = None
+    """Of that save, read afterwards."""
 
 
 class Restoring(OfRank):
@@ -110,6 +183,21 @@ class Raised(OfRank):
 
 class Left(OfRank):
     pass
+
+
+class Rewinding(Event):
+    """An operator calls `shardline rewind`. There is one such call at a time."""
+
+    run: str
+    step: int
+    overwrite: bool = False
+
+
+class Rewound(Event):
+    """That command has ended."""
+
+    exit_code: int = 0
+    text: str = ""
 
 
 class Passed(Event):
@@ -148,8 +236,9 @@ class Poll(Event):
     after: int | None
 
 
-_Calls = Joined | Saving | Returned | Staged | Rotted | Decided | Restoring | Restored | Raised | Left
-Entry = Launch | _Calls | Passed | Recalled | Fault | Lifted | Stuck
+_Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
+_Calls = Joined | _Saves | Restoring | Restored | Raised | Closed | Left
+Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | Fault | Lifted | Stuck
 
 
 class Line:

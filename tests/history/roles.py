@@ -15,14 +15,17 @@ from typing import Any
 from history.record import PIN_SECONDS
 
 NODES = [f"node-{n}" for n in range(6)]
+_SEVERAL_TOGETHER = [0, 0, 0, 0, 1, 1, 1, 2, 2, 3, 4, 5]
+"""The domain of each node. A store that counted nodes would often put three fragments of a segment in one of them."""
 HOSTS = [f"host-{n}" for n in range(3)]
 _SHARDLINE = [sys.executable, "-m", "shardline"]
 _PORTS = {"conductor": 9700, "coordinator": 9701, "node": 9702, "etcd": 9703, "peer": 9704}
 
 
-def names(etcd: bool) -> list[str]:
+def names(etcd: bool, domains: bool = False) -> list[str]:
     catalog = ["coordinator-1", "etcd-0", "etcd-1", "etcd-2"] if etcd else []
-    return ["coordinator-0", *catalog, *NODES, *HOSTS]
+    nodes = [f"node-{n}" for n in range(len(_SEVERAL_TOGETHER))] if domains else NODES
+    return ["coordinator-0", *catalog, *nodes, *HOSTS]
 
 
 def role_of(name: str) -> str:
@@ -37,6 +40,15 @@ class Roles:
         self.conductor = addresses["conductor"], _PORTS["conductor"]
         self.store = "shardline://" + ",".join(map(self._listen, self.named("coordinator")))
         self.etcd_urls = [f"http://{self._listen(name)}" for name in self.named("etcd")]
+        self.nodes = self.named("node")
+        self._domains = {name: name for name in addresses}
+        if self.nodes != NODES:
+            self._domains |= {name: f"domain-{n}" for name, n in zip(self.nodes, _SEVERAL_TOGETHER, strict=True)}
+
+    def domain(self, name: str) -> tuple[str, list[str]]:
+        """The name of what fails together with a process, and its members. Only nodes can be more than one."""
+        members = [each for each in self.addresses if self._domains[each] == self._domains[name]]
+        return self._domains[name] if len(members) > 1 else name, members
 
     def named(self, *roles: str) -> list[str]:
         return [name for name in self.addresses if role_of(name) in roles]
@@ -47,9 +59,9 @@ class Roles:
                 return [sys.executable, "-m", "history.host", name, self.store, *map(str, self.conductor)]
             case "node":
                 options = ["node", "--name", name, "--listen", self._listen(name), "--store", self.store]
-                options += ["--domain", name]
+                options += ["--domain", self._domains[name]]
             case "coordinator":
-                options = ["coordinator", "--listen", self._listen(name), "--nodes", str(len(NODES))]
+                options = ["coordinator", "--listen", self._listen(name), "--nodes", str(len(self.nodes))]
                 options += ["--pin-seconds", str(PIN_SECONDS)]
                 options += ["--etcd", ",".join(self.etcd_urls)] if self.etcd_urls else []
             case _:
@@ -60,9 +72,12 @@ class Roles:
 
     def command(self, *words: str) -> str | None:
         """Return the output of a command for operators, if it succeeds."""
-        argv = [*_SHARDLINE, *words, "--store", self.store, "--timeout", "5"]
-        result = subprocess.run(argv, capture_output=True, text=True)
+        result = self.attempt(*words)
         return None if result.returncode else result.stdout
+
+    def attempt(self, *words: str) -> subprocess.CompletedProcess[str]:
+        argv = [*_SHARDLINE, *words, "--store", self.store, "--timeout", "5"]
+        return subprocess.run(argv, capture_output=True, text=True)
 
     def listing(self) -> list[dict[str, Any]] | None:
         output = self.command("ls", "--json")

@@ -4,7 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from history.record import WARM, Launch
+from history.record import SLIPS, WARM, Launch, Program
 
 
 class Run(NamedTuple):
@@ -16,6 +16,8 @@ class Run(NamedTuple):
     """Between its writers."""
 
 
+ROLLED_BACK, RESTARTED, REWOUND = (f"{name}{SLIPS}" for name in ("rollback", "fresh", "rewind"))
+
 RUNS = {
     "brief": Run(rows=40, keep_last=1, saves=range(5, 40), rest_seconds=0),
     "busy": Run(rows=100, keep_last=3, saves=range(5, 40), rest_seconds=0),
@@ -25,7 +27,25 @@ RUNS = {
     # The first overwrites that memory under its readers. The second leaves it to agents that have no workers.
     f"swift{WARM}": Run(rows=300, keep_last=2, saves=range(2, 16), rest_seconds=2),
     f"calm{WARM}": Run(rows=200, keep_last=1, saves=range(1, 3), rest_seconds=6),
+    # In these, programs and operators make mistakes. They are small, and `draw_slip` says what each launch does.
+    ROLLED_BACK: Run(rows=8, keep_last=2, saves=range(6, 12), rest_seconds=0.3),
+    RESTARTED: Run(rows=8, keep_last=2, saves=range(6, 12), rest_seconds=0.3),
+    REWOUND: Run(rows=8, keep_last=4, saves=range(3, 4), rest_seconds=1),
 }
+
+_WRITERS: dict[str, list[Program]] = {
+    ROLLED_BACK: ["resumes", "rolls back", "saves copies that differ", "reads no outcome"],
+    RESTARTED: ["resumes", "starts afresh"],
+    REWOUND: ["resumes", "rewinds", "rewinds", "rewinds", "rewinds itself"],
+}
+_VISITORS: dict[str, list[Program]] = {
+    ROLLED_BACK: ["forgets read_only"],
+    RESTARTED: ["", "starts afresh"],
+    REWOUND: ["", "rewinds"],
+}
+"""They come while a writer is at work, and must cost it nothing."""
+_FRESH_STEPS_MAX = 40
+"""Each fresh start above the others leaves kept steps for good, and this bounds how many."""
 
 
 def draw_launch(
@@ -36,3 +56,60 @@ def draw_launch(
     first, count = draw.randrange(1, 20), draw.choice(RUNS[run].saves) if writes else 0
     saves = list(range(first, first + count))
     return Launch(number, run, ranks, RUNS[run].keep_last, [None] if writes else restores, saves, draw.getrandbits(32))
+
+
+def draw_slip(
+    draw: random.Random,
+    number: int,
+    run: str,
+    writes: bool,
+    hosts: Sequence[str],
+    commits: Sequence[int],
+    earlier: Sequence[Launch],
+    rewound: tuple[int, int] | None,
+) -> Launch:
+    """The programs take turns, so that a short run has each.
+
+    `commits` has the run's confirmed steps in order, and `earlier` has its writers or its visitors so far.
+    `rewound` has the step of the last rewind, and the length of `commits` at that time.
+    """
+    programs = (_WRITERS if writes else _VISITORS)[run]
+    cycle, place = divmod(len(earlier), len(programs))
+    program, first = programs[place], draw.randrange(2, 8)
+    ranks = sorted(draw.choices(hosts, k=draw.choice([2, 2, 3] if run == ROLLED_BACK else [1, 2, 3])))
+    saves = list(range(first, first + draw.choice(RUNS[run].saves)))
+    launch = Launch(number, run, ranks, RUNS[run].keep_last, [None], saves, draw.getrandbits(32))
+    launch.program, launch.overwrite = program, False
+    recent = list(dict.fromkeys(reversed(commits)))[: launch.keep_last] or [1]
+    if program == "rewinds" and not writes:
+        # A visitor repeats the last rewind, which must be refused if there are commits since. If not, it only reads.
+        if rewound and len(commits) > rewound[1]:
+            launch.restores, launch.rewind, launch.saves = [rewound[0]], 0, []
+            return launch
+        launch.program = ""
+    match launch.program:
+        case "" | "forgets read_only":
+            named = sorted(set(commits)) if run == RESTARTED and commits else recent
+            launch.restores, launch.saves = [None, draw.choice(named), draw.choice([None, *named])], []
+            if run == REWOUND and draw.random() < 0.2:
+                launch.rewind = 1
+        case "rolls back":
+            launch.restores, launch.saves = [None] * 4, saves[:2]
+        case "saves copies that differ":
+            launch.saves = saves[:4]
+        case "reads no outcome":
+            launch.saves = saves[: draw.choice([1, 2, 2, 2])]
+        case "starts afresh":
+            # A visitor begins at step 1. Writers alternate between overwriting and beginning above all others.
+            launch.overwrite = writes and cycle % 2 == 1
+            first = min(max(commits, default=0) + 1, _FRESH_STEPS_MAX) if writes and not launch.overwrite else 1
+            launch.restores, launch.saves = [], [first, first + 1]
+        case "rewinds":
+            # The first of three only rewinds, and then crashes. The others are one script, started twice.
+            step = earlier[-1].restores[0] if place == 3 else draw.choice(recent[1:3] or recent)
+            launch.restores, launch.rewind = [step], 0
+            launch.saves = [] if place == 1 else [8 + draw.randrange(30)]
+            launch.overwrite = place != 3
+        case "rewinds itself":
+            launch.restores, launch.rewind, launch.overwrite = [None, first], 1, True
+    return launch
