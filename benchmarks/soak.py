@@ -117,8 +117,9 @@ class Job:
     def skip(self, step: int) -> str:
         with frozen(first_agent(self._local)):
             saves = [ckpt.save(step, state_of(step, ckpt.rank)) for ckpt in self._ranks]
-            for ckpt in self._ranks:
-                ckpt.save(-step, state_of(step, ckpt.rank))
+            extras = [ckpt.save(-step, state_of(step, ckpt.rank)) for ckpt in self._ranks]
+        if {extra.wait(PATIENCE).status for extra in extras} != {"skipped"}:
+            sys.exit(f"Step {step} was in flight, and yet the next save was not skipped.")
         (status,) = {save.wait(PATIENCE).status for save in saves}
         return status
 
@@ -145,6 +146,7 @@ class Job:
                 launch=token,
                 host=HOSTS[rank * len(HOSTS) // RANKS],
                 read_only=read_only,
+                overwrite=not read_only,  # no writer restores, so each would otherwise keep the steps that it finds
                 save_deadline=DEADLINE_SECONDS,
                 timeout=PATIENCE,
             )
