@@ -9,7 +9,7 @@ JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
 
-.PHONY: demo test simulate wheel
+.PHONY: demo test simulate faults wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -25,6 +25,11 @@ test: .venv/installed-dev
 
 simulate: .venv/installed
 	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS)
+
+# For a trial, shorten it: make faults SEEDS=100 OPTIONS="--faults 450 --saves 100"
+faults: .venv/installed-dev
+	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
+	$(BIN)/python tests/long_checks.py $(OPTIONS)
 
 # The wheel is built from the sdist, and tried where the checkout cannot make up for a file that either lacks.
 wheel: | $(BIN)/pip

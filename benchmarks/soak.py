@@ -276,6 +276,7 @@ def main() -> None:
     if not report(samples):
         sys.exit("Something does not level off.")
     shutil.rmtree(folder)
+    print(f"Everything is level after {options.saves} saves.")
 
 
 if __name__ == "__main__":

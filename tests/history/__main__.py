@@ -132,12 +132,14 @@ def judge(records: list[Path]) -> None:
         for path, history in zip(records, histories, strict=True)
         for promise, detail in [*check(history), *idleness(history)]
     ]
-    for name, count in sorted(sum(map(figures, histories[1:]), figures(histories[0])).items()):
+    totals = sum(map(figures, histories[1:]), figures(histories[0]))
+    for name, count in sorted(totals.items()):
         print(f"{count:7} {name}")
     for promise, details in itertools.groupby(sorted(violations), lambda each: each.promise):
         for violation in itertools.islice(details, 10):
             print(f"VIOLATED {promise}: {violation.detail}")
-    print(f"{len(violations):7} violations")
+    commits = sum(totals[f"{sort}saves committed"] for sort in ("", "warm: ", "slips: "))
+    print(f"{totals['faults']} faults, {commits} commits, {len(violations)} violations")
     raise typer.Exit(bool(violations))
 
 
