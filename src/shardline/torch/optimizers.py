@@ -34,7 +34,9 @@ def parameter_orders(
     optimizers: Mapping[str, torch.optim.Optimizer], tensors: Mapping[str, torch.Tensor]
 ) -> dict[str, list[str | None]]:
     """Return, for each optimizer, the names that its parameters have among `tensors`. A tied one has its least."""
-    names = {_identity_of(tensors[name]): name for name in sorted(tensors, reverse=True)} if optimizers else {}
+    own = tuple(f"{name}.state." for name in optimizers)
+    others = [name for name in tensors if not name.startswith(own)] if optimizers else []
+    names = {_identity_of(tensors[name]): name for name in sorted(others, reverse=True)}
     orders = {name: [names.get(_identity_of(each)) for each in parameters_of(optimizers[name])] for name in optimizers}
     return {name: order for name, order in orders.items() if any(order)}
 

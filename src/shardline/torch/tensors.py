@@ -5,7 +5,6 @@ import copy
 import time
 from collections.abc import Callable, Sequence
 from functools import cache
-from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -96,6 +95,15 @@ def _is_encoded(tensor: Any) -> bool:
     return not any((part.dtype, part.shape) == (tensor.dtype, tensor.shape) for part in parts)
 
 
+class _Memory:
+    """An array keeps this object, and so the storage, alive."""
+
+    __slots__ = "__array_interface__", "storage"
+
+    def __init__(self, interface: dict[str, object], storage: torch.UntypedStorage) -> None:
+        self.__array_interface__, self.storage = interface, storage
+
+
 def _as_array(tensor: torch.Tensor) -> NDArray[Any]:
     """Do what `tensor.numpy()` does, but leave the storage resizable, as FSDP and offloading need it to be."""
     itemsize, shape = tensor.itemsize, tuple(tensor.shape)
@@ -104,8 +112,9 @@ def _as_array(tensor: torch.Tensor) -> NDArray[Any]:
     strides = None if tensor.is_contiguous() else tuple(stride * itemsize for stride in tensor.stride())
     interface = {"version": 3, "typestr": _KNOWN_TO_NUMPY[itemsize], "shape": shape, "strides": strides}
     interface["data"] = tensor.data_ptr(), False
-    # The array keeps this object, and so the storage, alive.
-    return np.asarray(SimpleNamespace(__array_interface__=interface, storage=tensor.untyped_storage()))
+    array = np.asarray(memory := _Memory(interface, tensor.untyped_storage()))
+    del memory.__array_interface__  # Each object that outlives this call makes the garbage collector run sooner.
+    return array
 
 
 def is_on_host(tensor: torch.Tensor) -> bool:
