@@ -1,5 +1,6 @@
 """A file system in memory that knows what has been synced, and so what a power cut may take."""
 
+import contextlib
 import errno
 import os
 from collections.abc import Callable, Iterator, Sequence
@@ -119,7 +120,10 @@ class Mount(FileSystem):
 
     def write(self, path: Path, data: memoryview, sync: bool) -> None:
         self._begin_change("write", path)
-        self._link(path, file := File(b""))
+        if not self.exists(path):
+            self._link(path, File(b""))
+        file = self._file(path)
+        file.data, file.is_synced, file.is_rotten = b"", False, False
         if self._drive.is_full:
             raise _error(errno.ENOSPC)
         file.data = bytes(data)
@@ -128,7 +132,8 @@ class Mount(FileSystem):
             file.is_synced = True
 
     def sync_folder(self, folder: Path) -> None:
-        found = self._folder(folder)
+        if isinstance(found := self._find(folder), File):
+            return
         entries = dict(found.entries)  # what is added while the sync is under way is not covered by it
         if entries != found.synced:
             self._sync(folder)
@@ -146,21 +151,30 @@ class Mount(FileSystem):
 
     def rename(self, old: Path, new: Path) -> None:
         self._begin_change("remove", old)
-        self._link(new, self._find(old))
+        self._folder(old.parent), self._folder(new.parent)
+        moved, replaced = self._find(old), self._look_up(new)
+        if moved is replaced:
+            return
+        if new.is_relative_to(old) or old.is_relative_to(new):
+            raise _error(errno.EINVAL if new.is_relative_to(old) else errno.ENOTEMPTY)
+        if replaced and type(replaced) is not type(moved):
+            raise _error(errno.EISDIR if isinstance(moved, File) else errno.ENOTDIR)
+        if isinstance(replaced, Folder) and replaced.entries:
+            raise _error(errno.ENOTEMPTY)
+        self._link(new, moved)
         self._link(old, None)
 
     def remove_file(self, path: Path) -> None:
-        if self.exists(path):
+        with contextlib.suppress(FileNotFoundError):
+            self._file(path)
             self._begin_change("remove", path)
             self._link(path, None)
 
     def remove_tree(self, folder: Path) -> None:
-        try:
+        with contextlib.suppress(OSError):
             if self.is_folder(folder):
                 self._begin_change("remove", folder)
                 self._link(folder, None)
-        except OSError:
-            pass
 
     def _begin_change(self, verb: str, path: Path) -> None:
         self._wait(0)
@@ -200,6 +214,7 @@ class Mount(FileSystem):
 
     def _find(self, path: Path | str) -> File | Folder:
         if (found := self._look_up(path)) is None:
+            self._folder(str(path).rpartition("/")[0])
             raise _error(errno.ENOENT)
         return found
 
