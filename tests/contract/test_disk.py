@@ -119,6 +119,8 @@ def test_a_power_cut_is_sure_to_keep_only_what_was_synced_along_with_every_name_
     before, endings = drive.root, list[set[str]]()
     for seed in range(100):
         drive.root = before.after_power_cut(Random(seed))
-        endings.append({str(path) for path, found in contents(files, root).items() if found == (DATA, len(DATA))})
+        endings.append(
+            {str(path) for path, found in contents(files, root).items() if found == (bytes(DATA), len(DATA))}
+        )
     assert set.intersection(*endings) == {"synced/whole"}
     assert set.union(*endings) == {"synced/whole", "synced/only-its-bytes", "unsynced/whole"}

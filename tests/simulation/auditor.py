@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from itertools import combinations
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -21,8 +22,8 @@ from shardline.format.segments import M_MAX, Segment, decode
 from shardline.wire.messages import Failure, Message
 from shardline.wire.node_api import PutFragment
 from simulation.cluster import ROOT, Cluster
-from simulation.disk import File
-from simulation.history import History
+from simulation.disk import File, Folder, Mount
+from simulation.history import History, Launch
 from simulation.loop import Process
 
 _RECORDS = b"shardline/records/"
@@ -51,6 +52,7 @@ class Auditor:
         self.asked_to_release: set[tuple[str, int]] = set()
         self.asked_to_drain: set[str] = set()
         self._cluster, self._history = cluster, history
+        self._term = 0
         self._records: set[bytes] = set()
         self._dead: set[SaveId] = set()
         self._first_put: dict[Segment, float] = {}
@@ -90,6 +92,14 @@ class Auditor:
         intact = {each.index for each in copies if each.segment == hit.segment and not each.file.is_rotten}
         return len(intact) > hit.segment.k and self.can_spare([hit])
 
+    def can_roll_back(self, node: str, contents: Folder) -> bool:
+        """If most nodes have never heard of the catalog's term, the store must take the catalog for a copy's."""
+        members = [name for name in self.store.nodes if name not in self.asked_to_drain]
+        roots = (contents if name == node else self._cluster.drives[name].root for name in self.store.nodes)
+        notes = (dict(root.durable_files()).get(f"{ROOT}/notes/{STORE_KEY}") for root in roots)
+        outdated = sum(_note_in(file.data).term.number < self._term for file in notes if file and not file.is_rotten)
+        return 2 * outdated <= len(members)
+
     def note_loss(self, node: str) -> None:
         """Call this just before a disk loses its contents."""
         self._destroyed += [(self._cluster.loop.now, copy) for copy in self.copies([node])]
@@ -101,6 +111,14 @@ class Auditor:
             for save in (SaveId(run.name, checkpoint.serial) for checkpoint in run.checkpoints):
                 for segment in self.segments[save]:
                     yield save, segment, self._margin(segment, copies[segment])
+
+    def garbage(self, nodes: Collection[str]) -> Iterator[str]:
+        """The folders of dead saves that these nodes still have."""
+        for node in nodes:
+            files = Mount(self._cluster.drives[node])
+            for save in sorted(self._dead, key=str):
+                if files.exists(path := Path(ROOT, "saves", save.run, str(save.serial))):
+                    yield f"{path} on {node}"
 
     def whereabouts(self, segment: Segment) -> str:
         return _describe(segment, (each for each in self.copies() if each.segment == segment))
@@ -137,6 +155,7 @@ class Auditor:
             return
         note, is_recovered = _note_in(value), value in self._records
         self._records.add(value)
+        self._term = note.term.number
         if note.key == STORE_KEY:
             self.store = msgspec.msgpack.decode(note.body, type=Store)
             return
@@ -177,6 +196,11 @@ class Auditor:
                 detail = f"step {checkpoint.step} of {save.run} commits with {_describe(segment, copies[segment])}"
                 self._cluster.violate("safety", "unsafe commit", detail)
 
+    def _launch_of(self, run: Run, checkpoint: Checkpoint) -> Launch | None:
+        """None for an import."""
+        name = next(each.token for each in run.launches if each.epoch == checkpoint.epoch)
+        return next((each for each in self._history.launches if each.name == name), None)
+
     def _why_to_keep(self, gone: Checkpoint, before: Run, run: Run, commit: Checkpoint | None) -> str:
         """Invariants 6 and 9."""
         if commit is None:
@@ -186,13 +210,15 @@ class Auditor:
                 gone == before.checkpoints[-1] or gone.step in before.kept_steps or gone.serial in _pinned(before)
             )
             return "though it was the latest, kept or being read" if is_needed else ""
-        name = next(each.token for each in run.launches if each.epoch == commit.epoch)
-        launch = next((each for each in self._history.launches if each.name == name), None)
+        launch = self._launch_of(run, commit)
         is_unaware = launch and gone.epoch != commit.epoch and not launch.has_restored and not launch.overwrite
         if is_unaware and (run.name, gone.step) not in self.asked_to_release:
             return f"for a commit of {launch}, which has not restored"
         is_recent = launch is None or gone in before.checkpoints[::-1][: launch.keep_last - 1]
-        if gone.step != commit.step and (is_recent or gone.step in before.kept_steps):
+        author = self._launch_of(before, gone)
+        is_multiple = author and author.keep_every and gone.step % author.keep_every == 0
+        is_kept = gone.step in before.kept_steps or (is_multiple and (run.name, gone.step) not in self.asked_to_release)
+        if gone.step != commit.step and (is_recent or is_kept):
             return "though it was recent or kept"
         return ""
 

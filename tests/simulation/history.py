@@ -31,6 +31,7 @@ class Launch:
     started: float
     admitted: float = math.inf
     has_restored: bool = False
+    keep_every: int = 0
 
     def __str__(self) -> str:
         return self.name
@@ -88,6 +89,14 @@ class Rewind:
     ended: float = math.inf
 
 
+class Listing(NamedTuple):
+    """A line that `shardline ls` has printed."""
+
+    run: str
+    step: int
+    time: float
+
+
 class _Write(NamedTuple):
     """Something that made a step the latest, at some moment between two times."""
 
@@ -109,6 +118,7 @@ class History:
         self.versions: dict[tuple[Launch, int, int], Version] = {}
         self.restores: list[Restore] = []
         self.rewinds: list[Rewind] = []
+        self.listings: list[Listing] = []
 
     def version(self, launch: Launch, restores: int, step: int) -> Version:
         return self.versions.setdefault(
@@ -144,6 +154,16 @@ class History:
         for version, since in known.items():
             if version.earliest_commit > since:
                 yield "final outcome", f"{version} is visible, though a rank left it out or heard that it was not saved"
+
+        for run, step, time in self.listings:
+            versions = (each for each in self.versions.values() if (each.launch.run, each.step) == (run, step))
+            if all(each.earliest_commit > time for each in versions):
+                yield "final outcome", f"step {step} of {run} is listed, though no save of it can have committed"
+        for version in self.versions.values():
+            # A rank may learn of a skip from the store, but some rank must have made it, at once.
+            skipped = [call for call in version.calls if call.status == "skipped"]
+            if skipped and not any(call.heard == call.began for call in skipped):
+                yield "never queued", f"{version} was skipped, though no rank had a save in flight"
 
         for run in dict.fromkeys(launch.run for launch in self.launches):
             writes = [

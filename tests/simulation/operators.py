@@ -1,62 +1,99 @@
-"""An operator who runs any verb at any time."""
+"""An operator who runs any verb at any time, and sometimes interrupts it.
+
+`export` is not here, since to the store it is an evaluator of one rank (programs.py).
+"""
 
 import asyncio
+import sys
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+import numpy as np
+
 from shardline.cli.verify import _verify
-from shardline.errors import CatalogLostError, ShardlineError
+from shardline.errors import CatalogLostError, NotSavedError, RefusedError, ShardlineError
 from shardline.format.records import SaveId
+from shardline.transfer.importing import Importer, Incoming
 from shardline.wire import operator_api as api
 from shardline.wire.client import Client, Leader
-from shardline.wire.coordinator_api import CheckpointInfo, Checkpoints, Find, Found, ListCheckpoints
+from shardline.wire.coordinator_api import (
+    CheckpointInfo,
+    Checkpoints,
+    Describe,
+    Described,
+    Find,
+    Found,
+    ListCheckpoints,
+    Recall,
+    Recalled,
+)
+from shardline.wire.diagnosis import diagnose
+from shardline.wire.manifests import list_tensors, look_at
 from shardline.wire.messages import Done
+from shardline.worker.state import Flat
 from simulation.auditor import Auditor
 from simulation.cluster import TOKEN, Cluster
-from simulation.history import History, Rewind
+from simulation.history import History, Launch, Listing, Rewind, SaveCall
+from simulation.programs import Model
 
 T = TypeVar("T")
 
+_TIMEOUT_SECONDS = 5.0
+STATUS_SECONDS = 30.0
+"""For `status` to answer, whatever state the store is in."""
+
 
 class Operator:
-    def __init__(self, cluster: Cluster, history: History, auditor: Auditor, runs: list[str]) -> None:
-        self._cluster, self._history, self._auditor, self._runs = cluster, history, auditor, runs
+    def __init__(self, cluster: Cluster, history: History, auditor: Auditor, models: list[Model]) -> None:
+        self._cluster, self._history, self._auditor, self._models = cluster, history, auditor, models
         self._random = cluster.random
         self._process = cluster.new_process("operator", "laptop")
-        self._leader = Leader(Client(TOKEN), cluster.store, patience=5, silence_seconds=2.5)
+        self._leader = Leader(Client(TOKEN), cluster.store, _TIMEOUT_SECONDS, _TIMEOUT_SECONDS / 2)
 
     async def meddle(self) -> None:
-        verbs = [self._ls, self._status, self._keep, self._rm, self._rewind, self._verify, self._drain, self._recover]
+        verbs: dict[Callable[[], Awaitable[object]], float] = {
+            self._ls: 3,
+            self._status: 2,
+            self._show_and_report: 1,
+            self._keep: 2,
+            self._rm: 2,
+            self._rewind: 1,
+            self._verify: 1,
+            self._import: 1,
+            self._drain: 1,
+            self._recover: 1,
+        }
         while True:
-            await asyncio.sleep(self._random.expovariate(1 / 2))
-            await self.run(self._random.choices(verbs, [3, 2, 2, 2, 1, 1, 1, 1])[0])
-
-    async def run(self, verb: Callable[[], Awaitable[T]]) -> T | None:
-        """Return None if the command fails. If its message says to run `shardline recover`, the operator does."""
-
-        async def command() -> T | None:
-            try:
-                return await verb()
-            except ShardlineError as error:
-                self._cluster.note(f"{verb.__name__.strip('_')} fails with {error!r}")
-                if isinstance(error, CatalogLostError) and verb != self._recover:
-                    await self.run(self._recover)
-                return None
-
-        return await asyncio.shield(self._process.spawn(command()))
+            await asyncio.sleep(self._random.expovariate(1 / 1.5))
+            (verb,) = self._random.choices(list(verbs), list(verbs.values()))
+            command = self._process.spawn(self._command(verb))
+            command.add_done_callback(lambda task: task.cancelled() or task.result())
+            await asyncio.wait([command], timeout=self._random.expovariate(1 / 3))
+            if self._random.random() < 0.5 and command.cancel():  # or else it goes on in another terminal
+                self._cluster.note(f"interrupts {verb.__name__.strip('_')}", "operator")
 
     async def ls(self) -> list[CheckpointInfo] | None:
-        return await self.run(self._ls)
+        return await self._process.spawn(self._command(self._ls))
 
     async def undo_drains(self) -> None:
         async def undo() -> None:
             for name in self._auditor.store.draining:
                 await self._leader.call(api.Drain(name, False), Done)
 
-        await self.run(undo)
+        await self._process.spawn(self._command(undo))
+
+    async def _command(self, verb: Callable[[], Awaitable[T]]) -> T | None:
+        """Return None if it fails. If its message says to run `shardline recover`, the operator does."""
+        try:
+            return await verb()
+        except ShardlineError as error:
+            self._cluster.note(f"{verb.__name__.strip('_')} fails with {error!r}")
+            if isinstance(error, CatalogLostError) and verb != self._recover:
+                await self._command(self._recover)
+            return None
 
     def _any_step(self) -> tuple[str, int]:
-        run = self._random.choice(self._runs)
+        run = self._random.choice(self._models).run
         return run, self._random.choice([each.step for each in self._history.committed(run)[-4:]] or [1])
 
     async def _ask(self, request: api.Keep | api.Remove | api.Rewind | api.Drain) -> None:
@@ -65,10 +102,25 @@ class Operator:
         self._cluster.note(f"is granted {request}")
 
     async def _ls(self) -> list[CheckpointInfo]:
-        return (await self._leader.call(ListCheckpoints(), Checkpoints)).checkpoints
+        listed = (await self._leader.call(ListCheckpoints(), Checkpoints)).checkpoints
+        self._history.listings += [Listing(each.run, each.step, self._cluster.loop.now) for each in listed]
+        return listed
 
     async def _status(self) -> None:
-        await self._leader.call(api.GetStatus(), api.Status)
+        try:
+            async with asyncio.timeout(STATUS_SECONDS):
+                found = await diagnose(self._leader.client, self._cluster.store, _TIMEOUT_SECONDS)
+        except (TimeoutError, ShardlineError) as error:
+            return self._cluster.violate("progress", "status", f"it gives no answer, but {error!r}")
+        if found.status is None and not (found.problems and found.problems[0].remedy):
+            self._cluster.violate("progress", "status", "it does not say why the store is down, and what to do")
+        return self._cluster.note(f"status finds {[each.code for each in found.problems]}")
+
+    async def _show_and_report(self) -> None:
+        leader, (run, step) = self._leader, self._any_step()
+        await look_at(leader, run, step, lambda _, save: list_tensors(leader, save))
+        await look_at(leader, run, None, lambda _, save: leader.call(Describe(save), Described))
+        await leader.call(Recall(run, "restore" if self._random.random() < 0.5 else "failed save"), Recalled)
 
     async def _keep(self) -> None:
         (run, step), is_kept = self._any_step(), self._random.random() < 0.5
@@ -90,6 +142,26 @@ class Operator:
 
     async def _verify(self) -> None:
         await _verify(self._leader, *self._any_step(), lambda *_: None)
+
+    async def _import(self) -> None:
+        history, loop, (run, step) = self._history, self._cluster.loop, self._any_step()
+        launch = Launch(run, f"import{len(history.launches)}", 1, self._random.random() < 0.3, sys.maxsize, loop.now)
+        history.launches.append(launch)
+        version = history.version(launch, 0, step + self._random.choice([-3, 0, 20, 20]))
+        version.calls.append(call := SaveCall(0, loop.now))
+        flat = Flat(next(each for each in self._models if each.run == run).state(0, 0, 1, version.number))
+        boxes = [
+            Incoming(box, [np.asarray(array).tobytes()].copy)
+            for box, array in zip(flat.boxes, flat.arrays, strict=True)
+        ]
+        self._cluster.note(f"imports {version} into {run}")
+        try:
+            await Importer(boxes).run(self._leader, run, version.step, lambda _: None, launch.overwrite)
+        except (NotSavedError, RefusedError):
+            call.status, call.heard = "failed", loop.now
+            raise
+        call.status, call.heard, launch.admitted = "committed", loop.now, loop.now
+        self._cluster.note(f"has imported {version}")
 
     async def _drain(self) -> None:
         draining = self._auditor.store.draining

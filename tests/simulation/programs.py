@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
 
@@ -16,6 +17,7 @@ from simulation.history import History, Launch, Restore, Rewind, SaveCall, box_o
 from simulation.loop import Process
 from simulation.worker import Worker
 
+_DEFAULT_SECONDS = 600.0
 _BROKEN_PROMISES = {errors.DataLossError: "survives", errors.PinExpiredError: "pin"}
 
 
@@ -24,6 +26,12 @@ class Model(NamedTuple):
     shape: tuple[int, int] = 12, 16
     has_replicas: bool = False
     """Without any, the store has no second way to notice that ranks have saved different states."""
+
+    def state(self, axis: int, rank: int, world_size: int, version: int) -> dict[str, Any]:
+        state: dict[str, Any] = {"w": box_of(self.shape, axis, rank, world_size, version)}
+        if self.has_replicas:
+            state["bias"] = np.array(box_of((1, 8), 0, 0, 1, version).data)
+        return state
 
 
 @dataclass
@@ -45,9 +53,10 @@ class Program:
     read_only: bool = False
     overwrite: bool = False
     keep_last: int = 2
+    keep_every: int = 0
     first_step: int = 0
-    save_deadline: float = 600
-    timeout: float = 600
+    save_deadline: float = _DEFAULT_SECONDS
+    timeout: float = _DEFAULT_SECONDS
     is_in_lockstep: bool = True
     ignores_errors: bool = False
     reuses: str = ""
@@ -61,6 +70,7 @@ class _Rank:
     step: int
     action: int = -1
     is_done: bool = False
+    last_call: SaveCall | None = None
     unheard: list[tuple[Save, SaveCall]] = field(default_factory=list)
 
 
@@ -73,6 +83,7 @@ class Job:
         self._cluster, self._history, self._model, self._program = cluster, history, model, program
         name, size, random = f"launch{len(history.launches)}", program.world_size, cluster.random
         self.launch = Launch(model.run, name, size, program.overwrite, program.keep_last, cluster.loop.now)
+        self.launch.keep_every = program.keep_every
         self._axes = random.randrange(2), random.randrange(2)
         history.launches.append(self.launch)
         powered = [host for host in cluster.hosts if host not in cluster.network.dark]
@@ -96,6 +107,16 @@ class Job:
         return any(not rank.process.is_alive and not rank.is_done for rank in self._ranks)
 
     @property
+    def waits_for_its_deadline(self) -> bool:
+        """Whether a save is in flight that some rank has left out, with a deadline that is still far away."""
+        for version in (each for each in self._history.versions.values() if each.launch is self.launch):
+            tries = Counter(call.rank for call in version.calls)
+            fewest = min(tries[rank.number] for rank in self._ranks)
+            if any(call.status is None and tries[call.rank] > fewest for call in version.calls):
+                return self._program.save_deadline >= _DEFAULT_SECONDS
+        return False
+
+    @property
     def action(self) -> int:
         """The one that the slowest rank is at, or -1 while it is joining."""
         return min(rank.action for rank in self._ranks)
@@ -114,7 +135,7 @@ class Job:
         cluster, program = self._cluster, self._program
         await asyncio.sleep(cluster.random.expovariate(20))
         member = Member(runtime.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
-        member.overwrite = program.overwrite
+        member.overwrite, member.keep_every = program.overwrite, program.keep_every
         launch = LaunchId(self.launch.run, program.reuses or self.launch.name)
         worker = Worker(cluster, rank.process, launch, member, program.timeout)
         worker.on_news = lambda: self._hear_outcomes(rank)
@@ -126,7 +147,11 @@ class Job:
                     break
                 await (self._save if action.verb.startswith("save") else self._restore)(rank, worker, action)
             await worker.wait(program.save_deadline + 2)
-            rank.is_done = True
+            rank.is_done, is_saved = True, rank.last_call is None or rank.last_call.status == "committed"
+            if is_saved != (worker.protocol.close() is None):
+                cluster.violate(
+                    "safety", "close", f"closing is {'' if is_saved else 'not '}an error after {rank.last_call}"
+                )
         except errors.ShardlineError as error:
             cluster.note(f"exits with {error!r}")
             self.errors.append(repr(error))
@@ -147,6 +172,7 @@ class Job:
         version = self._history.version(self.launch, worker.protocol.member.restores_done, rank.step)
         save, call = Save(rank.step), SaveCall(rank.number, self._cluster.loop.now)
         version.calls.append(call)
+        rank.last_call, is_one_in_flight = call, bool(rank.unheard)
         rank.unheard.append((save, call))
         self._cluster.note(f"saves {version}")
         try:
@@ -154,6 +180,8 @@ class Job:
             await worker.save(save, state, self._program.save_deadline, action.overrun_by == rank.number)
         finally:
             self._hear_outcomes(rank)
+        if is_one_in_flight and (call.status, call.heard) != ("skipped", call.began):
+            self._cluster.violate("safety", "never queued", f"{version} was not skipped, though a save was in flight")
         return await worker.wait(None if action.waits else 0)
 
     def _hear_outcomes(self, rank: _Rank) -> None:
@@ -198,10 +226,7 @@ class Job:
         return cluster.note(f"has restored {restore.version}")
 
     def _state(self, axis: int, rank: _Rank, version: int) -> dict[str, Any]:
-        state: dict[str, Any] = {"w": box_of(self._model.shape, axis, rank.number, self._program.world_size, version)}
-        if self._model.has_replicas:
-            state["bias"] = np.array(box_of((1, 8), 0, 0, 1, version).data)
-        return state
+        return self._model.state(axis, rank.number, self._program.world_size, version)
 
 
 class Scheduler:
@@ -265,8 +290,9 @@ class Scheduler:
             size,
             overwrite=random.random() < 0.15,
             keep_last=random.choice([1, 1, 2, 3]),
-            save_deadline=random.choice([3, 10, 600]),
-            timeout=random.choice([4, 20, 600]),
+            keep_every=random.choice([0, 0, 0, 5]),
+            save_deadline=random.choice([3, 10, _DEFAULT_SECONDS]),
+            timeout=random.choice([4, 20, _DEFAULT_SECONDS]),
             is_in_lockstep=random.random() < 0.7,
             ignores_errors=random.random() < 0.2,
         )

@@ -64,8 +64,8 @@ class Progress:
             return "" if await self._operator.ls() is not None and not self._auditor.store.draining else "`ls` fails"
 
         async def why_running() -> str:
-            for job in jobs:
-                if job.is_broken:
+            for job in (each for each in jobs if not each.is_over):
+                if job.is_broken or job.waits_for_its_deadline:
                     job.kill()
             return " ".join(f"{job.launch} still waits." for job in jobs if not job.is_over)
 
@@ -74,10 +74,14 @@ class Progress:
             blank = [name for name in self._nodes() if not Mount(drives[name]).exists(Path(ROOT, "notes", STORE_KEY))]
             return " ".join(f"{name} has no note of the store." for name in blank)
 
+        async def why_not_deleted() -> str:
+            return ", ".join(self._auditor.garbage(self._nodes()))
+
         await self._within("serving", CALL_SECONDS, why_not_serving)
         await self._within("calls in flight", CALL_SECONDS, why_running)
         await self._within("notes", CALL_SECONDS, why_unwitnessed)
         await self._until_redundant()
+        await self._within("deletion", CALL_SECONDS, why_not_deleted)
 
     async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
         loop, began = self._cluster.loop, self._cluster.loop.now

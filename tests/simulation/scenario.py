@@ -66,7 +66,7 @@ async def _storm_and_check(
         Model(run, random.choice([(12, 16), (12, 16), (96, 300)]), random.random() < 0.5)
         for run in ("main", "other")[: random.choice([1, 1, 1, 2])]
     ]
-    operator = Operator(cluster, history, auditor, [model.run for model in models])
+    operator = Operator(cluster, history, auditor, models)
     schedulers = [Scheduler(cluster, history, model) for model in models]
     storm, progress = Storm(cluster, auditor, foreign_disk), Progress(cluster, history, auditor, operator, models[0])
     cluster.note(f"seed {seed}: {cluster.shape}")
