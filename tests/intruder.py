@@ -15,14 +15,18 @@ from harness import PATIENCE, Cluster
 from msgspec import inspect
 
 from shardline.agent import server as agent
-from shardline.coordinator import reign
+from shardline.coordinator import server as coordinator
 from shardline.node import server as node
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_server
 from shardline.wire.messages import Message
 
-REQUESTS = {"node": get_args(node.Request), "coordinator": get_args(reign.Request), "agent": get_args(agent.Request)}
+REQUESTS = {
+    "node": get_args(node.Request),
+    "coordinator": get_args(coordinator.Request),
+    "agent": get_args(agent.Request),
+}
 GREETING_BYTES, PROOF_BYTES = 27, 32
 
 

@@ -44,7 +44,7 @@ from shardline.wire.tokens import job_token
 
 FOR_JOBS = {
     "coordinator": {
-        "Tell", "Watch", "GetShare", "Want", "GetPages", "Locate", "ListSteps", "Find", "ListCheckpoints",
+        "Tell", "Watch", "GetShare", "Want", "GetPages", "Locate", "ListSteps", "Find", "ListCheckpoints", "WhichStore",
         "Recount", "Recall", "Describe", "GetOutline", "GetListings",
     },
     "node": {"PutFragment", "GetRecords", "Inspect"},

@@ -107,3 +107,17 @@ def test_a_save_is_planned_again_when_a_new_agent_finds_the_rest_of_its_ranks() 
         assert await finish(job) == ["committed"] * 2
 
     play(script, Shape(domains=2))
+
+
+def test_a_node_that_has_started_again_does_not_wait_for_notes_that_were_sent_to_its_dead_machine() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, Action("save", after_seconds=5))
+        await job.changed.until(lambda: job.action == 0, None)
+        await asyncio.sleep(2)
+        machine = (await next_message(cluster, "KeepNotes", 10))[1]
+        await asyncio.sleep(10 * cluster.network.latency)  # they have arrived, and the reply waits for the disk
+        cluster.power_off(machine)
+        cluster.power_on(machine)
+        assert await finish(job, 15) == ["committed"] * 2
+
+    play(script, Shape(domains=2, sync_seconds=0.02))

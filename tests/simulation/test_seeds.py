@@ -27,9 +27,6 @@ KNOWN_OUTAGES = {
     #
     "leader cut off from hosts",
     "leader reaches one node",
-    "standby with a catalog of its own",
-    "standby with the leader's address",
-    "another store on the same etcd",
 }
 
 

@@ -17,8 +17,8 @@ from shardline.wire.operator_api import RefusedInfo
 
 log = logging.getLogger(__name__)
 
-_FORGET_SECONDS = 5.0
-"""A refused process asks again twice a second. One that has not for this long has been stopped."""
+_FORGET_SECONDS = 8.0
+"""A refused process is heard of every few seconds at least. One that has not been for this long has been stopped."""
 
 
 @dataclass
@@ -27,6 +27,7 @@ class _Refusal:
     first_at: float
     last_at: float
     is_outvoted: bool
+    has_notes: bool
 
 
 class _Vote(NamedTuple):
@@ -47,6 +48,10 @@ class Admission:
     def refused(self) -> list[RefusedInfo]:
         self._forget_stopped()
         return [RefusedInfo(*who, refusal.reason) for who, refusal in sorted(self._refusals.items())]
+
+    def refused_with_notes(self) -> list[RefusedInfo]:
+        """The refused nodes that can be asked for their notes at the address that they give."""
+        return [each for each in self.refused() if self._refusals[each.name, each.address].has_notes]
 
     def count_vote(self, name: str, origin: Origin, has_caught_up: bool) -> None:
         agrees = has_caught_up and origin.store_id == self.store_id and not self.unknown_terms(origin)
@@ -84,14 +89,16 @@ class Admission:
         refusal = self._refusals.get((name, address))
         return bool(refusal and refusal.is_outvoted) and not lineage.outside(self.lineage, origin.commit_terms)
 
-    def refuse(self, name: str, address: str, reason: str, is_outvoted: bool = False) -> RefusedError:
+    def refuse(
+        self, name: str, address: str, reason: str, *, is_outvoted: bool = False, has_notes: bool = True
+    ) -> RefusedError:
         """Log the refusal if it is news, list it for `shardline status`, and return the error to raise."""
         self._forget_stopped()
         now, known = runtime.now(), self._refusals.get((name, address))
         error = RefusedError(f"{name} at {address} is refused: {reason}")
         if known is None or known.reason != reason:
             log.warning("%s", error)
-        self._refusals[name, address] = _Refusal(reason, known.first_at if known else now, now, is_outvoted)
+        self._refusals[name, address] = _Refusal(reason, known.first_at if known else now, now, is_outvoted, has_notes)
         return error
 
     def accept(self, name: str, address: str) -> None:

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 from shardline import runtime
 from shardline.catalog import ABSENT, Catalog
-from shardline.errors import ShardlineError, UnavailableError
+from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import IsLeading
 from shardline.wire.messages import Done
@@ -34,14 +34,14 @@ class Mandate:
     def __init__(self, catalog: Catalog, revision: int) -> None:
         self.catalog = catalog
         self.writes = 0
-        self._revision = revision
+        self.revision = revision
         self._newest_write = revision, _LEADER
         self._ended = threading.Event()
 
     async def write(self, key: str, old_revision: int, value: bytes) -> int:
         """Return the new revision. If it cannot be known whether the write happened, the mandate ends."""
         give_up = runtime.now() + _CATALOG_SILENCE_SECONDS
-        expect = {_LEADER: self._revision, key: old_revision}
+        expect = {_LEADER: self.revision, key: old_revision}
         while runtime.now() < give_up and not self._ended.is_set():
             with contextlib.suppress(UnavailableError):
                 revision = await in_thread(self.catalog.transact, expect, {key: value})
@@ -78,7 +78,7 @@ class Mandate:
         revision, key = self._newest_write
         leader = self.catalog.get(_LEADER)
         written = self.catalog.get(key)  # a rollback can undo this and leave the leader key as it is
-        if leader is None or leader.revision != self._revision or written is None or written.revision < revision:
+        if leader is None or leader.revision != self.revision or written is None or written.revision < revision:
             self._ended.set()
         if self._ended.is_set():
             raise UnavailableError("this coordinator no longer leads")
@@ -90,7 +90,7 @@ class Mandate:
                 self._confirm()
                 confirmed = runtime.now()
                 if self.catalog.get(_CHALLENGE) and is_fit():
-                    self.catalog.transact({_LEADER: self._revision}, {_CHALLENGE: None})
+                    self.catalog.transact({_LEADER: self.revision}, {_CHALLENGE: None})
             runtime.sleep(_LOOK_SECONDS, unless=self._ended)
 
 
@@ -103,12 +103,19 @@ class KnownLeader:
     """Why it did not say that it leads, if it did not."""
 
 
-async def campaign(catalog: Catalog, client: Client, address: str, known: KnownLeader | None = None) -> Mandate:
-    """Return once this coordinator leads, and keep `known` up to date until then."""
+async def campaign(
+    catalog: Catalog,
+    client: Client,
+    address: str,
+    known: KnownLeader | None = None,
+    may_challenge: Callable[[], bool] = lambda: True,
+    last: Mandate | None = None,
+) -> Mandate:
+    """Return once this coordinator leads, and keep `known` up to date until then. `last` is from its last term."""
     last_trouble, known = "", known or KnownLeader()
     while True:
         try:
-            expect = await _find_opening(catalog, client, address, known)
+            expect = await _find_opening(catalog, client, address, known, may_challenge, last)
             claim = {_LEADER: address.encode(), _CHALLENGE: None}
             if expect and (revision := await in_thread(catalog.transact, expect, claim)):
                 return Mandate(catalog, revision)
@@ -119,20 +126,32 @@ async def campaign(catalog: Catalog, client: Client, address: str, known: KnownL
         await asyncio.sleep(_LOOK_SECONDS)
 
 
-async def _find_opening(catalog: Catalog, client: Client, address: str, known: KnownLeader) -> Mapping[str, int] | None:
+async def _find_opening(
+    catalog: Catalog,
+    client: Client,
+    address: str,
+    known: KnownLeader,
+    may_challenge: Callable[[], bool],
+    last: Mandate | None,
+) -> Mapping[str, int] | None:
     """Return what must still be true for a claim to succeed, or None if the leader is well."""
     leader = await in_thread(catalog.get, _LEADER)
     if leader is None:
         return {_LEADER: ABSENT}
     unchanged = {_LEADER: leader.revision}
-    if leader.value == address.encode():
-        return unchanged
     try:
         await client.call(leader.value.decode(), IsLeading(), Done, silence_seconds=2 * _LOOK_SECONDS)
     except ShardlineError as error:
+        # Two coordinators may advertise one address by mistake. If both took the key for their own, they would take
+        # turns. So it is ours only if no other process has shown itself, by its token or by a write since our term.
+        is_another = isinstance(error, AuthenticationError) or (last is not None and last.revision != leader.revision)
+        if leader.value == address.encode() and not is_another:
+            return unchanged
         known.address, known.trouble = leader.value.decode(), str(error)
     else:
         known.address, known.trouble = leader.value.decode(), ""
+        return None
+    if not may_challenge():
         return None
     posted = await in_thread(catalog.get, _CHALLENGE)
     challenge = posted.revision if posted else await in_thread(catalog.transact, unchanged, {_CHALLENGE: b"?"})

@@ -14,15 +14,15 @@ from shardline.coordinator import problems
 from shardline.coordinator.admission import Admission
 from shardline.coordinator.census import Census
 from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState, count_domains
-from shardline.errors import RefusedError, ShardlineError, UnavailableError
+from shardline.errors import AuthenticationError, RefusedError, ShardlineError, UnavailableError, VersionError
 from shardline.format.records import STORE_KEY, Note, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
 from shardline.storage.holding import Holding
 from shardline.wire.client import Client
-from shardline.wire.coordinator_api import NodeSet, Placement
+from shardline.wire.coordinator_api import Announce, NodeSet, Placement
 from shardline.wire.messages import Done
-from shardline.wire.node_api import DropNotes, Inventory, KeepNotes, Origin, Survey
+from shardline.wire.node_api import DropNotes, Inventory, KeepNotes, Survey
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
 T = TypeVar("T")
@@ -55,10 +55,14 @@ class Fleet:
             self.nodes[name] = node = NodeState(name, address)
             node.tasks = [self._background.spawn(job(node)) for job in (self._keep_surveying, self._keep_informed)]
 
-    def hear(self, name: str, address: str, origin: Origin) -> None:
+    async def hear(self, announce: Announce) -> None:
         """Take in a node that announces itself, or raise `RefusedError`."""
-        self.admission.check(name, address, origin)
+        name, address = announce.name, announce.address
+        await self._require_own_address(announce)
+        self.admission.check(name, address, announce.origin)
         known = self.nodes.get(name)
+        if known and known.address != address and known.up:
+            await self.survey(known)  # it may have been stopped just now, and started at the new address
         if known and known.address != address:
             if known.keeps_its_name:
                 reason = (
@@ -69,6 +73,23 @@ class Fleet:
             known.up, known.why_down = False, ""
         self.admission.accept(name, address)
         self.add(name, address)
+
+    async def _require_own_address(self, announce: Announce) -> None:
+        """A machine whose host name has passed to its replacement still announces that name."""
+
+        def is_taken_by(node: NodeState) -> bool:
+            is_other = node.inventory is not None and node.inventory.process_id != announce.process_id
+            return node.address == announce.address and node.up and is_other
+
+        for node in list(filter(is_taken_by, self.nodes.values())):
+            await self.survey(node)  # as a rule, the node has just been started again
+            if is_taken_by(node):
+                reason = (
+                    f"another process answers at that address, as {node.name} in domain {node.domain}. Stop this "
+                    "one, or give it its own --advertise, --name and an empty folder."
+                )
+                name = f"{announce.name} in domain {announce.domain}"
+                raise self.admission.refuse(name, announce.address, reason, has_notes=False)
 
     def dismiss(self, name: str) -> None:
         self._dismissed.add(name)
@@ -150,6 +171,9 @@ class Fleet:
                 if inventory.name != node.name:
                     raise UnavailableError(f"{inventory.name} answers at its address")
                 await self._vet(node, inventory)
+            except (AuthenticationError, VersionError) as error:
+                reason = f"{error} Start the node as the others are started."
+                node.up, node.why_down = False, str(self.admission.refuse(node.name, node.address, reason))
             except ShardlineError as error:
                 if (node.up or node.why_down != str(error)) and not isinstance(error, RefusedError):
                     log.warning("%s is down: %s", node.name, error)
@@ -174,6 +198,10 @@ class Fleet:
             log.info("%s is up, in failure domain %s", node.name, inventory.domain)
         if node.inventory and node.domain != inventory.domain:
             log.warning("%s has moved from failure domain %s to %s", node.name, node.domain, inventory.domain)
+        if node.inventory and node.inventory.process_id != inventory.process_id and node.name in self.nodes:
+            # Notes on their way to a machine that has lost power would hold up all later ones for 30 s.
+            node.tasks.pop().cancel()
+            node.tasks.append(self._background.spawn(self._keep_informed(node)))
         node.up, node.last_seen, node.inventory = True, runtime.now(), inventory
         node.holdings = {
             shelf.save: node.holdings[shelf.save] if shelf.holding is None else Holding(shelf.stamp, shelf.holding)

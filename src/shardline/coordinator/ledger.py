@@ -35,7 +35,7 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-_PREFIX = "records/"
+RECORDS_PREFIX = "records/"
 _LAST_WITNESS_SECONDS = 0.5
 _FIRST_COMMIT_SECONDS = 10.0
 
@@ -71,8 +71,8 @@ class Ledger:
         return self.runs.get(name) or Run(name)
 
     async def load(self) -> None:
-        for key, entry in (await in_thread(self._mandate.catalog.scan, _PREFIX)).items():
-            self._revisions[key.removeprefix(_PREFIX)] = entry.revision
+        for key, entry in (await in_thread(self._mandate.catalog.scan, RECORDS_PREFIX)).items():
+            self._revisions[key.removeprefix(RECORDS_PREFIX)] = entry.revision
             if body := unseal(entry.value):  # a rotten record is a lost one, which the nodes will show
                 self._show(msgspec.msgpack.decode(body, type=Note))
 
@@ -229,7 +229,7 @@ class Ledger:
 
     async def _write(self, note: Note) -> None:
         old_revision, value = self._revisions.get(note.key, ABSENT), seal(msgspec.msgpack.encode(note))
-        self._revisions[note.key] = await self._mandate.write(_PREFIX + note.key, old_revision, value)
+        self._revisions[note.key] = await self._mandate.write(RECORDS_PREFIX + note.key, old_revision, value)
         self._notes[note.key] = note
 
     def _show(self, note: Note) -> None:

@@ -91,7 +91,7 @@ class Overview:
     def _describe(self, node: NodeState) -> NodeInfo:
         inventory = node.inventory or _UNHEARD
         space, traffic = (inventory.free_bytes, inventory.total_bytes), inventory.traffic
-        state = node.up and node.name in self._ledger.store.nodes, node.is_draining
+        state = node.up and self._ledger.store.nodes.get(node.name) == node.address, node.is_draining
         return NodeInfo(
             node.name,
             node.address,

@@ -47,6 +47,12 @@ def leader_silent(standby: str, leader: str, error: str) -> Problem:
     )
 
 
+def coordinator_refused(coordinator: str, refusal: str) -> Problem:
+    """A refusal is one sentence of cause, and then the remedy."""
+    cause, _, remedy = refusal.partition(". ")
+    return Problem("coordinator_refused", f"The coordinator at {coordinator} is refused: {cause}.", remedy)
+
+
 def term_failed(coordinator: str, error: str) -> Problem:
     cause = f"The coordinator at {coordinator} was elected, and could not go on leading: {_sentence(error)}"
     return Problem("term_failed", cause, _SEE_THE_LOG)

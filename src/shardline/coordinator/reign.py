@@ -41,6 +41,9 @@ class Settings:
     """Bounds stripes. A blank catalog waits for this many, to learn whether the store is new or the catalog lost."""
     pin_seconds: float
     """How long a restore keeps its checkpoint after the last sign of its workers."""
+    catalog: str = "its etcd"
+    """Where the catalog is, for messages."""
+    is_catalog_embedded: bool = False
 
 
 class Reign:
@@ -75,8 +78,8 @@ class Reign:
         if self._ended.is_set() or not self._is_loaded:
             raise UnavailableError("this coordinator is not leading yet")
         match request:
-            case api.Announce(name, address, origin):
-                self._fleet.hear(name, address, origin)
+            case api.Announce(name):
+                await self._fleet.hear(request)
                 return api.Announced(name in self._ledger.store.drained if self._is_serving else None)
             case api.IsLeading() if self._is_fit():
                 return Done()
@@ -112,6 +115,26 @@ class Reign:
         if unwritable := [node for node in self._fleet.up() if not node.takes_notes]:
             return [problems.notes_not_taken(unwritable)]
         return [problems.starting(address, "elected, and tells the catalog and the storage nodes so")]
+
+    @property
+    def store_id(self) -> str | None:
+        return self._admission.store_id
+
+    @property
+    def standing(self) -> api.Standing:
+        if not self._is_loaded:
+            return "standby"
+        if self._is_lost:
+            return "waiting"
+        if self.store_id:
+            return "sound"
+        return "waiting" if self._fleet.nodes else "blank"
+
+    async def confirm(self) -> None:
+        await self._mandate.confirm()
+
+    def list_refused_coordinator(self, address: str, reason: str) -> None:
+        self._admission.refuse("coordinator", address, reason, has_notes=False)
 
     def metrics(self) -> Iterator[Metric]:
         yield Metric("serving", "Whether the leader serves, and does not wait for nodes.", self._is_serving)
@@ -175,7 +198,7 @@ class Reign:
             return recovery.Holder(name, address, {note.key: note for note in reply.notes})
 
         holders = []
-        for refused in self._admission.refused():
+        for refused in self._admission.refused_with_notes():
             with contextlib.suppress(ShardlineError):
                 holders.append(await ask(refused.name, refused.address))
         return holders + [await ask(node.name, node.address) for node in self._fleet.up()]

@@ -10,19 +10,21 @@ from shardline.coordinator import problems, reign
 from shardline.coordinator.catalog_health import MonitoredCatalog
 from shardline.coordinator.desk import JobRequest
 from shardline.coordinator.election import KnownLeader, campaign
+from shardline.coordinator.gatekeeper import Gatekeeper
 from shardline.coordinator.reign import Reign, Settings
 from shardline.errors import UnavailableError
 from shardline.limits import RETRY_SECONDS
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
+from shardline.wire.coordinator_api import Announce, GetProfile, IsLeading, ThisStore, WhichStore
 from shardline.wire.messages import Message
 from shardline.wire.metrics import Metric
-from shardline.wire.operator_api import Diagnose, Diagnosis
+from shardline.wire.operator_api import Diagnose, Diagnosis, Recover
 from shardline.wire.server import serve
 
 log = logging.getLogger(__name__)
 
-Request = reign.Request | Diagnose
+Request = reign.Request | Diagnose | GetProfile | WhichStore
 
 
 class Coordinator:
@@ -34,7 +36,10 @@ class Coordinator:
         self._last_failure = ""
 
     async def run(self, listener: socket.socket, token: str) -> None:
-        await asyncio.gather(serve(listener, token, Request, self._handle, JobRequest), self._lead(Client(token)))
+        client = Client(token)
+        self._gatekeeper = Gatekeeper(self._catalog, client, self._settings)
+        serving = serve(listener, token, Request, self._handle, JobRequest | WhichStore)
+        await asyncio.gather(serving, self._gatekeeper.run(), self._lead(client))
 
     def metrics(self) -> Iterator[Metric]:
         yield Metric(
@@ -43,8 +48,20 @@ class Coordinator:
         yield from self._reign.metrics() if self._reign else ()
 
     async def _handle(self, request: Request, _: Connection) -> Message:
-        if isinstance(request, Diagnose):
-            return self._diagnose()
+        gatekeeper = self._gatekeeper
+        match request:
+            case Diagnose():
+                return self._diagnose()
+            case WhichStore():
+                return ThisStore(gatekeeper.store_id())
+            case GetProfile(leader):
+                return await gatekeeper.introduce(leader)
+            case Announce():
+                gatekeeper.callers.add(request)
+        if isinstance(request, Announce | Recover):
+            await gatekeeper.look_for_rivals()
+        if not isinstance(request, IsLeading) and (refusal := gatekeeper.refusal()):
+            raise UnavailableError(f"the coordinator at {self._settings.address} is refused: {refusal}")
         if self._reign is None:
             raise UnavailableError(f"{self._settings.address} is standing by")
         return await self._reign.handle(request)
@@ -52,6 +69,8 @@ class Coordinator:
     def _diagnose(self) -> Diagnosis:
         address, leader = self._settings.address, self._leader
         found = self._catalog.problems(address)
+        if refusal := self._gatekeeper.refusal():
+            return Diagnosis("refused", "", [*found, problems.coordinator_refused(address, refusal)])
         own = self._reign.problems() if self._reign else []
         is_trying_again = any(each.code == "starting" for each in own) if self._reign else not leader.address
         if self._last_failure and is_trying_again:
@@ -65,12 +84,17 @@ class Coordinator:
         return Diagnosis("standby", leader.address, found)
 
     async def _lead(self, client: Client) -> None:
+        mandate, gatekeeper = None, self._gatekeeper
         while True:
             log.info("Standing by at %s", self._settings.address)
-            mandate = await campaign(self._catalog, client, self._settings.address, self._leader)
+            mandate = await campaign(
+                self._catalog, client, self._settings.address, self._leader, gatekeeper.may_challenge, mandate
+            )
             self._reign = Reign(mandate, client, self._settings)
+            gatekeeper.set_reign(self._reign)
             await self._reign.run()
             self._last_failure = self._reign.failure
             self._reign, self._leader = None, KnownLeader()
+            gatekeeper.set_reign(None)
             log.warning("No longer leading")
             await asyncio.sleep(RETRY_SECONDS)

@@ -48,6 +48,7 @@ class Node:
         self._name = name
         self._domain = domain or name
         self._address = ""
+        self._process_id = runtime.new_id()
         self._token = token
         self._client = Client(token)
         self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
@@ -62,7 +63,8 @@ class Node:
 
     async def run(self, listener: socket.socket, address: str, store: str) -> None:
         self._address = address
-        announcements = (self._announce(coordinator, address) for coordinator in parse_store(store))
+        coordinators = parse_store(store)
+        announcements = (self._announce(coordinator, coordinators, address) for coordinator in coordinators)
         serving = serve(listener, self._token, Request, self._handle, JobRequest)
         await asyncio.gather(serving, self._sweep(), self._scrub(), *announcements)
 
@@ -161,14 +163,16 @@ class Node:
             usage.total,
             self._domain,
             self._address,
+            self._process_id,
         )
 
-    async def _announce(self, coordinator: str, address: str) -> None:
+    async def _announce(self, coordinator: str, coordinators: list[str], address: str) -> None:
         """Over and over, since a coordinator that has lost its catalog knows of no nodes."""
         said = ""
         while True:
             try:
-                request = Announce(self._name, address, self._disk.origin())
+                origin = self._disk.origin()
+                request = Announce(self._name, address, origin, coordinators, self._domain, self._process_id)
                 reply = await self._client.call(coordinator, request, Announced)
             except ShardlineError as error:  # a standby is unavailable too, and that is no trouble
                 level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)

@@ -10,10 +10,18 @@ from typing import Any, TypeVar
 import msgspec
 
 from shardline import runtime
-from shardline.errors import ShardlineError, UnavailableError
+from shardline.errors import (
+    AuthenticationError,
+    CatalogLostError,
+    InvalidInputError,
+    ShardlineError,
+    UnavailableError,
+    VersionError,
+)
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.wire.config import family_of, parse_address, parse_store
 from shardline.wire.connection import Connection
+from shardline.wire.coordinator_api import ThisStore, WhichStore
 from shardline.wire.handshake import greet_server
 from shardline.wire.messages import Failure, Message, Payload, Proceed, Queued
 from shardline.wire.server import IDLE_SECONDS
@@ -25,6 +33,8 @@ R = TypeVar("R", bound=Message)
 
 _IDLE_CONNECTIONS_MAX = 16
 _NOTHING = memoryview(b"")
+_COMPARE_SECONDS = 0.5
+"""How long a client waits for the other coordinators to say which store they serve, once one has."""
 
 
 class Client:
@@ -142,20 +152,83 @@ class Leader:
         self._addresses = parse_store(store)
         self._patience = patience
         self._silence_seconds = silence_seconds
+        self._guard = _OneStore(client, store, silence_seconds)
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
         """`held_seconds` is how long the request asks the leader to hold its answer back."""
         deadline, silence = runtime.now() + self._patience, self._silence_seconds + held_seconds
         while True:
-            troubles = []
+            troubles: list[ShardlineError] = []
             for address in list(self._addresses):
+                if trouble := await self._guard.check(address):
+                    troubles.append(trouble)
+                    continue
                 try:
                     reply = await self.client.call(address, request, reply_type, silence_seconds=silence)
-                except UnavailableError as error:
-                    troubles.append(str(error))
+                except (UnavailableError, CatalogLostError) as error:
+                    self._guard.doubt(address)
+                    troubles.append(error)
                 else:
                     self._addresses.sort(key=address.__ne__)
                     return reply
+            self._raise_lasting(troubles)
             if runtime.now() >= deadline:
-                raise UnavailableError(f"The store at {self._store} is unavailable: {'; '.join(troubles)}.")
+                said = "; ".join(str(trouble).rstrip(".") for trouble in troubles)
+                raise UnavailableError(f"The store at {self._store} is unavailable: {said}.")
             await asyncio.sleep(RETRY_SECONDS)
+
+    def _raise_lasting(self, troubles: list[ShardlineError]) -> None:
+        """A coordinator that refuses our token or release is the odd one out, if another has accepted them."""
+        lasting = [trouble for trouble in troubles if not isinstance(trouble, UnavailableError)]
+        if lost := [trouble for trouble in lasting if isinstance(trouble, CatalogLostError)]:
+            raise lost[0]
+        if lasting and (len(lasting) == len(troubles) or not self._guard.has_had_an_answer):
+            raise lasting[0]
+
+
+class _OneStore:
+    """Keeps a client to one store, though its list may name another's coordinator, which would say "no checkpoint"."""
+
+    def __init__(self, client: Client, store: str, silence_seconds: float) -> None:
+        self.has_had_an_answer = False
+        self._client = client
+        self._store = store
+        self._addresses = parse_store(store)
+        self._silence_seconds = silence_seconds
+        self._store_id = self._source = self._trusted = ""
+
+    async def check(self, address: str) -> ShardlineError | None:
+        """Return why to pass this coordinator over. Raise if the list names two stores, and neither is in use yet."""
+        if len(self._addresses) == 1 or address == self._trusted:
+            return None
+        store_id = await self._ask(address, self._silence_seconds)
+        if not isinstance(store_id, str):
+            return store_id
+        if not self._store_id:
+            await self._require_agreement(address, store_id)
+        # If the coordinator that named the store now names another, the store has been made anew in its place.
+        if self._store_id not in ("", store_id) and address != self._source:
+            return UnavailableError(f"{address} serves another store than {self._source}")
+        self._store_id, self._source, self._trusted = store_id, address, address
+        return None
+
+    def doubt(self, address: str) -> None:
+        if address == self._trusted:
+            self._trusted = ""
+
+    async def _require_agreement(self, address: str, store_id: str) -> None:
+        others = [each for each in self._addresses if each != address]
+        answers = await asyncio.gather(*(self._ask(each, _COMPARE_SECONDS) for each in others))
+        for other, answer in zip(others, answers, strict=True):
+            if isinstance(answer, str) and answer != store_id:
+                raise InvalidInputError(
+                    f"{self._store} names two stores: {address} serves one, and {other} another. Take one of them out."
+                )
+
+    async def _ask(self, address: str, silence_seconds: float) -> str | ShardlineError | None:
+        try:
+            reply = await self._client.call(address, WhichStore(), ThisStore, silence_seconds=silence_seconds)
+        except (UnavailableError, AuthenticationError, VersionError) as error:
+            return error
+        self.has_had_an_answer = True
+        return reply.store_id

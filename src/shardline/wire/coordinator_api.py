@@ -4,7 +4,7 @@ For each launch, an agent `Tell`s all that is true on its host, and `Watch`es al
 Neither is a stream of events, so a lost message or a new leader needs no care: the agent tells it again.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -320,6 +320,10 @@ class Announce(Message):
     name: str
     address: str
     origin: Origin
+    coordinators: list[str]
+    """The addresses in the node's `--store`."""
+    domain: str
+    process_id: int
 
 
 class Announced(Message):
@@ -329,6 +333,43 @@ class Announced(Message):
 
 class IsLeading(Message):
     """From a standby. Answered by `Done` if so."""
+
+
+Standing = Literal["standby", "blank", "waiting", "sound"]
+"""All but a standby have been elected, and have read their catalog.
+
+- "blank": the catalog is blank, and the coordinator has yet to accept a node.
+- "waiting": the catalog is blank or lost, and it waits for more nodes or for `shardline recover`.
+- "sound": the catalog is sound as far as it knows.
+"""
+
+
+class Profile(Message):
+    process_id: int
+    address: str
+    """The one that it advertises."""
+    catalog: str
+    """Where its catalog is, in words."""
+    is_catalog_embedded: bool
+    store_id: str | None
+    standing: Standing
+    refusal: str
+    """Why it keeps out of the store, if it does."""
+
+
+class GetProfile(Message):
+    """From a leader, to the other coordinators that the nodes name."""
+
+    leader: Profile
+
+
+class WhichStore(Message):
+    """From a client that has been given several coordinators. Standbys answer it too."""
+
+
+class ThisStore(Message):
+    store_id: str | None
+    """None if the coordinator does not know, or serves none."""
 
 
 class ListCheckpoints(Message):

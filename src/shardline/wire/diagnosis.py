@@ -29,7 +29,7 @@ _CATALOG_LOST = Problem(
 
 class CoordinatorInfo(msgspec.Struct):
     address: str
-    role: Literal["leader", "standby", "unknown"]
+    role: Literal["leader", "standby", "refused", "unknown"]
 
 
 class Findings(msgspec.Struct):
@@ -78,7 +78,8 @@ async def _look(client: Client, addresses: list[str], silence_seconds: float) ->
         problems = [each for each in problems if each.code in _WARNINGS]
     elif heard and not problems:
         problems.append(_no_word_from_the_leader(heard))
-    problems += [_explain(address, each) for address, each in answers.items() if isinstance(each, ShardlineError)]
+    errors = {address: each for address, each in answers.items() if isinstance(each, ShardlineError)}
+    problems += [_explain(address, error, is_the_odd_one=bool(heard)) for address, error in errors.items()]
     found.problems += sorted(problems, key=lambda each: get_args(ProblemCode).index(each.code))
     return found
 
@@ -98,7 +99,9 @@ def _no_word_from_the_leader(heard: dict[str, Diagnosis]) -> Problem:
     )
 
 
-def _explain(address: str, error: ShardlineError) -> Problem:
+def _explain(address: str, error: ShardlineError, is_the_odd_one: bool) -> Problem:
+    if is_the_odd_one and isinstance(error, AuthenticationError | VersionError):
+        return Problem("coordinator_refused", str(error), "Start it as the others are started, or correct --store.")
     if isinstance(error, AuthenticationError):
         return wrong_token(error)
     if isinstance(error, VersionError):

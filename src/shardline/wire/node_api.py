@@ -111,3 +111,5 @@ class Inventory(Message):
     """The failure domain that the node was started in."""
     address: str = ""
     """The address that the node announces."""
+    process_id: int = 0
+    """Random, and new at each start."""

@@ -24,6 +24,7 @@ ProblemCode = Literal[
     "leader_silent",
     "starting",
     "coordinator_silent",
+    "coordinator_refused",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
 
@@ -44,7 +45,7 @@ class Diagnose(Message):
 
 
 class Diagnosis(Message):
-    role: Literal["leader", "standby"]
+    role: Literal["leader", "standby", "refused"]
     leader: str
     """As the catalog last named it. Empty if this coordinator has never read that."""
     problems: list[Problem]

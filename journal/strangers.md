@@ -1,0 +1,41 @@
+# Keeping one misconfigured process from upsetting a healthy store
+
+## The problem
+
+Each of these was reproduced with real processes on 7e2e87a, one run each, on a loaded machine. The last was reproduced on 3641bd7, and was mended with the [identities](identities.md).
+
+| The slip | What happened | Now |
+|---|---|---|
+| A standby without `--etcd` | It led its own empty catalog and told every new job that the catalog was lost. `recover`, as advised, gave it a catalog of its own beside the true leader's. | The job restores and commits. `recover` changes nothing. |
+| A standby with the leader's `--advertise` | Both took the leader key for their own: 48 changes of leader, and 13 s for a restore and three saves of 200 MiB. | No change of leader, and 3 s. |
+| Another store's coordinator on the same etcd | It took the lead when ours restarted, and kept it. A restore failed after 40 s. | It never leads. |
+| A replaced machine that boots again | The name flapped between two addresses. | The node that answers keeps the name. |
+
+## Options
+
+The alternatives were reasoned about, and not built. They differ in what they can tell apart, so there was nothing to time.
+
+| Option | Why not |
+|---|---|
+| Store a fingerprint of the token in the catalog. | The token may be changed at any time, since nothing stored depends on it. It also misses a second store with the same token. |
+| Record in the notes that the store uses etcd. | It misses the wrong etcd and a second SQLite coordinator, and it forbids moving a store to another kind of catalog by `recover`. |
+| Give each catalog an id. | A lost catalog has a new id too, and that one must ask for `recover`. A copied catalog has the old id. |
+| Let clients ignore "lost" if another coordinator serves. | It is done as well, but does not do alone: the stranger would win during each failover, and would still take `recover`. |
+| **Let the nodes' calls decide.** | Chosen. |
+
+Every node calls every coordinator twice a second already, and now sends its list of coordinators along. That gives two rules (`coordinator/gatekeeper.py`).
+
+1. A coordinator challenges a leader only after a node of its catalog's store has called it. The price is that a coordinator which the nodes do not list can no longer take over.
+2. A coordinator whose catalog is blank or lost asks the others that most nodes list, and gives way to a better claim (`coordinator/precedence.py`). An empty SQLite catalog gives way to any coordinator with etcd, even
+   one that is not elected yet, because the slip is likeliest at the first start, where SQLite is ready first.
+
+A client with several addresses asks a coordinator which store it serves before it first uses it. That costs one round trip at the start and at each failover, and half a second at the start if another coordinator is silent.
+
+## What went wrong on the way
+
+- The stranger first believed each peer's latest answer. A true leader that restarts is a standby for a moment, so a stranger on the wrong etcd then reported a lost catalog. `test_strangers.py` caught that under load. A peer now stays
+  sound for as long as it names the same catalog.
+- A coordinator with another token cannot call the leader, so it writes its reason to the catalog. At first the leader deleted that on reading, and the stranger wrote it again: a write a second, for as long as nobody noticed. It now
+  renews the key every 20 s.
+- The simulator's replaced machine found a wait that had nothing to do with twins. Notes that were on their way when a machine lost power held up all later notes to that node for 30 s, although a new process was answering.
+  The leader now gives such a call up when it sees a new process.
