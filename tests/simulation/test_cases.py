@@ -121,3 +121,12 @@ def test_a_node_that_has_started_again_does_not_wait_for_notes_that_were_sent_to
         assert await finish(job, 15) == ["committed"] * 2
 
     play(script, Shape(domains=2, sync_seconds=0.02))
+
+
+def test_two_saves_that_each_lack_the_other_s_rank_do_not_wait_for_each_other() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save", left_out_by=0), Action("save", after_seconds=1)]
+        outcomes = await finish(Job(cluster, history, MODEL, Program(actions, 2, is_in_lockstep=False)))
+        assert outcomes == ["failed Step 1 lacks rank 0, which went on to step 2.", "committed", "committed"]
+
+    play(script, Shape(domains=2))

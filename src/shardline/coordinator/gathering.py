@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Mapping, Set
 
 from shardline.coordinator.chronicle import Chronicle
 from shardline.format.records import Attempt, Verdict
@@ -138,6 +138,16 @@ class Gathering:
         slow = self._unreported() if self.upload else self._staged - self._host_of.keys()
         waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""
         return Verdict(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)
+
+    def why_crossed(self, others: Iterable["Gathering"]) -> Verdict | None:
+        """A rank has one save in flight at most, so two saves that each hold a rank which the other lacks are stuck."""
+        step, restores = self.attempt.step, self.attempt.restores
+        later = (each for each in others if each.attempt.restores == restores and each.attempt.step > step)
+        for other in () if self.is_whole else later:
+            if (ahead := other._staged - self._staged) and self._staged - other._staged:
+                reason = f"Step {step} lacks {name_ranks(ahead)}, which went on to step {other.attempt.step}."
+                return Verdict(self.attempt, "failed", reason, overdue=True)
+        return None
 
     def slowest_hosts(self, now: float) -> list[SlowHost]:
         """Some of the hosts that the save is waiting for, with the ranks that it lacks of each."""

@@ -134,7 +134,8 @@ class Saves:
         if reports := gathering.reports():
             await self._commit(gathering, reports)
             return None
-        return gathering.why_hopeless(runtime.now(), self._roster.departed, launch.restores)
+        hopeless = gathering.why_hopeless(runtime.now(), self._roster.departed, launch.restores)
+        return hopeless or gathering.why_crossed(self.gatherings.values())
 
     async def _open(self, gathering: Gathering) -> None:
         if reason := self._services.fleet.why_saves_are_refused():
