@@ -130,3 +130,17 @@ def test_two_saves_that_each_lack_the_other_s_rank_do_not_wait_for_each_other() 
         assert outcomes == ["failed Step 1 lacks rank 0, which went on to step 2.", "committed", "committed"]
 
     play(script, Shape(domains=2))
+
+
+def test_a_restore_outlasts_a_leader_that_is_lost_before_it_has_failed_the_partial_save() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save", left_out_by=0, waits=False), Action("restore", after_seconds=1), Action("save")]
+        job = start(cluster, history, *actions)
+        await job.changed.until(lambda: job.action == 1, None)
+        await asyncio.sleep(1.5)  # the restore has its answer, and the save has its last second
+        cluster.processes["coordinator0"].pause()
+        await asyncio.sleep(5)
+        cluster.processes["coordinator0"].resume()
+        assert (await finish(job))[-2:] == ["committed"] * 2
+
+    play(script, Shape(domains=2))

@@ -12,7 +12,7 @@ from shardline.agent.services import Services
 from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.limits import RETRY_SECONDS
 from shardline.wire.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.wire.coordinator_api import ListSteps, Occasion, Recount, RestoreId, Steps
 from shardline.wire.manifests import list_tensors
@@ -62,7 +62,9 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     finally:
         worker.restore = None
     # The leader is about to fail a save that lacks a rank. A worker that had not heard so would skip its next one.
-    await launch.changed.until(lambda: not launch.has_unaccepted_save(worker), CONTROL_SECONDS)
+    while not await launch.changed.until(lambda: not launch.has_unaccepted_save(worker), _LOOK_SECONDS):
+        if trouble := _passing_trouble(launch):
+            call.still_waiting(trouble)
     assert launch.view is not None
     pin = next((pin for pin in launch.view.pins if pin.number == request.number), None)
     if pin is None:
