@@ -49,6 +49,7 @@ class Shape:
     latency: float = 0.001
     sync_seconds: float = 0
     is_warm: bool = False
+    pin_seconds: float = 600
 
 
 class Cluster:
@@ -157,7 +158,9 @@ class Cluster:
         async def run() -> None:
             planned = (self.shape.domains - self.shape.spares) * self.shape.disks
             listener: Any = Listener(f"{name}:7000")
-            await Coordinator(etcd.catalog(name), Settings(advertises, planned, 600)).run(listener, token)
+            await Coordinator(etcd.catalog(name), Settings(advertises, planned, self.shape.pin_seconds)).run(
+                listener, token
+            )
 
         self._supervise(self.new_process(name, name), run())
 

@@ -30,11 +30,16 @@ class Launch:
     keep_last: int
     started: float
     admitted: float = math.inf
+    fenced: float = math.inf
+    """When one of its ranks first heard so."""
     has_restored: bool = False
     keep_every: int = 0
 
     def __str__(self) -> str:
         return self.name
+
+    def may_be_newer_than(self, other: "Launch") -> bool:
+        return self.run == other.run and self.admitted > other.started
 
 
 @dataclass
@@ -164,6 +169,13 @@ class History:
             skipped = [call for call in version.calls if call.status == "skipped"]
             if skipped and not any(call.heard == call.began for call in skipped):
                 yield "never queued", f"{version} was skipped, though no rank had a save in flight"
+
+        for launch in (each for each in self.launches if each.fenced < math.inf):
+            saves = ((each.launch, call.began) for each in self.versions.values() for call in each.calls)
+            causes = [began for other, began in saves if other is not launch and other.may_be_newer_than(launch)]
+            causes += [each.began for each in self.rewinds if each.run == launch.run and each.launch is not launch]
+            if not any(began < launch.fenced for began in causes):
+                yield "bystander", f"{launch} is fenced, though no newer launch has saved and nobody has rewound"
 
         for run in dict.fromkeys(launch.run for launch in self.launches):
             writes = [

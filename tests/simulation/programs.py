@@ -18,7 +18,6 @@ from simulation.loop import Process
 from simulation.worker import Worker
 
 _DEFAULT_SECONDS = 600.0
-_BROKEN_PROMISES = {errors.DataLossError: "survives", errors.PinExpiredError: "pin"}
 
 
 class Model(NamedTuple):
@@ -138,7 +137,13 @@ class Job:
         member.overwrite, member.keep_every = program.overwrite, program.keep_every
         launch = LaunchId(self.launch.run, program.reuses or self.launch.name)
         worker = Worker(cluster, rank.process, launch, member, program.timeout)
-        worker.on_news = lambda: self._hear_outcomes(rank)
+
+        def hear_news() -> None:
+            self._hear_outcomes(rank)
+            if "is fenced" in worker.protocol.fenced and not program.reuses:
+                self.launch.fenced = min(self.launch.fenced, cluster.loop.now)
+
+        worker.on_news = hear_news
         try:
             await worker.join()
             self.launch.admitted = min(self.launch.admitted, cluster.loop.now)
@@ -206,8 +211,11 @@ class Job:
         try:
             step = await worker.restore(state, action.step, action.verb == "rewind")
         except errors.ShardlineError as error:
-            if (name := _BROKEN_PROMISES.get(type(error))) and (name == "pin" or cluster.network.garbled == garbled):
-                cluster.violate("safety", name, f"restore {restore.number} of {launch} raised {error!r}")
+            detail = f"restore {restore.number} of {launch} raised {error!r}"
+            if isinstance(error, errors.DataLossError) and cluster.network.garbled == garbled:
+                cluster.violate("safety", "survives", detail)
+            if isinstance(error, errors.PinExpiredError) and not self._may_have_expired(restore):
+                cluster.violate("safety", "pin", detail)
             if not self._program.ignores_errors and not isinstance(error, errors.NotFoundError | errors.RefusedError):
                 raise
             return cluster.note(f"goes on after {error!r}")
@@ -224,6 +232,10 @@ class Job:
                 cluster.violate("safety", "one step", f"a restore got {version}, and says that it is step {step}")
         restore.ended = rewind.ended = cluster.loop.now
         return cluster.note(f"has restored {restore.version}")
+
+    def _may_have_expired(self, restore: Restore) -> bool:
+        calls = (each for each in self._history.restores if (each.launch, each.number) == (self.launch, restore.number))
+        return self._cluster.loop.now - min(each.began for each in calls) > self._cluster.shape.pin_seconds
 
     def _state(self, axis: int, rank: _Rank, version: int) -> dict[str, Any]:
         return self._model.state(axis, rank.number, self._program.world_size, version)

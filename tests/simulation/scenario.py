@@ -106,6 +106,7 @@ def _draw_shape(random: Random, needs: Aftermath) -> Shape:
         latency=random.choice([0.0002, 0.002, 0.01]),
         sync_seconds=random.choice([0, 0.002, 0.02]),
         is_warm=random.random() < 0.4,
+        pin_seconds=random.choice([600, 600, 600, 4]),
     )
 
 
