@@ -53,6 +53,14 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} does not answer the leader.
 
+      - alert: ShardlineDiskSick
+        expr: max by (node, fault) (shardline_node_disk_fault) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of node {{ $labels.node }} is {{ $labels.fault }}.
+          description: Run `shardline status` for the cause. Make room, replace the disk, or `shardline drain {{ $labels.node }}`.
+
       - alert: ShardlineNotServing
         expr: absent(shardline_serving == 1)
         for: 1m

@@ -54,14 +54,13 @@ Where fragments lie is asked of the nodes and not stored, so nothing had to be c
 started as six domains. `tolerates` said 0, and 1 when it was next asked, 9 s later: repair had copied the crowded fragments. One domain was then killed,
 and the checkpoint restored. It cannot reach 2, since ten fragments on six domains leave two in some.
 
-Such a checkpoint is the leader's worst case, since every segment needs work. At 5 TB, repair listed all jobs for every round, and did a few hundred.
+Such a checkpoint is the leader's worst case, since every segment needs work. At 5 TB, repair listed all jobs for every round of 5 s.
 It now lists the 32,768 most urgent. Seconds for one examination, from single runs on a machine that was overloaded (a load of 45 on 32 cores):
 
     python benchmarks/bookkeeping.py --nodes 512 --disks 8 [--crowded]
 
 | | All jobs (b4026f9) | The most urgent |
 |---|---|---|
-| Spread, one disk lost | 2.1 | 1.3 |
 | Crowded | 31.2 | 12.9 |
 | Crowded, one disk lost | 26.5 | 11.1 |
 

@@ -19,6 +19,8 @@ tests:
       - {series: 'shardline_saves_total{run="stuck",status="failed"}', values: 0x150 1x150}
       - {series: 'shardline_saves_total{run="well",status="committed"}', values: 0+1x300}
       - {series: 'shardline_node_up{node="a"}', values: 1x100 0x200}
+      - {series: 'shardline_node_disk_fault{node="b",fault="hung"}', values: 0x100 1x200}
+      - {series: 'shardline_node_disk_fault{node="b",fault="full"}', values: 0x300}
       - {series: shardline_serving, values: 1x100 0x200}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 25m, exp_samples: []}
@@ -34,4 +36,5 @@ tests:
           - {labels: '{alertname="ShardlineSavesSkipped",run="stuck"}', value: 1}
           - {labels: '{alertname="ShardlineSavesFailing",run="stuck"}', value: 1}
           - {labels: '{alertname="ShardlineNodeDown"}', value: 1}
+          - {labels: '{alertname="ShardlineDiskSick"}', value: 1}
           - {labels: '{alertname="ShardlineNotServing"}', value: 1}

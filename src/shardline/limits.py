@@ -34,5 +34,10 @@ QUEUED_SECONDS = 2.0
 """How often a node tells those who wait for their turn that it is alive."""
 TRANSFER_SECONDS = 30.0
 """The silence that ends a transfer. Generous, since stragglers are routed around long before."""
+DISK_SLOW_SECONDS = 5.0
+"""A disk that has kept one call waiting this long is avoided, where other disks can take its place."""
+DISK_HUNG_SECONDS = 20.0
+"""A disk that has finished none of its calls for this long is given up. That may fail a save, so it is generous."""
 
 assert SEGMENT_BYTES % BLOCK_BYTES == 0
+assert DISK_SLOW_SECONDS < DISK_HUNG_SECONDS < TRANSFER_SECONDS

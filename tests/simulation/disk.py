@@ -68,6 +68,8 @@ class Drive:
         self.read_seconds = 0.0
         self.is_hung = False
         """Writes and syncs wait, as under `fsfreeze`. Listings and reads still work."""
+        self.hangs_reads = False
+        """Reads of fragments wait. Listings and writes still work."""
         self.is_full = self.is_read_only = self.fails_syncs = False
         self.holder: object = None
         self.changes = 0
@@ -116,6 +118,8 @@ class Mount(FileSystem):
     def read_ranges(self, path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview]:
         data = memoryview(self._file(path).data)
         self._wait(self._drive.read_seconds)
+        while self._drive.hangs_reads:
+            self._wait(1)
         return [memoryview(bytearray(data[offset : offset + size])) for offset, size in ranges]
 
     def write(self, path: Path, data: memoryview, sync: bool) -> None:

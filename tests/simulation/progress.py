@@ -163,10 +163,10 @@ class Progress:
         for name in self._cluster.nodes_on(machine):
             self._cluster.kill(name)
 
-    def _break_disks(self, ailment: str, machines: list[str]) -> None:
+    def _break_disks(self, ailment: str, machines: list[str], value: float = True) -> None:
         self._cluster.note(f"{ailment} for good: {' '.join(machines)}", "FAULT")
         for name in self._cluster.nodes_on(*machines):
-            setattr(self._cluster.drives[name], ailment, True)
+            setattr(self._cluster.drives[name], ailment, value)
             self._unwritable.add(name)
 
     def _cut(self, these: set[str], those: set[str]) -> None:
@@ -223,6 +223,20 @@ class Progress:
         await self._probe(saves=36 if self._random.random() < 0.5 else 1)
         self._break_disks("is_read_only", [self._random.choice(self._domains())])
         await self._probe(saves=3)
+
+    async def two_sick_disks(self) -> None:
+        """Each has any ailment, but only one may be unreadable. Then they are well again, and repair must catch up."""
+        ailments = ["is_hung", "is_read_only", "is_full", "fails_syncs", "sync_seconds"]
+        sick = {self._random.choice([*ailments, "hangs_reads"]), self._random.choice(ailments)}
+        before = {name: vars(self._cluster.drives[name]).copy() for name in self._nodes()}
+        for ailment in sorted(sick):
+            self._break_disks(ailment, [self._random.choice(self._domains())], 8 if ailment == "sync_seconds" else True)
+        await self._probe(saves=self._random.choice([3, 36]))
+        self._cluster.note("all disks are well again", "fault")
+        for name, fields in before.items():
+            vars(self._cluster.drives[name]).update({ailment: fields[ailment] for ailment in sick})
+        self._unwritable.clear()
+        await self._until_redundant()
 
     async def repair_with_a_read_only_disk(self) -> None:
         self._break_disks("is_read_only", [self._random.choice(self._domains())])
@@ -328,6 +342,7 @@ AFTERMATHS = {
     "two dead domains": Aftermath(Progress.two_dead_domains, 0.5, domains=7, spares=2),
     "full disks": Aftermath(Progress.full_disks, 1),
     "hung disk": Aftermath(Progress.hung_disk, 0.5, domains=5),
+    "two sick disks": Aftermath(Progress.two_sick_disks, 0.5, domains=5),
     "repair with a read-only disk": Aftermath(Progress.repair_with_a_read_only_disk, 0.5, domains=7, spares=2),
     "leader cut off from hosts": Aftermath(Progress.leader_cut_off_from_hosts, 1, coordinators=2),
     "leader reaches one node": Aftermath(Progress.leader_reaches_one_node, 1, coordinators=2),

@@ -19,10 +19,6 @@ KNOWN_OUTAGES = {
     "two dead domains",
     "full disks",
     #
-    "hung disk",
-    "repair with a read-only disk",
-    "two machines lost in a save",
-    #
     "slow catalog",
     #
     "leader cut off from hosts",

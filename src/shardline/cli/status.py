@@ -77,6 +77,7 @@ def _describe(status: Status) -> Iterator[RenderableType]:
     table = Table("node", "domain", "address", "state", "free", "used", box=None)
     for node in status.nodes:
         state = ("up" if node.up else "DOWN") + ", draining" * node.draining
+        state += f", disk {node.disk_fault.kind.upper()}" if node.disk_fault else ""
         used = f"{1 - node.free_bytes / node.total_bytes:.0%}" if node.total_bytes else ""
         table.add_row(node.name, node.domain, node.address, state, decimal(node.free_bytes), used)
     yield table

@@ -80,6 +80,17 @@ class Census:
             in_place[self._has_copies] = list(map(len, self.only(np.flatnonzero(self._has_copies)).intact()))
         return widths - in_place
 
+    def unplaceable(self, writable: Collection[NodeState]) -> Ints:
+        """How many fragments of each segment have no room. A node that cannot write has room only for what it holds."""
+        widths = np.array([segment.width for segment in self.segments], np.int64)
+        slots: dict[str, Ints | int] = {}
+        for node, bits in zip(self.nodes, self.bits, strict=True):
+            domain = self.places[node][1]
+            slots[domain] = slots.get(domain, 0) + (1 if node in writable else np.sign(bits & _INTACT_BITS).astype(int))
+        limits = np.array(self.limits, np.int64)[widths]
+        short: Ints = np.maximum(widths - sum(np.minimum(each, limits) for each in slots.values()), 0)
+        return short
+
     def readable(self) -> list[set[int]]:
         """For each segment, the indexes of its intact fragments, however crowded they are."""
         masks = (np.bitwise_or.reduce(self.bits) & _INTACT_BITS).tolist()

@@ -5,6 +5,7 @@ repair needs no bookkeeping, and the answer cannot disagree with the disks for l
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
@@ -14,7 +15,14 @@ from shardline.coordinator import problems
 from shardline.coordinator.admission import Admission
 from shardline.coordinator.census import Census
 from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState, count_domains
-from shardline.errors import AuthenticationError, RefusedError, ShardlineError, UnavailableError, VersionError
+from shardline.errors import (
+    AuthenticationError,
+    DiskError,
+    RefusedError,
+    ShardlineError,
+    UnavailableError,
+    VersionError,
+)
 from shardline.format.records import STORE_KEY, Note, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
@@ -22,7 +30,7 @@ from shardline.storage.holding import Holding
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Announce, NodeSet, Placement
 from shardline.wire.messages import Done
-from shardline.wire.node_api import DropNotes, Inventory, KeepNotes, Survey
+from shardline.wire.node_api import DiskFault, DropNotes, Inventory, KeepNotes, Survey
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
 T = TypeVar("T")
@@ -111,8 +119,10 @@ class Fleet:
         return [node for node in self.nodes.values() if not node.is_draining]
 
     def node_set(self, total: int) -> NodeSet:
-        nodes = self.staying()
-        return NodeSet(tuple(node.address for node in nodes), total, tuple(node.domain for node in nodes))
+        """A disk that refuses writes says so at once, and may have room for a smaller save, so it is still offered."""
+        nodes = [node for node in self.staying() if not node.has_hung]
+        sick = {node.address: node.disk_fault.describe(node.name) for node in self.in_service() if node.disk_fault}
+        return NodeSet(tuple(node.address for node in nodes), total, tuple(node.domain for node in nodes), sick)
 
     def why_saves_are_refused(self) -> str:
         """Nodes that are down count, since a save waits a little for them, and then fails with its own reason."""
@@ -127,7 +137,8 @@ class Fleet:
 
     async def until_all_hold(self, note: Note, seconds: float) -> None:
         def is_nobody_worth_waiting_for() -> bool:
-            return all(node.holds(note) or node.is_hesitant or not node.takes_notes for node in self.up())
+            prompt = (node for node in self.up() if node.takes_notes and not (node.is_hesitant or node.disk_fault))
+            return all(node.holds(note) for node in prompt)
 
         await self.changed.until(is_nobody_worth_waiting_for, seconds)
 
@@ -151,11 +162,14 @@ class Fleet:
             await asyncio.wait(surveys, timeout=SURVEY_SECONDS)
 
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
-        """Ask the nodes anew whether every segment would survive the loss of one of their domains."""
+        """Ask the nodes anew whether every segment would survive the loss of one of their domains.
+
+        Nodes that are down are not waited for. A machine that is off refuses nothing, so each survey would time out.
+        """
         self._is_uploading[save] = False
-        surveys = {self._background.spawn(self.survey(node)): node for node in self.nodes.values()}
+        surveys = {self._background.spawn(self.survey(node)): node for node in self.up()}
         pending = set(surveys)
-        while pending:
+        while any(surveys[job].up for job in pending):
             _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
             answered = [node for job, node in surveys.items() if job.done() and node.up and node.name in self.nodes]
             if await consult(answered, save, segments, Census.tolerance) >= 1:
@@ -173,11 +187,14 @@ class Fleet:
                 await self._vet(node, inventory)
             except (AuthenticationError, VersionError) as error:
                 reason = f"{error} Start the node as the others are started."
+                node.disk_fault = None
                 node.up, node.why_down = False, str(self.admission.refuse(node.name, node.address, reason))
             except ShardlineError as error:
-                if (node.up or node.why_down != str(error)) and not isinstance(error, RefusedError):
-                    log.warning("%s is down: %s", node.name, error)
-                node.up, node.why_down = False, str(error)
+                node.disk_fault = DiskFault("unreadable", str(error)) if isinstance(error, DiskError) else None
+                reason = f"its disk {error}" if node.disk_fault else str(error)
+                if (node.up or node.why_down != reason) and not isinstance(error, RefusedError):
+                    log.warning("%s is down: %s", node.name, reason)
+                node.up, node.why_down = False, reason
             else:
                 self._take_in(node, inventory)
         self.changed.fire()
@@ -189,7 +206,8 @@ class Fleet:
             admission.check(node.name, node.address, origin)
         except RefusedError:
             if admission.may_start_over(node.name, node.address, origin):
-                await self._client.call(node.address, DropNotes(admission.unknown_terms(origin)), Done)
+                with contextlib.suppress(DiskError):  # it stays refused, and the next survey tries again
+                    await self._client.call(node.address, DropNotes(admission.unknown_terms(origin)), Done)
             raise
         admission.accept(node.name, node.address)
 
@@ -202,7 +220,10 @@ class Fleet:
             # Notes on their way to a machine that has lost power would hold up all later ones for 30 s.
             node.tasks.pop().cancel()
             node.tasks.append(self._background.spawn(self._keep_informed(node)))
-        node.up, node.last_seen, node.inventory = True, runtime.now(), inventory
+        if (fault := inventory.disk_fault) != node.disk_fault:
+            log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
+        node.up, node.last_seen, node.inventory, node.disk_fault = True, runtime.now(), inventory, fault
+        node.takes_notes &= not node.has_hung  # the call that is stuck there would say so only when it times out
         node.holdings = {
             shelf.save: node.holdings[shelf.save] if shelf.holding is None else Holding(shelf.stamp, shelf.holding)
             for shelf in inventory.shelves

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from shardline import runtime
 from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, SaveId, Term
 from shardline.storage.holding import Holding
-from shardline.wire.node_api import Inventory
+from shardline.wire.node_api import DiskFault, Inventory
 
 SURVEY_SECONDS = 0.5
 _HESITANT_SECONDS = 3 * SURVEY_SECONDS
@@ -31,6 +31,7 @@ class NodeState:
     tasks: list[asyncio.Task[None]] = field(default_factory=list)
     domain: str = ""
     """What the node last said, or else what the catalog has. A node of which neither is known stands alone."""
+    disk_fault: DiskFault | None = None
 
     def __post_init__(self) -> None:
         self.domain = self.domain or self.name
@@ -39,6 +40,14 @@ class NodeState:
     def is_hesitant(self) -> bool:
         """Not down yet, but not worth waiting for either."""
         return runtime.now() - self.last_seen > _HESITANT_SECONDS
+
+    @property
+    def is_writable(self) -> bool:
+        return self.up and (self.disk_fault is None or self.disk_fault.kind == "slow")
+
+    @property
+    def has_hung(self) -> bool:
+        return self.disk_fault is not None and self.disk_fault.kind == "hung"
 
     @property
     def keeps_its_name(self) -> bool:
@@ -50,7 +59,7 @@ class NodeState:
     def looks(self, save: SaveId) -> object:
         """While this stays equal, so does all that can be concluded about the save on this node."""
         stamp = save in self.holdings and self.holdings[save].stamp
-        return self.address, self.domain, self.up, self.is_draining, stamp
+        return self.address, self.domain, self.up, self.is_writable, self.is_draining, stamp
 
     def knows(self, term: Term) -> bool:
         return self.note_versions.get(STORE_KEY, 0) >> TERM_SHIFT >= term.number

@@ -13,7 +13,7 @@ from shardline.format import records
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.wire.coordinator_api import LaunchId
 from shardline.wire.metrics import Metric
-from shardline.wire.node_api import Inventory, Origin, Traffic
+from shardline.wire.node_api import DiskFaultKind, Inventory, Origin, Traffic
 from shardline.wire.operator_api import NodeInfo, PinInfo, Problem, RepairInfo, SaveInfo, Status
 
 _UNHEARD = Inventory("", Origin(), {}, [], Traffic(), 0, 0)
@@ -38,7 +38,8 @@ class Overview:
         writes, drained = self._services.mandate.writes, self._ledger.store.drained
         refused = self._fleet.admission.refused()
         found = [*self._why_saves_fail(is_saving=bool(saves)), *self._why_restores_fail()]
-        return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, found, refused)
+        sick = [problems.sick_disk(node.name, node.disk_fault) for node in nodes if node.disk_fault]
+        return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, found, refused, sick)
 
     def metrics(self) -> Iterator[Metric]:
         runs, outcomes, repairs = self._ledger.runs, self._services.outcomes, self._repairs()
@@ -50,11 +51,18 @@ class Overview:
         for save, health in self._repair.health.items():
             tolerates[save.run] = min(health.tolerates, tolerates.get(save.run, health.tolerates))
         up = {name: node.up for name, node in self._fleet.nodes.items()}
+        faults = {
+            (name, kind): node.disk_fault is not None and node.disk_fault.kind == kind
+            for name, node in self._fleet.nodes.items()
+            for kind in get_args(DiskFaultKind)
+        }
+        writable = [node for node in self._fleet.staying() if node.is_writable]
         in_flight = sum(len(session.saves.gatherings) for session in self._sessions.values())
         committed_at = {run: each.committed_at for run, each in latest.items()}
 
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")
-        yield Metric("domains_up", "Failure domains that take saves.", count_domains(self._fleet.staying()))
+        yield Metric("node_disk_fault", "Whether the node's disk has that fault.", faults, "node fault")
+        yield Metric("domains_up", "Failure domains that take saves.", count_domains(writable))
         yield Metric("refused", "Processes that the leader keeps out.", len(self._fleet.admission.refused()))
         yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
         yield Metric("saves_in_flight", "Saves that have no outcome yet.", in_flight)
@@ -79,6 +87,8 @@ class Overview:
             yield problems.too_few_domains_up(in_service)
         elif count_domains(node for node in staying if node not in full) < 2:
             yield problems.disks_full(full)
+        elif count_domains(node for node in staying if node.is_writable) < 2:
+            yield problems.too_few_disks_take_writes([node for node in staying if not node.is_writable])
         elif latest and not is_saving:  # a save in flight has taken some of its room already
             checkpoint, run = max(latest, key=lambda each: each[0].committed_at)
             if (room := sum(max(size, 0) for size in free.values())) < checkpoint.size:
@@ -101,6 +111,7 @@ class Overview:
             traffic.bytes_in,
             traffic.bytes_out,
             node.domain,
+            node.disk_fault,
         )
 
     def _pins(self) -> list[PinInfo]:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from shardline.coordinator.node_state import NodeState
 from shardline.limits import MIB
+from shardline.wire.node_api import DiskFault
 from shardline.wire.operator_api import Problem, RefusedInfo
 
 _NAMES_SHOWN = 8
@@ -105,6 +106,25 @@ def disks_full(full: Sequence[NodeState]) -> Problem:
     names = _some([node.name for node in full], ", ")
     cause = f"Fewer than two failure domains have room, so saves fail. These nodes are full: {names}."
     return Problem("disks_full", cause, _MAKE_ROOM)
+
+
+def too_few_disks_take_writes(sick: Sequence[NodeState]) -> Problem:
+    names = _some([node.name for node in sick], ", ")
+    cause = f"Fewer than two failure domains take writes, so saves fail. The disks of these nodes do not: {names}."
+    if all(node.disk_fault and node.disk_fault.kind == "full" for node in sick):
+        return Problem("disks_full", cause, _MAKE_ROOM)
+    return Problem("too_few_domains", cause, "Mend or replace those disks, or add nodes. Saves resume by themselves.")
+
+
+def sick_disk(name: str, fault: DiskFault) -> Problem:
+    replace = f"replace the disk, or run `shardline drain {name}`."
+    if fault.kind == "full":
+        remedy = _MAKE_ROOM
+    elif fault.kind == "slow":
+        remedy = f"If this lasts, {replace}"
+    else:
+        remedy = f"Read the kernel's log on that machine. Mend or {replace}"
+    return Problem("sick_disk", _sentence(fault.describe(name)), remedy)
 
 
 def no_room_for_another(run: str, size: int, free: int) -> Problem:

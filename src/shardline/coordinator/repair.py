@@ -22,12 +22,11 @@ from shardline.coordinator.drain import Drain
 from shardline.coordinator.fleet import Fleet, consult
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
-from shardline.coordinator.node_state import NodeState, domain_sizes
+from shardline.coordinator.node_state import NodeState
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import MIB, TRANSFER_SECONDS
-from shardline.storage.redundancy import room_for
 from shardline.wire.client import Client
 from shardline.wire.messages import Done
 from shardline.wire.node_api import Fragment, Rebuild
@@ -42,6 +41,8 @@ _BUSY_PAUSE_RATIO, _PAUSE_SECONDS_MAX = 4, 30.0
 _ROUND_SECONDS = 5.0
 _PAUSE_SECONDS = 0.5
 _RETRY_SECONDS = 5.0
+_AVOID_SECONDS = 30.0
+"""After a node has failed to rebuild, others are preferred. Its disk may be well, but its way to other nodes cut."""
 _SEGMENTS_AT_ONCE, _JOBS_MAX = 4096, 32768
 """Only the most urgent jobs of a checkpoint are listed. A round cannot do more, and a checkpoint of 5 TB from before
 failure domains needs several hundred thousand, which would be listed anew for every round."""
@@ -69,18 +70,20 @@ def assign(
     limit: int = 1,
     readable: Container[int] = (),
     away: Container[int] = (),
+    avoided: Container[str] = (),
 ) -> dict[int, str]:
     """Find a node for each fragment that is not `held`, in a domain that has fewer than `limit` of them.
 
     That is where a damaged copy is, or else any node that has none. If room is short, those that are still `readable`,
     on a draining node or in a crowded domain, wait: a second copy adds no margin. Nor would it once a node is back, so
-    those that are only `away` come after those that are lost.
+    those that are only `away` come after those that are lost. An `avoided` node is chosen only if no other has room.
     """
     used, assigned = Counter(domains[node] for node in held.values()), dict[int, str]()
     lacking = set(range(segment.width)) - held.keys()
     for index in sorted(lacking, key=lambda index: (index in readable, index in away, index not in damaged, index)):
         taken = {*held.values(), *assigned.values()}
         if free := [node for node in nodes if used.get(domains[node], 0) < limit and node not in taken]:
+            free = [node for node in free if node not in avoided] or free
             assigned[index] = damaged[index] if damaged.get(index) in free else _pick(segment, free)
             used[domains[assigned[index]]] += 1
     return assigned
@@ -110,6 +113,7 @@ class Repair:
         self._settled: dict[SaveId, object] = {}
         """How the nodes looked when a checkpoint last needed nothing. It is not examined again until that changes."""
         self._retry_at: dict[tuple[int, str], float] = {}
+        self._avoid_until: dict[str, float] = {}
         self._working: dict[str, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -126,6 +130,8 @@ class Repair:
 
     async def _find_jobs(self) -> dict[str, list[Job]]:
         self._retry_at = {key: when for key, when in self._retry_at.items() if when > runtime.now()}
+        self._avoid_until = {node: when for node, when in self._avoid_until.items() if when > runtime.now()}
+        avoided = {*self._avoid_until, *(node.address for node in self._fleet.up() if node.disk_fault)}
         jobs: dict[str, list[Job]] = defaultdict(list)
         settled = {}
         for save, checkpoint in reversed(list(self._library.checkpoints())):
@@ -138,7 +144,8 @@ class Repair:
                 settled[save] = self._settled.get(save)
                 continue
             segments, is_all = await self._segments_of(save, checkpoint)
-            needs, health = await consult([*up, *down], save, segments, partial(examine, save, up, expected))
+            question = partial(examine, save, up, expected, avoided=avoided)
+            needs, health = await consult([*up, *down], save, segments, question)
             self.health[save] = health if is_all else Health(-1, 1, 1)
             settled[save] = looks if is_all and not needs else None
             for node, job in needs:
@@ -170,6 +177,7 @@ class Repair:
             except ShardlineError as error:
                 log.warning("%s could not rebuild a fragment of run %r: %s", node, fragment.save.run, error)
                 self._retry_at[fragment.segment.id, node] = runtime.now() + _RETRY_SECONDS
+                self._avoid_until[node] = runtime.now() + _AVOID_SECONDS
             await asyncio.sleep(pause_after(fragment.segment.size, runtime.now() - started, self._is_store_busy()))
         for state in self._fleet.up():
             if state.address == node:
@@ -184,28 +192,34 @@ def _may_return(node: NodeState) -> bool:
 
 
 def examine(
-    save: SaveId, up: Sequence[NodeState], expected: Sequence[NodeState], census: Census
+    save: SaveId, up: Sequence[NodeState], expected: Sequence[NodeState], census: Census, avoided: Container[str] = ()
 ) -> tuple[list[tuple[str, Job]], Health]:
     """What a draining node holds can be read, but does not count as being in place."""
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
     reachable = census.among(up)
     lacking, margins = census.among(staying).lacking(), reachable.tolerances()
     tolerates = int(margins.min())
-    sizes, widths = domain_sizes(staying), Counter(segment.width for segment in census.segments)
-    homeless = sum(count * max(width - room_for(census.limits[width], sizes), 0) for width, count in widths.items())
-    health = Health(tolerates, int(lacking.sum()), homeless if tolerates >= 0 else int(lacking.sum()))
+    writable = {node for node in staying if node.is_writable}
+    homeless = census.only(np.flatnonzero(lacking)).among(staying).unplaceable(writable) if tolerates >= 0 else lacking
+    health = Health(tolerates, int(lacking.sum()), int(homeless.sum()))
     (needy,) = np.nonzero((lacking > 0) | reachable.has_damage())
     needy = needy[margins[needy].argsort(kind="stable")]
     parts = (census.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE))
-    needs = chain.from_iterable(_needs(save, part, up, staying, awaited) for part in parts)
+    needs = chain.from_iterable(_needs(save, part, up, staying, awaited, avoided) for part in parts)
     return list(islice(needs, _JOBS_MAX)), health
 
 
 def _needs(
-    save: SaveId, census: Census, up: Sequence[NodeState], staying: Sequence[NodeState], awaited: Sequence[NodeState]
+    save: SaveId,
+    census: Census,
+    up: Sequence[NodeState],
+    staying: Sequence[NodeState],
+    awaited: Sequence[NodeState],
+    avoided: Container[str],
 ) -> Iterator[tuple[str, Job]]:
     down = [node for node in census.nodes if node not in up]
-    addresses, reachable = [census.places[node][0] for node in staying], census.among(up)
+    addresses, reachable = [census.places[node][0] for node in staying if node.is_writable], census.among(up)
+    unwritable = {census.places[node][0] for node in up if not node.is_writable}
     domains = census.domains | reachable.domains  # a node that is down may have left its address to another
     holders = (census.among(nodes).intact() for nodes in (staying, awaited))
     indexes = reachable.readable(), census.among(down).readable()
@@ -214,7 +228,9 @@ def _needs(
         held, limit = hoped_for if margin > 0 else in_place, census.limits[segment.width]
         if len(readable | damaged.keys()) >= segment.k:
             # At full width, what is damaged is a spare. Readers would still be sent to it.
-            is_full = len(held) >= segment.width
-            targets = damaged if is_full else assign(segment, held, damaged, addresses, domains, limit, readable, away)
+            if len(held) >= segment.width:
+                targets = {index: node for index, node in damaged.items() if node not in unwritable}
+            else:
+                targets = assign(segment, held, damaged, addresses, domains, limit, readable, away, avoided)
             for index, node in targets.items():
                 yield node, Job(margin, Fragment(save, segment, index))

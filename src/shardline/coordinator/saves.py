@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import deque
 from dataclasses import dataclass
 
@@ -27,8 +28,10 @@ from shardline.wire.tasks import in_thread
 log = logging.getLogger(__name__)
 
 _ABORTS_REMEMBERED = 4096
-_CONFIRM_TRIES = 10
+_CONFIRM_SECONDS = 10.0
+"""Long enough for a node to restart."""
 _CONFIRM_PAUSE_SECONDS = 0.5
+_NAMES_MAX = 16
 
 
 @dataclass(frozen=True)
@@ -194,13 +197,15 @@ class Saves:
         log.info("Run %r committed step %d", save.run, checkpoint.step)
 
     async def _confirm(self, save: SaveId, segments: list[Segment]) -> None:
-        for _ in range(_CONFIRM_TRIES):  # long enough for a node to restart
-            if await self._services.fleet.confirm(save, segments):
-                return
+        fleet, give_up = self._services.fleet, math.inf
+        while not await fleet.confirm(save, segments):
+            if runtime.now() > (give_up := min(give_up, runtime.now() + _CONFIRM_SECONDS)):
+                down = ", ".join(sorted(name for name, node in fleet.nodes.items() if not node.up)[:_NAMES_MAX])
+                raise DataLossError(
+                    "Storage nodes were lost during the save, and it could not survive the loss of another failure "
+                    f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
+                )
             await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
-        raise DataLossError(
-            "Storage nodes were lost during the save, and it could not survive the loss of another failure domain."
-        )
 
     async def _abort(self, verdict: Verdict) -> None:
         # If a commit's own outcome was in doubt, the mandate has ended and this raises: nobody hears "failed".

@@ -39,6 +39,7 @@ from shardline.wire.node_api import Fragment, Origin, Shelf
 log = logging.getLogger(__name__)
 
 _FILE_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d+)-([1-8])\+([12])\.(\d)")
+_PROBE_BYTES = 4096
 
 
 class Disk:
@@ -67,6 +68,8 @@ class Disk:
         self._unsynced: set[Fragment] = set()
         self._changes: dict[SaveId, str] = {}
         self._boot = runtime.new_name(4)
+        self._refused_bytes = 0
+        """The size of the last fragment for which there was no room."""
         self._check_identity()
         self._identity.renew(self.store_id)
 
@@ -115,8 +118,7 @@ class Disk:
         if not self.is_live(fragment.save):
             raise NotFoundError("The save has been aborted or retired.")
         with _disk_errors():
-            if self.usage().free < len(data) + RESERVED_BYTES:
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            self._require_room(len(data))
             self._unsynced.add(fragment)
             try:
                 self._write_durably(self._path(fragment), data)
@@ -127,6 +129,17 @@ class Disk:
             finally:
                 self._unsynced.discard(fragment)
                 self._mark_changed(fragment.save)
+
+    def probe(self) -> None:
+        """Raise `DiskError` unless a small file can be made durable, and the last refused fragment would now fit."""
+        path = self._root / "incoming" / runtime.new_name(8)
+        with _disk_errors():
+            self._require_room(self._refused_bytes)
+            self._refused_bytes = 0
+            try:
+                self._write_durably(path, memoryview(bytes(_PROBE_BYTES)))
+            finally:
+                self._files.remove_file(path)
 
     def read_records(self, fragment: Fragment, blocks: Blocks, buffer: memoryview) -> list[memoryview]:
         try:
@@ -232,6 +245,11 @@ class Disk:
                     if check(segment, fragment.index, segment.blocks, records).any():
                         return True
         return False
+
+    def _require_room(self, size: int) -> None:
+        if self.usage().free < size + RESERVED_BYTES:
+            self._refused_bytes = size
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def _saves(self) -> Iterator[SaveId]:
         for run in self._files.entries(self._root / "saves"):

@@ -1,19 +1,21 @@
 """The storage node's process."""
 
 import asyncio
+import contextlib
 import logging
 import socket
 from collections.abc import Iterator
 from pathlib import Path
 
 from shardline import runtime
-from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.errors import DiskError, InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode, spans_of
 from shardline.limits import MIB, SEGMENT_BYTES
 from shardline.node.direct import round_up
 from shardline.node.disk import Disk
 from shardline.node.filesystem import FileSystem
+from shardline.node.monitor import DiskMonitor
 from shardline.node.turnstile import Turnstile
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.reader import SegmentReader
@@ -37,6 +39,7 @@ _REBUILD_IDLE_SECONDS = 1.0
 """How long its buffers and connections outlast a rebuild. Repair is in no hurry."""
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
+_PROBE_SECONDS_WELL, _PROBE_SECONDS_SICK = 10, 1
 _SCRUB_BYTES_PER_SECOND_IDLE, _SCRUB_BYTES_PER_SECOND_BUSY = 32 * MIB, 4 * MIB
 _SCRUB_PAUSE_SECONDS = 10.0
 
@@ -54,9 +57,12 @@ class Node:
         self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
         self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX, _REBUILD_IDLE_SECONDS)
         self._disk = Disk(folder, files)
-        self._buffers = Buffers(_PUTS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX))
-        self._inbound = Turnstile(self._buffers)
-        self._outbound = Turnstile(Buffers(_GETS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX)))
+        self._monitor = DiskMonitor()
+        self._usage = self._disk.usage()
+        """As last measured. Asking the disk from the event loop could hang the whole node."""
+        self._read_buffers = Buffers(_GETS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX))
+        self._inbound = Turnstile(Buffers(_PUTS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX)))
+        self._outbound = Turnstile(self._read_buffers)
         self._traffic = api.Traffic()
         self._has_served = False
         self._has_trash = asyncio.Event()
@@ -66,16 +72,17 @@ class Node:
         coordinators = parse_store(store)
         announcements = (self._announce(coordinator, coordinators, address) for coordinator in coordinators)
         serving = serve(listener, self._token, Request, self._handle, JobRequest)
-        await asyncio.gather(serving, self._sweep(), self._scrub(), *announcements)
+        await asyncio.gather(serving, self._sweep(), self._scrub(), self._monitor.run(), self._probe(), *announcements)
 
     def metrics(self) -> Iterator[Metric]:
-        traffic, usage = self._traffic, self._disk.usage()
+        traffic, usage = self._traffic, self._usage
         yield Metric("node_free_bytes", "On the node's file system.", usage.free)
         yield Metric("node_size_bytes", "Of the node's file system.", usage.total)
         yield Metric("node_requests_total", "Puts and gets of fragments.", traffic.data_requests)
         yield Metric("node_received_bytes_total", "Of fragments.", traffic.bytes_in)
         yield Metric("node_sent_bytes_total", "Of fragments.", traffic.bytes_out)
         yield Metric("node_damaged_fragments", "Found rotten, and not yet rewritten.", self._disk.count_damaged())
+        yield Metric("node_disk_wait_seconds", "Of the oldest call that is under way.", self._monitor.longest_wait())
 
     async def _handle(self, request: Request, connection: Connection) -> Message | None:
         match request:
@@ -87,45 +94,50 @@ class Node:
             case api.Inspect(fragment):
                 return api.Inspected(await self._inspect(fragment))
             case api.Rebuild(fragment, holders):
+                self._monitor.require("write")
                 async with reassuring(connection):
                     await self._rebuild(fragment, Placement(fragment.segment, holders))
             case api.KeepNotes(notes):
                 for note in notes:
-                    await in_thread(self._disk.keep, note)
+                    await self._monitor.call("write", self._disk.keep, note)
                 self._has_trash.set()
             case api.DropNotes(terms):
-                await in_thread(self._disk.drop_notes, terms)
+                await self._monitor.call("write", self._disk.drop_notes, terms)
             case api.GetNotes():
                 return api.Notes(list(self._disk.notes.values()))
             case api.Survey(known_stamps, uploading):
-                return await in_thread(self._inventory, set(known_stamps), set(uploading))
+                return await self._survey(set(known_stamps), set(uploading))
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
         size = fragment.segment.fragment_size
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
+        self._monitor.require("write")
         self._traffic.data_requests += 1
         async with self._inbound.enter(connection) as (buffer, end_turn):
             await connection.fetch_payload(buffer[:size])
             end_turn(size)
             self._traffic.bytes_in += size
-            await in_thread(self._disk.put if connection.is_operator else self._disk.add, fragment, buffer[:size])
+            write = self._disk.put if connection.is_operator else self._disk.add
+            await self._monitor.call("write", write, fragment, buffer[:size])
 
     async def _get(self, fragment: api.Fragment, blocks: Blocks, connection: Connection) -> None:
         if not fragment.segment.has(blocks):
             raise InvalidInputError("The segment has no such extent.")
+        self._monitor.require("read")
         self._traffic.data_requests += 1
         async with self._outbound.enter(connection) as (buffer, end_turn):
-            records = await in_thread(self._disk.read_records, fragment, blocks, buffer)
+            records = await self._monitor.call("read", self._disk.read_records, fragment, blocks, buffer)
             await connection.send(Done(), *records)
             self._traffic.bytes_out += (size := sum(map(len, records)))
             await connection.until_delivered(lambda: self._outbound.is_link_scarce)
             end_turn(size)
 
     async def _inspect(self, fragment: api.Fragment) -> bool:
-        async with self._buffers.borrow() as buffer:
-            return await in_thread(self._disk.inspect, fragment, buffer)
+        self._monitor.require("read")
+        async with self._read_buffers.borrow() as buffer:
+            return await self._monitor.call("read", self._disk.inspect, fragment, buffer)
 
     async def _rebuild(self, fragment: api.Fragment, placement: Placement) -> None:
         """Every block is checked against the checksum made where it was staged, so rot is never copied."""
@@ -134,25 +146,50 @@ class Node:
             plain, coded = buffer[: segment.size], carve(buffer[SEGMENT_BYTES:], segment.width, segment.fragment_size)
             await self._reader.read(fragment.save, placement, segment.blocks, plain)
             await in_thread(encode, segment, spans_of(plain), coded)
-            await in_thread(self._disk.put, fragment, coded[fragment.index])
+            await self._monitor.call("write", self._disk.put, fragment, coded[fragment.index])
 
     async def _scrub(self) -> None:
         """Read everything, over and over, to find rot while the other fragments can still mend it."""
-        requests = 0
         while True:
             await asyncio.sleep(_SCRUB_PAUSE_SECONDS)
-            fragments = await in_thread(self._disk.all_fragments)
-            runtime.random().shuffle(fragments)  # or a node that often restarts would always check the same ones
-            for fragment in fragments:
-                is_busy, requests = requests != self._traffic.data_requests, self._traffic.data_requests
-                if self._disk.is_live(fragment.save):
-                    await self._inspect(fragment)
-                    rate = _SCRUB_BYTES_PER_SECOND_BUSY if is_busy else _SCRUB_BYTES_PER_SECOND_IDLE
-                    await asyncio.sleep(fragment.segment.fragment_size / rate)
+            with contextlib.suppress(OSError, UnavailableError):  # the leader's surveys report an unreadable disk
+                await self._scrub_once()
+
+    async def _scrub_once(self) -> None:
+        fragments, requests = await in_thread(self._disk.all_fragments), self._traffic.data_requests
+        runtime.random().shuffle(fragments)  # or a node that often restarts would always check the same ones
+        for fragment in fragments:
+            is_busy, requests = requests != self._traffic.data_requests, self._traffic.data_requests
+            if self._disk.is_live(fragment.save):
+                await self._inspect(fragment)
+                rate = _SCRUB_BYTES_PER_SECOND_BUSY if is_busy else _SCRUB_BYTES_PER_SECOND_IDLE
+                await asyncio.sleep(fragment.segment.fragment_size / rate)
+
+    async def _probe(self) -> None:
+        """Find a sick disk before the next save does, and find out when it is well again."""
+        while True:
+            for _ in range(_PROBE_SECONDS_WELL // _PROBE_SECONDS_SICK):
+                await asyncio.sleep(_PROBE_SECONDS_SICK)
+                if self._monitor.fault():
+                    break
+            with contextlib.suppress(ShardlineError):
+                await self._monitor.probe(self._disk.probe)
+
+    async def _survey(self, known_stamps: set[str], uploading: set[SaveId]) -> api.Inventory:
+        """Raise `DiskError` if the disk is unreadable, so that the leader counts on none of its fragments."""
+        if (fault := self._monitor.fault()) and fault.kind == "unreadable":
+            raise DiskError(fault.detail)
+        try:
+            inventory = await self._monitor.call("listing", self._inventory, known_stamps, uploading)
+        except OSError as error:
+            raise DiskError(f"cannot be listed ({error.strerror})") from error
+        inventory.disk_fault = self._monitor.fault()
+        return inventory
 
     def _inventory(self, known_stamps: set[str], uploading: set[SaveId]) -> api.Inventory:
         disk = self._disk
         versions, shelves, usage = disk.note_versions(), disk.shelves(known_stamps, uploading), disk.usage()
+        self._usage = usage
         return api.Inventory(
             self._name,
             disk.origin(),
@@ -193,6 +230,7 @@ class Node:
     async def _sweep(self) -> None:
         while True:
             self._has_trash.clear()
-            await in_thread(self._disk.sweep)
+            with contextlib.suppress(OSError):
+                await in_thread(self._disk.sweep)
             self._client.close_unused(_REBUILD_IDLE_SECONDS)
             await wait_for_event(self._has_trash, _SWEEP_SECONDS)

@@ -76,20 +76,26 @@ class SegmentWriter:
                     continue  # with fewer nodes than before
                 give_up = give_up or runtime.now() + _OUTAGE_SECONDS
                 if runtime.now() > give_up:
-                    troubles = "".join(f"; {trouble}" for trouble in list(self._failed.values())[:3])
-                    raise UnavailableError(
-                        f"Fewer than two storage nodes in different failure domains take writes{troubles}"
-                    )
+                    raise UnavailableError(self._why_too_few())
                 await asyncio.sleep(4 * _LOOK_SECONDS)
                 if runtime.now() < give_up:
                     self._failed.clear()
 
+    def _why_too_few(self) -> str:
+        """The leader's words come first, since they have the nodes' names."""
+        sick = self._nodes().sick
+        troubles = [*sick.values(), *(trouble for node, trouble in self._failed.items() if node not in sick)]
+        return "; ".join(["Fewer than two storage nodes in different failure domains take writes", *troubles[:3]])
+
     def _candidates(self) -> dict[str, str]:
         """The nodes to write to, with their domains."""
-        usable = {node: domain for node, domain in self._nodes().domains_by_node().items() if node not in self._failed}
-        prompt = {node: domain for node, domain in usable.items() if self._slow_until.get(node, 0) < runtime.now()}
-        # Slow nodes are left out only while that does not narrow the stripe.
-        return prompt if self._stripe_for(prompt) == self._stripe_for(usable) else usable
+        nodes, now = self._nodes(), runtime.now()
+        usable = {node: domain for node, domain in nodes.domains_by_node().items() if node not in self._failed}
+        well = {node: domain for node, domain in usable.items() if node not in nodes.sick}
+        prompt = {node: domain for node, domain in well.items() if self._slow_until.get(node, 0) < now}
+        # Slow and sick nodes are left out only while that does not narrow the stripe.
+        widest = self._stripe_for(usable)
+        return next(domains for domains in (prompt, well, usable) if self._stripe_for(domains) == widest)
 
     def _stripe_for(self, domains: dict[str, str]) -> Stripe:
         return choose_stripe(self._nodes().total, Counter(domains.values()).values())
@@ -137,14 +143,20 @@ class SegmentWriter:
             elif durable >= max(2, (stripe.k + stripe.m) / 2):
                 half_at = half_at or now
                 # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
-                since = max([half_at, *(self._last_queued.get(puts[put], 0) for put in pending)])
-                if now - since > max(_CRAWLER_SECONDS_MIN, 4 * (half_at - started)):
+                since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
+                are_sick = all(puts[put] in self._nodes().sick for put in pending)
+                seconds_min = _STRAGGLER_SECONDS_MIN if are_sick else _CRAWLER_SECONDS_MIN
+                if now - since > max(seconds_min, 4 * (half_at - started)):
                     self._failed.update({puts[put]: f"{puts[put]} is too slow" for put in pending})
                     return
 
     def _is_alive(self, node: str) -> bool:
         """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
-        return node in self._nodes().up or runtime.now() - self._last_queued.get(node, 0) < CONTROL_SECONDS
+        return node in self._nodes().up or runtime.now() - self._last_busy(node) < CONTROL_SECONDS
+
+    def _last_busy(self, node: str) -> float:
+        """When the node last said to wait. The queue in front of a sick disk may never move, so it does not count."""
+        return 0 if node in self._nodes().sick else self._last_queued.get(node, 0)
 
     async def _put(self, node: str, fragment: Fragment, data: memoryview) -> int | None:
         def heard(message: Message) -> None:

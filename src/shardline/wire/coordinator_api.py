@@ -138,6 +138,8 @@ class NodeSet(msgspec.Struct, frozen=True):
     """How many failure domains the code is chosen for. More may be up, or fewer."""
     domains: tuple[str, ...] = ()
     """One for each node that is `up`. Without them, each node is its own."""
+    sick: dict[str, str] = {}
+    """By address, a sentence on each node whose disk is sick. Those that are worth a last try are also `up`."""
 
     def domains_by_node(self) -> dict[str, str]:
         return dict(zip(self.up, self.domains or self.up, strict=True))

@@ -74,7 +74,7 @@ async def _look(client: Client, addresses: list[str], silence_seconds: float) ->
         except CatalogLostError:
             problems.append(_CATALOG_LOST)
     if found.status:
-        found.problems += found.status.problems
+        found.problems += [*found.status.problems, *found.status.warnings]
         problems = [each for each in problems if each.code in _WARNINGS]
     elif heard and not problems:
         problems.append(_no_word_from_the_leader(heard))

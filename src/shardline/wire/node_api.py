@@ -1,6 +1,6 @@
 """What a storage node can be asked."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -99,6 +99,19 @@ class Origin(msgspec.Struct, frozen=True):
     commit_terms: tuple[Term, ...] = ()
 
 
+DiskFaultKind = Literal["slow", "full", "failing", "hung", "unreadable"]
+"""With the first four, what is on the disk can still be read. A node with an unreadable disk counts as down."""
+
+
+class DiskFault(msgspec.Struct, frozen=True):
+    kind: DiskFaultKind
+    detail: str
+    """Continues a sentence that begins with "The disk"."""
+
+    def describe(self, node: str) -> str:
+        return f"The disk of {node} {self.detail}"
+
+
 class Inventory(Message):
     name: str
     origin: Origin
@@ -113,3 +126,4 @@ class Inventory(Message):
     """The address that the node announces."""
     process_id: int = 0
     """Random, and new at each start."""
+    disk_fault: DiskFault | None = None

@@ -7,6 +7,7 @@ import msgspec
 from shardline.format.records import SaveId
 from shardline.wire.coordinator_api import SlowHost
 from shardline.wire.messages import Message
+from shardline.wire.node_api import DiskFault
 
 ProblemCode = Literal[
     "catalog_lost",
@@ -25,6 +26,7 @@ ProblemCode = Literal[
     "starting",
     "coordinator_silent",
     "coordinator_refused",
+    "sick_disk",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
 
@@ -66,6 +68,7 @@ class NodeInfo(msgspec.Struct):
     bytes_in: int
     bytes_out: int
     domain: str
+    disk_fault: DiskFault | None = None
 
 
 class SaveInfo(msgspec.Struct):
@@ -111,6 +114,8 @@ class Status(Message):
     problems: list[Problem]
     """Why saves or restores fail although the leader serves."""
     refused: list[RefusedInfo]
+    warnings: list[Problem] = []
+    """What the store works around, and an operator should still mend."""
 
 
 class Deletion(msgspec.Struct, frozen=True, order=True):
