@@ -47,6 +47,7 @@ class Operator:
     def __init__(self, cluster: Cluster, history: History, auditor: Auditor, models: list[Model]) -> None:
         self._cluster, self._history, self._auditor, self._models = cluster, history, auditor, models
         self._random = cluster.random
+        self._commands: list[asyncio.Task[object]] = []
         self._process = cluster.new_process("operator", "laptop")
         self._leader = Leader(Client(TOKEN), cluster.store, _TIMEOUT_SECONDS, _TIMEOUT_SECONDS / 2)
 
@@ -66,11 +67,21 @@ class Operator:
         while True:
             await asyncio.sleep(self._random.expovariate(1 / 1.5))
             (verb,) = self._random.choices(list(verbs), list(verbs.values()))
-            command = self._process.spawn(self._command(verb))
+            self._commands.append(command := self._process.spawn(self._command(verb)))
             command.add_done_callback(lambda task: task.cancelled() or task.result())
             await asyncio.wait([command], timeout=self._random.expovariate(1 / 3))
             if self._random.random() < 0.5 and command.cancel():  # or else it goes on in another terminal
                 self._cluster.note(f"interrupts {verb.__name__.strip('_')}", "operator")
+
+    @property
+    def is_busy(self) -> bool:
+        return not all(command.done() for command in self._commands)
+
+    async def drain(self, name: str) -> None:
+        async def drain() -> None:
+            await self._ask(api.Drain(name, True))
+
+        await self._process.spawn(self._command(drain))
 
     async def ls(self) -> list[CheckpointInfo] | None:
         return await self._process.spawn(self._command(self._ls))

@@ -67,7 +67,8 @@ class Progress:
             for job in (each for each in jobs if not each.is_over):
                 if job.is_broken or job.waits_for_its_deadline:
                     job.kill()
-            return " ".join(f"{job.launch} still waits." for job in jobs if not job.is_over)
+            waiting = [str(job.launch) for job in jobs if not job.is_over] + ["the operator"] * self._operator.is_busy
+            return " ".join(f"{who} still waits." for who in waiting)
 
         async def why_unwitnessed() -> str:
             drives = self._cluster.drives
@@ -111,6 +112,7 @@ class Progress:
 
     async def _until_redundant(self) -> None:
         async def why_not() -> str:
+            await self._operator.undo_drains()  # a command that was interrupted may have taken effect only now
             margins: dict[SaveId, int] = {}
             for save, segment, margin in self._auditor.margins(self._nodes()):
                 if margin < (wanted := self._best_margin(segment)):
@@ -210,6 +212,22 @@ class Progress:
             await self._until_redundant()
         self._restart_leader()
         await self._probe()
+
+    async def drained_node(self) -> None:
+        """It may be down. Only an open save may hold the drain up, until its deadline."""
+        name, auditor = self._random.choice(self._nodes()), self._auditor
+        if self._random.random() < 0.5:
+            self._cluster.kill(name)
+            self._dead.add(name)
+        await self._operator.drain(name)
+        await self._probe()
+
+        async def why_not_drained() -> str:
+            is_held_up = any(launch.open for run in auditor.runs.values() for launch in run.launches)
+            return "" if name in auditor.store.drained or is_held_up else f"{name} is not drained"
+
+        await self._within("drain", REDUNDANCY_SECONDS, why_not_drained)
+        await self._until_redundant()
 
     async def full_disks(self) -> None:
         self._break_disks("is_full", self._domains())
@@ -340,6 +358,7 @@ AFTERMATHS = {
     "all healed": Aftermath(Progress.all_healed, 8),
     "dead domain": Aftermath(Progress.dead_domain, 2, domains=3),
     "two dead domains": Aftermath(Progress.two_dead_domains, 0.5, domains=7, spares=2),
+    "drained node": Aftermath(Progress.drained_node, 0.5, domains=6, spares=1),
     "full disks": Aftermath(Progress.full_disks, 1),
     "hung disk": Aftermath(Progress.hung_disk, 0.5, domains=5),
     "two sick disks": Aftermath(Progress.two_sick_disks, 0.5, domains=5),
