@@ -107,7 +107,12 @@ class Job:
 
     @property
     def waits_for_its_deadline(self) -> bool:
-        """Whether a save is in flight that some rank has left out, with a deadline that is still far away."""
+        """Whether it is in one of the two waits that only its own limit ends, and that limit is ten minutes.
+
+        One is for a save that some rank has left out. The other is for admission, after other ranks have finished.
+        """
+        if self.action < 0 and any(rank.is_done for rank in self._ranks):
+            return self._program.timeout >= _DEFAULT_SECONDS
         for version in (each for each in self._history.versions.values() if each.launch is self.launch):
             tries = Counter(call.rank for call in version.calls)
             fewest = min(tries[rank.number] for rank in self._ranks)
