@@ -14,6 +14,7 @@ from proxy import GET, PUT, TRANSACTION, before_etcd, before_nodes, holding
 from shardline import InvalidInputError, UnavailableError
 from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election import campaign
+from shardline.coordinator.reach import Reach
 from shardline.coordinator.reign import Reign, Settings
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import LaunchId, Tell
@@ -145,7 +146,8 @@ def test_a_deposed_leader_does_not_fence_a_launch_that_only_its_successor_knows(
     """Its hosts would report `failed` for a save that the successor may be committing."""
 
     async def ask_just_after_it_is_deposed(catalog: SqliteCatalog, client: Client, address: str) -> None:
-        reign = Reign(await campaign(catalog, client, address), client, Settings(address, nodes=6, pin_seconds=600))
+        settings = Settings(address, nodes=6, pin_seconds=600)
+        reign = Reign(await campaign(catalog, client, address), client, settings, Reach(client))
         leading = asyncio.create_task(reign.run())
         while isinstance((await asyncio.gather(reign.handle(GetStatus()), return_exceptions=True))[0], Exception):
             await asyncio.sleep(0.05)

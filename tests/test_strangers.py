@@ -169,7 +169,7 @@ def test_two_coordinators_with_one_address_that_cannot_reach_each_other_do_not_t
     async def main(catalog: SqliteCatalog, client: Client) -> None:
         first = await campaign(catalog, client, "127.0.0.1:1")
         second = await campaign(catalog, client, "127.0.0.1:1")
-        defending = asyncio.create_task(second.defend(lambda: True))
+        defending = asyncio.create_task(second.defend(lambda _: False))
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(campaign(catalog, client, "127.0.0.1:1", last=first), 6)
         await second.confirm()

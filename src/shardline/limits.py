@@ -30,6 +30,8 @@ JOB_REQUEST_BYTES_MAX = 32 * MIB
 RETRY_SECONDS = 0.1
 CONTROL_SECONDS = 3.0
 """The silence after which a small request is sent elsewhere. Such requests are all safe to repeat."""
+HEARTBEAT_VALID_SECONDS_MAX = 120.0
+"""The longest that a coordinator counts a host after its last heartbeat."""
 QUEUED_SECONDS = 2.0
 """How often a node tells those who wait for their turn that it is alive."""
 TRANSFER_SECONDS = 30.0

@@ -97,6 +97,7 @@ class HostLaunch:
         """Return once the workers have gone, their last save has a verdict, and the coordinator knows."""
         self._background.spawn(self._keep_telling())
         self._background.spawn(self._keep_watching())
+        self._background.spawn(self._services.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
 
@@ -212,8 +213,7 @@ class HostLaunch:
         while True:
             old = self.view
             are_alive = any(runtime.now() - each.link.last_heard < _ALIVE_SECONDS for each in self.present())
-            # Large jobs hold longer, so that the coordinator's idle load stays the same.
-            hold = _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
+            hold = self._hold_seconds()
             saving = next((save.packing.digest for save in self._saves.values() if save.packing is not None), None)
             watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive, saving)
             try:
@@ -228,6 +228,10 @@ class HostLaunch:
                 self._note_trouble(error)
                 await asyncio.sleep(RETRY_SECONDS)
             self.changed.fire()
+
+    def _hold_seconds(self) -> float:
+        """Large jobs hold longer, so that the coordinator's idle load stays the same."""
+        return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
 
     def _must_tell_again(self) -> bool:
         view = self.view

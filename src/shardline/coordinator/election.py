@@ -3,6 +3,7 @@
 The leader is whoever last wrote the leader key, and every transaction of its checks that key's revision.
 So timing decides only how soon a standby takes over, never what is safe. A healthy store writes nothing
 here: a standby that gets no answer posts a challenge, and takes over unless the leader removes it.
+The challenge says how well the standby is connected, and the leader leaves it if it gives way (succession.py).
 """
 
 import asyncio
@@ -12,11 +13,13 @@ import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
+import msgspec
+
 from shardline import runtime
-from shardline.catalog import ABSENT, Catalog
+from shardline.catalog import ABSENT, Catalog, Entry
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.wire.client import Client
-from shardline.wire.coordinator_api import IsLeading
+from shardline.wire.coordinator_api import Candidacy, IsLeading
 from shardline.wire.messages import Done
 from shardline.wire.tasks import in_thread
 
@@ -64,13 +67,13 @@ class Mandate:
         """Raise unless what this leader knows is still the newest."""
         await in_thread(self._confirm)
 
-    async def defend(self, is_fit: Callable[[], bool]) -> None:
-        """Remove challenges while fit to lead, and return when the mandate has ended.
+    async def defend(self, gives_way_to: Callable[[Candidacy], bool]) -> None:
+        """Remove the challenges of all other standbys, and return when the mandate has ended.
 
         On a thread of its own: when thousands of hosts join at once, a turn of the event loop can take a second.
         """
         try:
-            await asyncio.to_thread(self._defend, is_fit)
+            await asyncio.to_thread(self._defend, gives_way_to)
         finally:
             self._ended.set()
 
@@ -83,13 +86,13 @@ class Mandate:
         if self._ended.is_set():
             raise UnavailableError("this coordinator no longer leads")
 
-    def _defend(self, is_fit: Callable[[], bool]) -> None:
+    def _defend(self, gives_way_to: Callable[[Candidacy], bool]) -> None:
         confirmed = runtime.now()
         while not self._ended.is_set() and runtime.now() - confirmed < _CATALOG_SILENCE_SECONDS:
             with contextlib.suppress(UnavailableError):
                 self._confirm()
                 confirmed = runtime.now()
-                if self.catalog.get(_CHALLENGE) and is_fit():
+                if (challenge := self.catalog.get(_CHALLENGE)) and not gives_way_to(_challenger(challenge)):
                     self.catalog.transact({_LEADER: self.revision}, {_CHALLENGE: None})
             runtime.sleep(_LOOK_SECONDS, unless=self._ended)
 
@@ -110,12 +113,14 @@ async def campaign(
     known: KnownLeader | None = None,
     may_challenge: Callable[[], bool] = lambda: True,
     last: Mandate | None = None,
+    describe: Callable[[], Candidacy] | None = None,
 ) -> Mandate:
     """Return once this coordinator leads, and keep `known` up to date until then. `last` is from its last term."""
     last_trouble, known = "", known or KnownLeader()
     while True:
         try:
-            expect = await _find_opening(catalog, client, address, known, may_challenge, last)
+            me = describe() if describe else Candidacy(address)
+            expect = await _find_opening(catalog, client, me, known, may_challenge, last)
             claim = {_LEADER: address.encode(), _CHALLENGE: None}
             if expect and (revision := await in_thread(catalog.transact, expect, claim)):
                 return Mandate(catalog, revision)
@@ -129,7 +134,7 @@ async def campaign(
 async def _find_opening(
     catalog: Catalog,
     client: Client,
-    address: str,
+    me: Candidacy,
     known: KnownLeader,
     may_challenge: Callable[[], bool],
     last: Mandate | None,
@@ -140,12 +145,12 @@ async def _find_opening(
         return {_LEADER: ABSENT}
     unchanged = {_LEADER: leader.revision}
     try:
-        await client.call(leader.value.decode(), IsLeading(), Done, silence_seconds=2 * _LOOK_SECONDS)
+        await client.call(leader.value.decode(), IsLeading(me), Done, silence_seconds=2 * _LOOK_SECONDS)
     except ShardlineError as error:
         # Two coordinators may advertise one address by mistake. If both took the key for their own, they would take
         # turns. So it is ours only if no other process has shown itself, by its token or by a write since our term.
         is_another = isinstance(error, AuthenticationError) or (last is not None and last.revision != leader.revision)
-        if leader.value == address.encode() and not is_another:
+        if leader.value == me.address.encode() and not is_another:
             return unchanged
         known.address, known.trouble = leader.value.decode(), str(error)
     else:
@@ -154,6 +159,16 @@ async def _find_opening(
     if not may_challenge():
         return None
     posted = await in_thread(catalog.get, _CHALLENGE)
-    challenge = posted.revision if posted else await in_thread(catalog.transact, unchanged, {_CHALLENGE: b"?"})
-    await asyncio.sleep(_CHALLENGE_SECONDS)
+    post = {_CHALLENGE: msgspec.msgpack.encode(me)}
+    challenge = posted.revision if posted else await in_thread(catalog.transact, unchanged, post)
+    # The leader may be giving way to the standby that posted it, so that one goes first.
+    is_anothers = posted and _challenger(posted).address != me.address
+    await asyncio.sleep(_CHALLENGE_SECONDS * (2 if is_anothers else 1))
     return unchanged | {_CHALLENGE: challenge} if challenge else None
+
+
+def _challenger(challenge: Entry) -> Candidacy:
+    try:
+        return msgspec.msgpack.decode(challenge.value, type=Candidacy)
+    except msgspec.DecodeError:  # an earlier release left it
+        return Candidacy("")

@@ -100,6 +100,14 @@ class Ledger:
             return len(heard) >= nodes_expected
         return meets_every_witness(self.store, heard)
 
+    def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
+        """The same for a leader that reaches just these nodes. One that we have not heard is taken to have notes."""
+        if self.is_blank:
+            return len(names) >= nodes_expected
+        known = {name: node for name, node in self._fleet.nodes.copy().items() if node.inventory}
+        heard = [known.get(name) or NodeState(name, "", note_versions={STORE_KEY: 0}) for name in names]
+        return meets_every_witness(self.store, heard)
+
     async def begin_term(self) -> None:
         number = max((note.term.number for note in self._notes.values()), default=0) + 1
         self._term = Term(number, runtime.new_id() | 1)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Coroutine, Iterator
+from collections.abc import Collection, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,8 +11,10 @@ from shardline import runtime
 from shardline.coordinator import desk, problems, recovery
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.node_state import count_domains
+from shardline.coordinator.reach import NODE_SILENCE_SECONDS, Reach
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
+from shardline.coordinator.succession import Connections, Succession
 from shardline.errors import CatalogLostError, ShardlineError, UnavailableError
 from shardline.wire import coordinator_api as api
 from shardline.wire import operator_api
@@ -47,7 +49,7 @@ class Settings:
 
 
 class Reign:
-    def __init__(self, mandate: Mandate, client: Client, settings: Settings) -> None:
+    def __init__(self, mandate: Mandate, client: Client, settings: Settings, reach: Reach) -> None:
         self._mandate = mandate
         self._client = client
         self._settings = settings
@@ -57,6 +59,8 @@ class Reign:
         self._admission = services.fleet.admission
         self._repair = Repair(client, services.ledger, services.fleet, services.library)
         self._desk = desk.Desk(services, self._repair, settings.address, settings.pin_seconds)
+        self._reach = reach
+        self.succession = Succession(self._measure, self._measure_own)
         self.failure = ""
         """The error that ended this term before it served, if one did."""
         self._began = runtime.now()
@@ -67,7 +71,7 @@ class Reign:
     async def run(self) -> None:
         """Return when this coordinator must stand for election again."""
         self._spawn_vital(self._govern())
-        self._spawn_vital(self._mandate.defend(self._is_fit))
+        self._spawn_vital(self._mandate.defend(self.succession.gives_way_to))
         try:
             await self._ended.wait()
         finally:
@@ -81,7 +85,9 @@ class Reign:
             case api.Announce(name):
                 await self._fleet.hear(request)
                 return api.Announced(name in self._ledger.store.drained if self._is_serving else None)
-            case api.IsLeading() if self._is_fit():
+            case api.IsLeading(standby):
+                if standby and self.succession.gives_way_to(standby):
+                    raise UnavailableError("the leader gives way to this standby")
                 return Done()
             case operator_api.Recover():
                 return await self._recover(request)
@@ -91,14 +97,13 @@ class Reign:
                 "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is "
                 "served or deleted until `shardline recover` has rebuilt it."
             )
-        if not self._is_serving or not self._is_fit():
+        if not self._is_serving or not self._reaches_a_node():
             refused = (
                 f" ({each.name} at {each.address} is refused: {each.reason})" for each in self._admission.refused()
             )
             raise UnavailableError(
                 f"the leader is waiting for storage nodes, of which {len(self._fleet.up())} answer{''.join(refused)}"
             )
-        assert not isinstance(request, api.IsLeading)  # answered above if we are fit, and refused if not
         return await self._desk.serve(request)
 
     def problems(self) -> list[operator_api.Problem]:
@@ -106,11 +111,11 @@ class Reign:
         nodes, refused, address = list(self._fleet.nodes.values()), self._admission.refused(), self._settings.address
         if not self._is_loaded:
             return [problems.starting(address, "elected, and reads the catalog")]
-        if self._is_lost or (self._is_serving and self._is_fit()):
+        if self._is_lost or (self._is_serving and self._reaches_a_node()):
             return []
         if self._ledger.is_blank and not self._ledger.has_heard_enough(self._settings.nodes):
             return [problems.waiting_for_first_nodes(len(self._fleet.up()), self._settings.nodes, refused)]
-        if not self._is_fit() or not self._ledger.has_heard_enough(self._settings.nodes):
+        if not self._reaches_a_node() or not self._ledger.has_heard_enough(self._settings.nodes):
             return [problems.waiting_for_nodes(nodes, refused)]
         if unwritable := [node for node in self._fleet.up() if not node.takes_notes]:
             return [problems.notes_not_taken(unwritable)]
@@ -232,7 +237,18 @@ class Reign:
     def _is_behind(self) -> bool:
         return any(map(self._ledger.is_behind, self._fleet.nodes.values()))
 
-    def _is_fit(self) -> bool:
-        """A leader that reaches no node lets a standby try."""
+    def _measure(self, nodes: Collection[str], hosts: int) -> Connections:
+        """Only the store's own nodes count. A drained one still calls the standbys."""
+        members = self._ledger.store.nodes
+        names = [name for name in nodes if name in members or not members]
+        return Connections(len(names), self._ledger.would_hear_enough(names, self._settings.nodes), hosts)
+
+    def _measure_own(self) -> Connections:
+        """A leader also calls the nodes that cannot call it."""
+        oldest = runtime.now() - NODE_SILENCE_SECONDS
+        surveyed = {name for name, node in self._fleet.nodes.copy().items() if node.up and node.last_seen > oldest}
+        return self._measure(self._reach.nodes() | surveyed, self._reach.count_hosts())
+
+    def _reaches_a_node(self) -> bool:
         last_contact = max([self._began, *(node.last_seen for node in list(self._fleet.nodes.values()))])
         return runtime.now() - last_contact < _CUT_OFF_SECONDS

@@ -5,26 +5,29 @@ import logging
 import socket
 from collections.abc import Iterator
 
+from shardline import runtime
 from shardline.catalog import Catalog
 from shardline.coordinator import problems, reign
 from shardline.coordinator.catalog_health import MonitoredCatalog
 from shardline.coordinator.desk import JobRequest
 from shardline.coordinator.election import KnownLeader, campaign
 from shardline.coordinator.gatekeeper import Gatekeeper
+from shardline.coordinator.reach import Reach
 from shardline.coordinator.reign import Reign, Settings
+from shardline.coordinator.succession import HOLD_OFF_SECONDS
 from shardline.errors import UnavailableError
 from shardline.limits import RETRY_SECONDS
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Announce, GetProfile, IsLeading, ThisStore, WhichStore
-from shardline.wire.messages import Message
+from shardline.wire.coordinator_api import Announce, Candidacy, GetProfile, Heartbeat, IsLeading, ThisStore, WhichStore
+from shardline.wire.messages import Done, Message
 from shardline.wire.metrics import Metric
 from shardline.wire.operator_api import Diagnose, Diagnosis, Recover
 from shardline.wire.server import serve
 
 log = logging.getLogger(__name__)
 
-Request = reign.Request | Diagnose | GetProfile | WhichStore
+Request = reign.Request | Diagnose | GetProfile | WhichStore | Heartbeat
 
 
 class Coordinator:
@@ -34,12 +37,14 @@ class Coordinator:
         self._reign: Reign | None = None
         self._leader = KnownLeader()
         self._last_failure = ""
+        self._gave_way_at: float | None = None
 
     async def run(self, listener: socket.socket, token: str) -> None:
         client = Client(token)
         self._gatekeeper = Gatekeeper(self._catalog, client, self._settings)
-        serving = serve(listener, token, Request, self._handle, JobRequest | WhichStore)
-        await asyncio.gather(serving, self._gatekeeper.run(), self._lead(client))
+        self._reach = Reach(client)
+        serving = serve(listener, token, Request, self._handle, JobRequest | WhichStore | Heartbeat)
+        await asyncio.gather(serving, self._gatekeeper.run(), self._reach.run(), self._lead(client))
 
     def metrics(self) -> Iterator[Metric]:
         yield Metric(
@@ -56,8 +61,12 @@ class Coordinator:
                 return ThisStore(gatekeeper.store_id())
             case GetProfile(leader):
                 return await gatekeeper.introduce(leader)
-            case Announce():
+            case Heartbeat():
+                self._reach.hear_host(request)
+                return Done()
+            case Announce(name, address):
                 gatekeeper.callers.add(request)
+                self._reach.hear_node(name, address)
         if isinstance(request, Announce | Recover):
             await gatekeeper.look_for_rivals()
         if not isinstance(request, IsLeading) and (refusal := gatekeeper.refusal()):
@@ -83,17 +92,27 @@ class Coordinator:
             found.append(problems.starting(address, "looking for the leader"))
         return Diagnosis("standby", leader.address, found)
 
+    def _candidacy(self) -> Candidacy:
+        is_held_off = self._gave_way_at is not None and runtime.now() - self._gave_way_at < HOLD_OFF_SECONDS
+        return Candidacy(self._settings.address, sorted(self._reach.nodes()), self._reach.count_hosts(), is_held_off)
+
     async def _lead(self, client: Client) -> None:
         mandate, gatekeeper = None, self._gatekeeper
         while True:
             log.info("Standing by at %s", self._settings.address)
             mandate = await campaign(
-                self._catalog, client, self._settings.address, self._leader, gatekeeper.may_challenge, mandate
+                self._catalog,
+                client,
+                self._settings.address,
+                self._leader,
+                gatekeeper.may_challenge,
+                mandate,
+                self._candidacy,
             )
-            self._reign = Reign(mandate, client, self._settings)
+            self._reign = Reign(mandate, client, self._settings, self._reach)
             gatekeeper.set_reign(self._reign)
             await self._reign.run()
-            self._last_failure = self._reign.failure
+            self._last_failure, self._gave_way_at = self._reign.failure, self._reign.succession.gave_way_at
             self._reign, self._leader = None, KnownLeader()
             gatekeeper.set_reign(None)
             log.warning("No longer leading")

@@ -32,7 +32,7 @@ from shardline.wire.tasks import in_thread, wait_for_event
 log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect
-Request = JobRequest | api.Rebuild | api.KeepNotes | api.DropNotes | api.GetNotes | api.Survey
+Request = JobRequest | api.Rebuild | api.KeepNotes | api.DropNotes | api.GetNotes | api.Survey | api.Ping
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _REBUILD_IDLE_SECONDS = 1.0

@@ -18,13 +18,14 @@ from shardline.errors import (
     UnavailableError,
     VersionError,
 )
-from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RETRY_SECONDS
 from shardline.wire.config import family_of, parse_address, parse_store
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import ThisStore, WhichStore
+from shardline.wire.coordinator_api import Heartbeat, ThisStore, WhichStore
 from shardline.wire.handshake import greet_server
-from shardline.wire.messages import Failure, Message, Payload, Proceed, Queued
+from shardline.wire.messages import Done, Failure, Message, Payload, Proceed, Queued
 from shardline.wire.server import IDLE_SECONDS
+from shardline.wire.tasks import run_all
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
 from shardline.wire.transport import TRANSPORT
@@ -153,6 +154,7 @@ class Leader:
         self._patience = patience
         self._silence_seconds = silence_seconds
         self._guard = _OneStore(client, store, silence_seconds)
+        self._host_id = runtime.new_id()
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
         """`held_seconds` is how long the request asks the leader to hold its answer back."""
@@ -176,6 +178,20 @@ class Leader:
                 said = "; ".join(str(trouble).rstrip(".") for trouble in troubles)
                 raise UnavailableError(f"The store at {self._store} is unavailable: {said}.")
             await asyncio.sleep(RETRY_SECONDS)
+
+    async def send_heartbeats(self, pause_seconds: Callable[[], float]) -> None:
+        """Let each coordinator count this host, so that a leader can give way to a standby that more hosts reach."""
+
+        async def beat(address: str) -> None:
+            while True:
+                pause = pause_seconds()
+                heartbeat = Heartbeat(self._host_id, min(3 * pause, HEARTBEAT_VALID_SECONDS_MAX))
+                with contextlib.suppress(ShardlineError):
+                    await self.client.call(address, heartbeat, Done)
+                await asyncio.sleep(pause)
+
+        if len(self._addresses) > 1:
+            await run_all(map(beat, list(self._addresses)), at_once=len(self._addresses))
 
     def _raise_lasting(self, troubles: list[ShardlineError]) -> None:
         """A coordinator that refuses our token or release is the odd one out, if another has accepted them."""

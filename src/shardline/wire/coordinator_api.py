@@ -12,7 +12,7 @@ from shardline.format.manifest import Outline
 from shardline.format.records import Attempt, Checkpoint, Natural, Pin, SaveId, Step, Verdict
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, Account, Kind
-from shardline.limits import LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
+from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.wire.messages import Failure, Message
 from shardline.wire.node_api import Origin
 
@@ -333,8 +333,27 @@ class Announced(Message):
     """None while the leader cannot know."""
 
 
+class Heartbeat(Message):
+    """From a host that has workers, to every coordinator. Answered by `Done`."""
+
+    host: int
+    """A random number, since hosts' names need not differ."""
+    valid_seconds: Annotated[float, msgspec.Meta(ge=0, le=HEARTBEAT_VALID_SECONDS_MAX)]
+
+
+class Candidacy(msgspec.Struct):
+    """How well a standby is connected."""
+
+    address: str
+    nodes: list[str] = []
+    hosts: int = 0
+    has_given_way_lately: bool = False
+
+
 class IsLeading(Message):
-    """From a standby. Answered by `Done` if so."""
+    """From a standby. Answered by `Done`, unless the leader gives way to it."""
+
+    standby: Candidacy | None = None
 
 
 Standing = Literal["standby", "blank", "waiting", "sound"]

@@ -68,6 +68,10 @@ class Notes(Message):
     notes: list[Note]
 
 
+class Ping(Message):
+    """Answered by `Done`, without a look at the disk."""
+
+
 class Survey(Message):
     known_stamps: list[str]
     """Of the shelves whose contents the caller has already."""
