@@ -179,7 +179,9 @@ def test_a_paused_leader_is_only_a_warning_once_the_standby_leads(replicated: Cl
 
 def test_only_the_standby_is_asked(replicated: Cluster) -> None:
     leader, standby = (address_of(replicated, name) for name in replicated.leader_and_standby())
-    assert_says(f"shardline://{standby}", "standby_only", 3, leader, "--store")
+    assert_says(f"shardline://{standby}", "standby_only", 0, leader, "--store")
+    kill_nodes(replicated, 0, 1)
+    assert_says(f"shardline://{standby}", "standby_only", 3, leader, "waiting for storage nodes")
 
 
 def test_the_leader_is_still_reading_the_catalog(replicated: Cluster) -> None:

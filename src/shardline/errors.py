@@ -37,6 +37,10 @@ class UnavailableError(ShardlineError, ConnectionError):
     """A server gave no answer. What was asked of it may or may not have happened."""
 
 
+class StandbyError(UnavailableError):
+    """The coordinator that was asked does not lead, but is in touch with the leader and would relay the request."""
+
+
 class AuthenticationError(ShardlineError, PermissionError):
     """A token or a certificate is missing or wrong, or does not allow what was asked."""
 

@@ -32,6 +32,8 @@ CONTROL_SECONDS = 3.0
 """The silence after which a small request is sent elsewhere. Such requests are all safe to repeat."""
 HEARTBEAT_VALID_SECONDS_MAX = 120.0
 """The longest that a coordinator counts a host after its last heartbeat."""
+RELAY_SECONDS_MAX = 60.0
+"""The longest that a standby waits for the leader on behalf of a client."""
 QUEUED_SECONDS = 2.0
 """How often a node tells those who wait for their turn that it is alive."""
 TRANSFER_SECONDS = 30.0

@@ -1,6 +1,6 @@
 """After the storm: some faults stay for good, and the store must work in spite of them, within a bound.
 
-Each aftermath leaves a catalog majority, a coordinator that everybody can reach, and enough healthy nodes.
+Each aftermath leaves a catalog majority, a way from every host to a coordinator, and enough healthy nodes.
 """
 
 import asyncio
@@ -270,6 +270,16 @@ class Progress:
         self._cut({self._cluster.leader()}, set(self._cluster.nodes.values()) - {self._random.choice(self._domains())})
         await self._probe()
 
+    async def leader_cut_off_from_hosts_and_standby(self) -> None:
+        leader = self._cluster.leader()
+        self._cut({leader}, {*self._cluster.hosts, *self._cluster.coordinators} - {leader})
+        await self._probe()
+
+    async def hosts_split_between_coordinators(self) -> None:
+        for host in self._cluster.hosts:
+            self._cut({host}, {self._random.choice(self._cluster.coordinators)})
+        await self._probe()
+
     async def host_cut_off_from_a_node(self) -> None:
         self._cut({self._random.choice(self._cluster.hosts)}, {self._random.choice(self._domains())})
         await self._probe()
@@ -365,6 +375,10 @@ AFTERMATHS = {
     "repair with a read-only disk": Aftermath(Progress.repair_with_a_read_only_disk, 0.5, domains=7, spares=2),
     "leader cut off from hosts": Aftermath(Progress.leader_cut_off_from_hosts, 1, coordinators=2),
     "leader reaches one node": Aftermath(Progress.leader_reaches_one_node, 1, coordinators=2),
+    "leader cut off from hosts and standby": Aftermath(
+        Progress.leader_cut_off_from_hosts_and_standby, 0.5, coordinators=2
+    ),
+    "hosts split between coordinators": Aftermath(Progress.hosts_split_between_coordinators, 0.5, coordinators=2),
     "host cut off from a node": Aftermath(Progress.host_cut_off_from_a_node, 1, domains=3),
     "slow node": Aftermath(Progress.slow_node, 1, domains=3),
     "slow catalog": Aftermath(Progress.slow_catalog, 1),

@@ -20,9 +20,6 @@ KNOWN_OUTAGES = {
     "full disks",
     #
     "slow catalog",
-    #
-    "leader cut off from hosts",
-    "leader reaches one node",
 }
 
 

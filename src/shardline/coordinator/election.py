@@ -161,9 +161,7 @@ async def _find_opening(
     posted = await in_thread(catalog.get, _CHALLENGE)
     post = {_CHALLENGE: msgspec.msgpack.encode(me)}
     challenge = posted.revision if posted else await in_thread(catalog.transact, unchanged, post)
-    # The leader may be giving way to the standby that posted it, so that one goes first.
-    is_anothers = posted and _challenger(posted).address != me.address
-    await asyncio.sleep(_CHALLENGE_SECONDS * (2 if is_anothers else 1))
+    await asyncio.sleep(_CHALLENGE_SECONDS)
     return unchanged | {_CHALLENGE: challenge} if challenge else None
 
 

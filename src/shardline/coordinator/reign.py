@@ -86,7 +86,7 @@ class Reign:
                 await self._fleet.hear(request)
                 return api.Announced(name in self._ledger.store.drained if self._is_serving else None)
             case api.IsLeading(standby):
-                if standby and self.succession.gives_way_to(standby):
+                if standby and self.succession.gives_way_to_caller(standby):
                     raise UnavailableError("the leader gives way to this standby")
                 return Done()
             case operator_api.Recover():

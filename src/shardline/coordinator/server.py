@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from shardline import runtime
 from shardline.catalog import Catalog
-from shardline.coordinator import problems, reign
+from shardline.coordinator import problems, reign, relay
 from shardline.coordinator.catalog_health import MonitoredCatalog
 from shardline.coordinator.desk import JobRequest
 from shardline.coordinator.election import KnownLeader, campaign
@@ -15,19 +15,29 @@ from shardline.coordinator.gatekeeper import Gatekeeper
 from shardline.coordinator.reach import Reach
 from shardline.coordinator.reign import Reign, Settings
 from shardline.coordinator.succession import HOLD_OFF_SECONDS
-from shardline.errors import UnavailableError
+from shardline.errors import StandbyError, UnavailableError
 from shardline.limits import RETRY_SECONDS
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Announce, Candidacy, GetProfile, Heartbeat, IsLeading, ThisStore, WhichStore
-from shardline.wire.messages import Done, Message
+from shardline.wire.coordinator_api import (
+    Announce,
+    Candidacy,
+    GetProfile,
+    Heard,
+    Heartbeat,
+    IsLeading,
+    Relay,
+    ThisStore,
+    WhichStore,
+)
+from shardline.wire.messages import Message
 from shardline.wire.metrics import Metric
 from shardline.wire.operator_api import Diagnose, Diagnosis, Recover
 from shardline.wire.server import serve
 
 log = logging.getLogger(__name__)
 
-Request = reign.Request | Diagnose | GetProfile | WhichStore | Heartbeat
+Request = reign.Request | Diagnose | GetProfile | WhichStore | Heartbeat | Relay
 
 
 class Coordinator:
@@ -42,17 +52,18 @@ class Coordinator:
     async def run(self, listener: socket.socket, token: str) -> None:
         client = Client(token)
         self._gatekeeper = Gatekeeper(self._catalog, client, self._settings)
-        self._reach = Reach(client)
-        serving = serve(listener, token, Request, self._handle, JobRequest | WhichStore | Heartbeat)
+        self._reach, self._relayer = Reach(client), relay.Relayer(client)
+        serving = serve(listener, token, Request, self._handle, JobRequest | WhichStore | Heartbeat | Relay)
         await asyncio.gather(serving, self._gatekeeper.run(), self._reach.run(), self._lead(client))
 
     def metrics(self) -> Iterator[Metric]:
         yield Metric(
-            "leading", "Whether this coordinator leads. Only then does it have the other metrics.", bool(self._reign)
+            "leading", "Whether this coordinator leads. Only then does it have most other metrics.", bool(self._reign)
         )
+        yield Metric("relayed_total", "Requests passed on to the leader, as a standby.", self._relayer.count)
         yield from self._reign.metrics() if self._reign else ()
 
-    async def _handle(self, request: Request, _: Connection) -> Message:
+    async def _handle(self, request: Request, connection: Connection) -> Message:
         gatekeeper = self._gatekeeper
         match request:
             case Diagnose():
@@ -63,7 +74,7 @@ class Coordinator:
                 return await gatekeeper.introduce(leader)
             case Heartbeat():
                 self._reach.hear_host(request)
-                return Done()
+                return Heard(is_leader=bool(self._reign) and not gatekeeper.refusal())
             case Announce(name, address):
                 gatekeeper.callers.add(request)
                 self._reach.hear_node(name, address)
@@ -72,8 +83,18 @@ class Coordinator:
         if not isinstance(request, IsLeading) and (refusal := gatekeeper.refusal()):
             raise UnavailableError(f"the coordinator at {self._settings.address} is refused: {refusal}")
         if self._reign is None:
-            raise UnavailableError(f"{self._settings.address} is standing by")
+            return await self._stand_by(request, connection.is_operator)
+        if isinstance(request, Relay):
+            return await relay.answer(request, connection.is_operator, lambda each: self._handle(each, connection))
         return await self._reign.handle(request)
+
+    async def _stand_by(self, request: Request, is_operator: bool) -> Message:
+        leader, standing_by = self._leader, f"{self._settings.address} is standing by"
+        if leader.trouble or not leader.address:
+            raise UnavailableError(standing_by)
+        if not isinstance(request, Relay):
+            raise StandbyError(standing_by)
+        return await self._relayer.pass_on(request, leader.address, is_operator)
 
     def _diagnose(self) -> Diagnosis:
         address, leader = self._settings.address, self._leader

@@ -3,9 +3,12 @@
 The leader gives way only to a standby that is better connected, by measures that both take alike. The same comparison
 then speaks against the way back, so the lead does not bounce while the network stays as it is. Nothing here bears on
 what is safe: that is the leader key's job (election.py).
+
+Hosts count only if the standby cannot reach the leader. Otherwise it relays for them, which disturbs nobody (relay.py).
 """
 
 import logging
+import math
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
@@ -18,6 +21,8 @@ HOLD_OFF_SECONDS = 600.0
 """For this long, a coordinator that has given way gets the lead back only if its successor is nearly cut off."""
 _LASTING_SECONDS = 3.0
 """The standby must be better for this long, since two coordinators never notice a change at the same instant."""
+_IN_TOUCH_SECONDS = 5.0
+"""A leader that is only busy answers its standby too late, but still gets its calls."""
 _GAP_SECONDS = 8.0
 """A standby that says nothing for this long starts over. One that can speak only by challenges does so every 3.5 s."""
 
@@ -57,11 +62,19 @@ class Succession:
         self._own = own
         self._better: dict[str, tuple[float, float]] = {}
         """For each standby that is better connected, when it was first found to be so, and when last."""
+        self._called_at: dict[str, float] = {}
+
+    def gives_way_to_caller(self, standby: Candidacy) -> bool:
+        """For a standby that has called the leader, and has not just posted a challenge."""
+        self._called_at[standby.address] = runtime.now()
+        return self.gives_way_to(standby)
 
     def gives_way_to(self, standby: Candidacy) -> bool:
-        now, theirs = runtime.now(), self._measure(standby.nodes, standby.hosts)
+        now, ours = runtime.now(), self._own()
+        can_relay = now - self._called_at.get(standby.address, -math.inf) < _IN_TOUCH_SECONDS
+        theirs = self._measure(standby.nodes, ours.hosts if can_relay else standby.hosts)
         first, last = self._better.pop(standby.address, (now, now))
-        if not (reason := why_give_way(self._own(), theirs, standby.has_given_way_lately)):
+        if not (reason := why_give_way(ours, theirs, standby.has_given_way_lately)):
             return False
         first = first if now - last < _GAP_SECONDS else now
         self._better[standby.address] = first, now

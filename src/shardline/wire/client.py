@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import socket
 from collections.abc import AsyncIterator, Callable
 from functools import cache
@@ -15,15 +16,16 @@ from shardline.errors import (
     CatalogLostError,
     InvalidInputError,
     ShardlineError,
+    StandbyError,
     UnavailableError,
     VersionError,
 )
-from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY_SECONDS_MAX, RETRY_SECONDS
 from shardline.wire.config import family_of, parse_address, parse_store
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Heartbeat, ThisStore, WhichStore
+from shardline.wire.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.wire.handshake import greet_server
-from shardline.wire.messages import Done, Failure, Message, Payload, Proceed, Queued
+from shardline.wire.messages import Failure, Message, Payload, Proceed, Queued
 from shardline.wire.server import IDLE_SECONDS
 from shardline.wire.tasks import run_all
 from shardline.wire.tls import tls_from_environment
@@ -32,8 +34,12 @@ from shardline.wire.transport import TRANSPORT
 
 R = TypeVar("R", bound=Message)
 
+log = logging.getLogger(__name__)
+
 _IDLE_CONNECTIONS_MAX = 16
 _NOTHING = memoryview(b"")
+_HOP_SECONDS = 0.5
+"""So that a standby tells of a silent leader before it is taken for silent itself."""
 _COMPARE_SECONDS = 0.5
 """How long a client waits for the other coordinators to say which store they serve, once one has."""
 
@@ -144,7 +150,7 @@ def _reply_decoder(reply_type: Any) -> msgspec.msgpack.Decoder[Any]:
 
 
 class Leader:
-    """Finds the coordinator that leads. Every request to it is safe to repeat."""
+    """Finds the coordinator that leads, or else a standby that relays to it. Every request is safe to repeat."""
 
     def __init__(self, client: Client, store: str, patience: float = 0, silence_seconds: float = CONTROL_SECONDS):
         """A call tries every coordinator once, and goes on trying for `patience` seconds."""
@@ -155,27 +161,35 @@ class Leader:
         self._silence_seconds = silence_seconds
         self._guard = _OneStore(client, store, silence_seconds)
         self._host_id = runtime.new_id()
+        self._relay = ""
+        """The standby to try first, from the time that it was needed until the leader answers directly again."""
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
         """`held_seconds` is how long the request asks the leader to hold its answer back."""
         deadline, silence = runtime.now() + self._patience, self._silence_seconds + held_seconds
         while True:
             troubles: list[ShardlineError] = []
-            for address in list(self._addresses):
+            first = [(self._relay, True)] if self._relay else []
+            routes = first + [(address, False) for address in self._addresses]
+            for address, is_relayed in routes:  # standbys that offer to relay are added at the end
                 if trouble := await self._guard.check(address):
                     troubles.append(trouble)
                     continue
                 try:
-                    reply = await self.client.call(address, request, reply_type, silence_seconds=silence)
+                    send = self._call_through if is_relayed else self.client.call
+                    reply = await send(address, request, reply_type, silence_seconds=silence)
                 except (UnavailableError, CatalogLostError) as error:
                     self._guard.doubt(address)
                     troubles.append(error)
+                    if isinstance(error, StandbyError) and (address, True) not in routes:
+                        routes.append((address, True))
                 else:
-                    self._addresses.sort(key=address.__ne__)
+                    if (address, is_relayed) not in first:
+                        self._prefer(address, is_relayed)
                     return reply
             self._raise_lasting(troubles)
             if runtime.now() >= deadline:
-                said = "; ".join(str(trouble).rstrip(".") for trouble in troubles)
+                said = "; ".join(dict.fromkeys(str(trouble).rstrip(".") for trouble in troubles))
                 raise UnavailableError(f"The store at {self._store} is unavailable: {said}.")
             await asyncio.sleep(RETRY_SECONDS)
 
@@ -187,11 +201,23 @@ class Leader:
                 pause = pause_seconds()
                 heartbeat = Heartbeat(self._host_id, min(3 * pause, HEARTBEAT_VALID_SECONDS_MAX))
                 with contextlib.suppress(ShardlineError):
-                    await self.client.call(address, heartbeat, Done)
+                    if (await self.client.call(address, heartbeat, Heard)).is_leader and self._relay:
+                        self._prefer(address, is_relayed=False)
                 await asyncio.sleep(pause)
 
         if len(self._addresses) > 1:
             await run_all(map(beat, list(self._addresses)), at_once=len(self._addresses))
+
+    async def _call_through(self, standby: str, request: Message, reply_type: type[R], *, silence_seconds: float) -> R:
+        relay = Relay(msgspec.msgpack.encode(request), min(silence_seconds, RELAY_SECONDS_MAX))
+        relayed = await self.client.call(standby, relay, Relayed, silence_seconds=silence_seconds + _HOP_SECONDS)
+        return msgspec.msgpack.decode(relayed.reply, type=reply_type)
+
+    def _prefer(self, address: str, is_relayed: bool) -> None:
+        if is_relayed and not self._relay:
+            log.info("The leader does not answer here, so the standby at %s relays to it", address)
+        self._relay = address if is_relayed else ""
+        self._addresses.sort(key=address.__ne__)
 
     def _raise_lasting(self, troubles: list[ShardlineError]) -> None:
         """A coordinator that refuses our token or release is the odd one out, if another has accepted them."""

@@ -12,7 +12,7 @@ from shardline.format.manifest import Outline
 from shardline.format.records import Attempt, Checkpoint, Natural, Pin, SaveId, Step, Verdict
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, Account, Kind
-from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
+from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
 from shardline.wire.messages import Failure, Message
 from shardline.wire.node_api import Origin
 
@@ -334,11 +334,28 @@ class Announced(Message):
 
 
 class Heartbeat(Message):
-    """From a host that has workers, to every coordinator. Answered by `Done`."""
+    """From a host that has workers, to every coordinator. Answered by `Heard`."""
 
     host: int
     """A random number, since hosts' names need not differ."""
     valid_seconds: Annotated[float, msgspec.Meta(ge=0, le=HEARTBEAT_VALID_SECONDS_MAX)]
+
+
+class Heard(Message):
+    is_leader: bool
+
+
+class Relay(Message):
+    """From a client that cannot reach the leader, to a standby that can. Answered by `Relayed`."""
+
+    request: bytes
+    silence_seconds: Annotated[float, msgspec.Meta(ge=0, le=RELAY_SECONDS_MAX)]
+    is_passed_on: bool = False
+    """Only one hop is allowed, or two standbys that took each other for the leader would pass it back and forth."""
+
+
+class Relayed(Message):
+    reply: bytes
 
 
 class Candidacy(msgspec.Struct):

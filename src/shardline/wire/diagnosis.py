@@ -1,7 +1,6 @@
 """Finds out whether the store serves, and if not, why. It asks all coordinators, and needs none of them to lead."""
 
 import asyncio
-import contextlib
 from typing import Literal, get_args
 
 import msgspec
@@ -66,35 +65,38 @@ async def _look(client: Client, addresses: list[str], silence_seconds: float) ->
     heard = {address: each for address, each in answers.items() if isinstance(each, Diagnosis)}
     found = Findings([CoordinatorInfo(each, heard[each].role if each in heard else "unknown") for each in answers], [])
     problems = [problem for each in heard.values() for problem in each.problems]
-    if any(each.role == "leader" for each in heard.values()):
+    said = ""
+    has_leader = any(each.role == "leader" for each in heard.values())
+    if has_leader or any(each.role == "standby" and not each.problems for each in heard.values()):
         leader = Leader(client, format_store(heard), silence_seconds=silence_seconds)
         try:
-            with contextlib.suppress(UnavailableError):  # the leader's own diagnosis says more
-                found.status = await leader.call(GetStatus(), Status)
+            found.status = await leader.call(GetStatus(), Status)
+        except UnavailableError as error:
+            said = f" {error}"
         except CatalogLostError:
             problems.append(_CATALOG_LOST)
     if found.status:
         found.problems += [*found.status.problems, *found.status.warnings]
         problems = [each for each in problems if each.code in _WARNINGS]
-    elif heard and not problems:
-        problems.append(_no_word_from_the_leader(heard))
+    if (found.status and not has_leader) or (heard and not found.status and not problems):
+        problems.append(_no_word_from_the_leader(heard, said))
     errors = {address: each for address, each in answers.items() if isinstance(each, ShardlineError)}
     problems += [_explain(address, error, is_the_odd_one=bool(heard)) for address, error in errors.items()]
     found.problems += sorted(problems, key=lambda each: get_args(ProblemCode).index(each.code))
     return found
 
 
-def _no_word_from_the_leader(heard: dict[str, Diagnosis]) -> Problem:
+def _no_word_from_the_leader(heard: dict[str, Diagnosis], said: str) -> Problem:
     address, diagnosis = min(heard.items(), key=lambda each: each[1].role != "leader")
     if diagnosis.role == "leader":
         return Problem(
             "starting",
-            f"The leader at {address} knows of nothing wrong, but has not given its status.",
+            f"The leader at {address} knows of nothing wrong, but has not given its status.{said}",
             "It may be busy, or be handing over. Ask again, and if it lasts, see its log.",
         )
     return Problem(
         "standby_only",
-        f"Only a standby answers here, at {address}. It is in touch with the leader, {diagnosis.leader}.",
+        f"Only a standby answers here, at {address}. It relays to the leader, {diagnosis.leader}.{said}",
         "Put every coordinator in --store, and mend the network between this machine and the leader.",
     )
 

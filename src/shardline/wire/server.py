@@ -28,6 +28,7 @@ Handler = Callable[[Any, Connection], Awaitable[Message | None]]
 """Returns the reply, or None if it has sent one itself, with a payload."""
 
 IDLE_SECONDS = 120.0
+NEEDS_OPERATOR = "This takes the operator's token, and SHARDLINE_TOKEN holds a job's."
 _CONNECTION_ERRORS = ConnectionError, TimeoutError, ssl.SSLError
 _ACCEPTS_PER_TURN = 64
 _STRANGER_SECONDS = TRANSFER_SECONDS
@@ -95,7 +96,7 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
             connection.silence_seconds = TRANSFER_SECONDS
             try:
                 if not connection.is_operator and not isinstance(request, for_jobs):
-                    raise AuthenticationError("This takes the operator's token, and SHARDLINE_TOKEN holds a job's.")
+                    raise AuthenticationError(NEEDS_OPERATOR)
                 reply = await handle(request, connection)
             except Exception as error:
                 if isinstance(error, _CONNECTION_ERRORS) and not isinstance(error, ShardlineError):
