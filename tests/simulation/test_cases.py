@@ -144,3 +144,16 @@ def test_a_restore_outlasts_a_leader_that_is_lost_before_it_has_failed_the_parti
         assert (await finish(job))[-2:] == ["committed"] * 2
 
     play(script, Shape(domains=2))
+
+
+def test_a_stripe_of_two_goes_around_a_server_that_its_host_cannot_reach() -> None:
+    """Servers of two, two and one disks get such stripes. No second fellow shows that the silent node is slow."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        cluster.kill("node5")
+        cluster.network.cuts.append(({"host0"}, {"server0"}))
+        for step in range(3):  # each save begins on another node
+            job = Job(cluster, history, MODEL, Program([Action("save")], 1, first_step=step))
+            assert await finish(job) == ["committed"]
+
+    play(script, Shape(domains=3, disks=2, spares=1))

@@ -140,7 +140,9 @@ class SegmentWriter:
                 if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - segment_started):
                     self.avoid(puts[put] for put in pending)
                     return
-            elif durable >= max(2, (stripe.k + stripe.m) / 2):
+            elif 2 * durable >= stripe.k + stripe.m and (
+                durable >= 2 or self._can_spare({puts[put] for put in pending})
+            ):
                 half_at = half_at or now
                 # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
                 since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
@@ -149,6 +151,10 @@ class SegmentWriter:
                 if now - since > max(seconds_min, 4 * (half_at - started)):
                     self._failed.update({puts[put]: f"{puts[put]} is too slow" for put in pending})
                     return
+
+    def _can_spare(self, nodes: set[str]) -> bool:
+        """One prompt node is a poor measure of the others, so it counts only if the segment can go elsewhere."""
+        return self._stripe_for({node: each for node, each in self._candidates().items() if node not in nodes}).k >= 1
 
     def _is_alive(self, node: str) -> bool:
         """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
