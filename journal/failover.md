@@ -7,7 +7,7 @@ leader that only stood still wakes believing that it leads, perhaps with a commi
 transactions checks that key's revision. There are no leases, so no clock decides what is safe, and a healthy store
 writes nothing. A standby asks the leader twice a second. With no answer it posts a challenge, and takes over 2 s later
 unless the leader has removed it. Agents then tell the new leader all that they told the old one, so uploads that were
-under way count. No other election was built or timed.
+under way count. No other election was built or timed. A leader that is alive but cut off is [another matter](giving-way.md).
 
 **What it costs.** `python benchmarks/failover.py`: three etcd members, two coordinators and six nodes on one
 machine, an 8 MB state, the fault just before the call. Medians of five, with the range, on 32 cores that were also

@@ -109,6 +109,13 @@ def test_a_standby_must_be_better_for_a_while_without_a_break(clock: Clock) -> N
     assert answers == [False, False, False, True]
 
 
+def test_a_leader_gives_way_though_a_slow_catalog_makes_challenges_rare(clock: Clock) -> None:
+    leader, standby = leader_with(6, 0), Candidacy("s:1", list("abcdef"), hosts=3)
+    assert not leader.gives_way_to(standby)
+    clock.seconds += 3.5 + 2 * 5  # the standby's challenge and its claim take 5 s each
+    assert leader.gives_way_to(standby)
+
+
 def test_a_busy_leader_does_not_give_way_for_hosts_while_its_standbys_calls_arrive(clock: Clock) -> None:
     """When thousands of hosts join at once, the standby counts them sooner, and it challenges if an answer is late."""
     leader, standby = leader_with(6, 100), Candidacy("s:1", list("abcdef"), hosts=3000)

@@ -23,8 +23,8 @@ _LASTING_SECONDS = 3.0
 """The standby must be better for this long, since two coordinators never notice a change at the same instant."""
 _IN_TOUCH_SECONDS = 5.0
 """A leader that is only busy answers its standby too late, but still gets its calls."""
-_GAP_SECONDS = 8.0
-"""A standby that says nothing for this long starts over. One that can speak only by challenges does so every 3.5 s."""
+_GAP_SECONDS = 20.0
+"""A standby that says nothing for this long starts over. Its challenges are 3.5 s and two catalog writes apart."""
 
 
 class Connections(NamedTuple):
