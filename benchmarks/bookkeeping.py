@@ -25,7 +25,7 @@ from shardline.coordinator.node_state import NodeState
 from shardline.coordinator.repair import examine
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
-from shardline.limits import SEGMENT_BYTES
+from shardline.limits import SECTION_BYTES
 from shardline.storage.holding import Holding, pack_holding
 from shardline.wire.client import Client
 from shardline.wire.tasks import Background, run_all
@@ -62,7 +62,7 @@ async def timed(name: str, work: Awaitable[object]) -> dict[str, float]:
 
 
 async def measure(size: float, nodes: int, disks: int, is_crowded: bool) -> dict[str, float]:
-    segments = [Segment(random.getrandbits(63), SEGMENT_BYTES, 8, 2) for _ in range(int(size / SEGMENT_BYTES))]
+    segments = [Segment(random.getrandbits(63), SECTION_BYTES, 8, 2) for _ in range(int(size / SECTION_BYTES))]
     fleet = fleet_holding(segments, nodes, disks, is_crowded)
     up = fleet.up()
 

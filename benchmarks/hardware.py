@@ -27,7 +27,7 @@ from shardline.bench.machines import Machines
 from shardline.bench.workload import Layout, Model, Workload
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, check, encode, spans_of
-from shardline.limits import SEGMENT_BYTES
+from shardline.limits import SECTION_BYTES
 from shardline.storage.buffers import carve
 from shardline.wire.client import Client
 from shardline.wire.config import token_from_environment
@@ -149,8 +149,8 @@ def node() -> Results:
 
 def put_fragments(address: str) -> list[Fragment]:
     async def put(client: Client) -> Fragment:
-        fragment = Fragment(SaveId("bench", 1), Segment(int.from_bytes(os.urandom(7)), SEGMENT_BYTES, 4, 2), 0)
-        data, coded = os.urandom(SEGMENT_BYTES), carve(memoryview(bytearray(2 * SEGMENT_BYTES)), 6, size_of(fragment))
+        fragment = Fragment(SaveId("bench", 1), Segment(int.from_bytes(os.urandom(7)), SECTION_BYTES, 4, 2), 0)
+        data, coded = os.urandom(SECTION_BYTES), carve(memoryview(bytearray(2 * SECTION_BYTES)), 6, size_of(fragment))
         encode(fragment.segment, spans_of(data), coded)
         await client.call(address, PutFragment(fragment), Done, payload=coded[0])
         client.close()

@@ -145,10 +145,10 @@ def before_nodes(cluster: Cluster) -> list[Proxy]:
         node.argv += ["--advertise", proxies[-1].address]
         cluster.restart(node.name)
 
-    def addresses() -> list[str]:
-        return [node.address for node in cluster.status().nodes if node.up]
+    def addresses() -> set[str]:
+        return {node.address for node in cluster.status().nodes if node.up}
 
-    eventually(lambda: addresses() == [proxy.address for proxy in proxies])
+    eventually(lambda: addresses() == {proxy.address for proxy in proxies})
     return proxies
 
 

@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 from test_meanwhile import SEGMENT, Shelves
-from test_node import fragment_of
+from test_node import fragment_of, put
 
 from shardline.coordinator.node_state import NodeState
 from shardline.coordinator.repair import Repair
@@ -65,7 +65,7 @@ def test_a_disk_is_full_until_the_fragment_that_it_refused_would_fit(tmp_path: P
         with mock.patch.object(FileSystem, "usage", return_value=Usage(0, 0, 4 * MIB + 50_000)):
             await monitor.probe(disk.probe)
             with pytest.raises(DiskError, match=os.strerror(errno.ENOSPC)):
-                await monitor.call("write", disk.put, *fragment_of(1))
+                await monitor.call("write", put, disk, *fragment_of(1))
             with pytest.raises(DiskError):
                 await monitor.probe(disk.probe)
         assert kind_of(monitor) == "full"

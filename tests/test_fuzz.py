@@ -272,7 +272,8 @@ def under_attack(cluster: Cluster) -> Iterator[dict[str, int]]:
             training.result()
         assert not cluster.local.reap()
         assert cluster.agent("host-0") == servers["agent"][0]
-        assert all(peak_memory_bytes(pid) - peak < 128 * MIB for pid, peak in before.items())
+        growth = {role: peak_memory_bytes(pid) - before[pid] for role, (pid, _) in servers.items()}
+        assert max(growth.values()) < 128 * MIB, growth
     for log in (cluster.local.dir / "logs").iterdir():
         _, sign, rest = log.read_text().partition("Traceback")
         assert not sign, f"{log.name}: {rest[:3000]}"

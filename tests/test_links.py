@@ -24,7 +24,7 @@ from shardline.node.turnstile import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
 from shardline.storage.buffers import Buffers
 from shardline.storage.reader import SegmentReader
 from shardline.storage.tally import Tally
-from shardline.storage.writer import SEGMENTS_AT_ONCE, SegmentWriter, coding_buffers
+from shardline.storage.writer import SECTIONS_AT_ONCE, SegmentWriter, coding_buffers
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
@@ -119,8 +119,8 @@ def test_a_few_slow_clients_do_not_narrow_a_fast_link(run: Run) -> None:
 
 def test_a_frozen_host_s_turns_do_not_lengthen_the_next_ones(run: Run) -> None:
     link = Link(100 * MIB)
-    run(link.crowds([1000.0] * SEGMENTS_AT_ONCE + [0]))
-    assert link.last_let_in_at <= SEGMENTS_AT_ONCE + 0.1
+    run(link.crowds([1000.0] * SECTIONS_AT_ONCE + [0]))
+    assert link.last_let_in_at <= SECTIONS_AT_ONCE + 0.1
 
 
 def test_turns_grow_on_a_link_too_slow_for_them(run: Run) -> None:

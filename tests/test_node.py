@@ -13,8 +13,8 @@ from shardline import DataLossError, NotFoundError, VersionError
 from shardline.errors import DiskError
 from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
-from shardline.limits import BLOCK_BYTES, SEGMENT_BYTES
-from shardline.node.disk import Disk
+from shardline.limits import BLOCK_BYTES, SECTION_BYTES
+from shardline.node.disk import Disk, Draft
 from shardline.storage.buffers import Buffers
 from shardline.storage.holding import DAMAGED, Holding
 from shardline.storage.reader import SegmentReader
@@ -35,6 +35,10 @@ def fragment_of(serial: int) -> tuple[Fragment, memoryview]:
     return Fragment(SaveId("run", serial), segment, 0), fragments[0]
 
 
+def put(disk: Disk, fragment: Fragment, records: memoryview) -> None:
+    disk.append(Draft(fragment), records)
+
+
 def held(disk: Disk) -> set[int]:
     """The serials of the saves of which some fragment is listed as intact."""
     ids = np.array(sorted(fragment.segment.id for fragment in disk.all_fragments()), np.int64)
@@ -53,7 +57,7 @@ def test_a_put_syncs_the_file_before_it_has_its_name_and_then_every_new_folder(
 
     monkeypatch.setattr(os, "fsync", record)
     fragment, data = fragment_of(1)
-    disk.put(fragment, data)
+    put(disk, fragment, data)
 
     assert any(path.parent.name == "incoming" and size == len(data) and not named for path, size, named in synced)
     assert {tmp_path, folder.parents[1], folder.parent} <= {path for path, _, _ in synced}
@@ -72,7 +76,7 @@ def test_a_failed_fsync_is_never_acknowledged_or_listed(
 
     monkeypatch.setattr(os, "fsync", fsync)
     with pytest.raises(DiskError, match="Input/output"):
-        disk.put(*fragment_of(1))
+        put(disk, *fragment_of(1))
     assert held(disk) == set()
 
 
@@ -109,13 +113,13 @@ def test_a_fragment_damaged_on_its_way_is_refused(tmp_path: Path) -> None:
     fragment, data = fragment_of(1)
     data[5] ^= 1
     with pytest.raises(DataLossError):
-        Disk(tmp_path).put(fragment, data)
+        put(Disk(tmp_path), fragment, data)
 
 
 def test_only_saves_that_a_note_declares_dead_are_deleted(tmp_path: Path) -> None:
     disk = Disk(tmp_path)
     for serial in (1, 2, 3, 4):
-        disk.put(*fragment_of(serial))
+        put(disk, *fragment_of(serial))
 
     disk.keep(Note("store", "run.other", 1, b"", next_serial=9))
     disk.keep(Note("store", "run.run", 5, b"", next_serial=4, live_serials=(2,)))
@@ -123,7 +127,7 @@ def test_only_saves_that_a_note_declares_dead_are_deleted(tmp_path: Path) -> Non
 
     assert held(disk) == {2, 4}
     with pytest.raises(NotFoundError):
-        disk.put(*fragment_of(3))
+        put(disk, *fragment_of(3))
 
 
 def test_another_protocol_version_is_named(healthy: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -140,7 +144,7 @@ def test_reserved_blocks_do_not_make_a_disk_look_full(tmp_path: Path, monkeypatc
 
 def test_an_idle_buffer_s_memory_goes_back_though_something_still_refers_to_it() -> None:
     async def use_and_idle() -> memoryview:
-        async with Buffers(1, SEGMENT_BYTES, idle_seconds=0.05).borrow() as buffer:
+        async with Buffers(1, SECTION_BYTES, idle_seconds=0.05).borrow() as buffer:
             buffer[:4] = b"used"
         await asyncio.sleep(0.5)
         return buffer

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE
-from test_node import fragment_of, held
+from test_node import fragment_of, held, put
 
 from shardline import InvalidInputError
 from shardline.format.records import Note
@@ -96,7 +96,7 @@ def test_an_unused_folder_is_taken_and_marked(tmp_path: Path, names: list[str]) 
 @pytest.mark.parametrize("identity", ["absent", "rotten"])
 def test_a_note_or_a_fragment_proves_a_folder_to_be_a_node_s(tmp_path: Path, evidence: str, identity: str) -> None:
     disk = start(tmp_path)
-    disk.keep(NOTE) if evidence == "notes" else disk.put(*fragment_of(1))
+    disk.keep(NOTE) if evidence == "notes" else put(disk, *fragment_of(1))
     (tmp_path / IDENTITY).unlink() if identity == "absent" else fill(tmp_path, IDENTITY)
     fill(tmp_path, *(others := ["README", "incoming/upload.part", "trash/old-model/weights.bin"]))
 
@@ -118,7 +118,7 @@ def test_a_folder_that_is_emptied_under_its_node_is_marked_again(tmp_path: Path)
     disk = start(folder := tmp_path / "node")
     shutil.rmtree(folder)
     disk.sweep()
-    disk.put(*fragment_of(1))
+    put(disk, *fragment_of(1))
     shutil.rmtree(folder / "saves")
     fill(folder, "README")
     start(folder)
@@ -129,9 +129,9 @@ def test_a_node_stops_when_another_folder_is_mounted_in_the_place_of_its_own(tmp
     disk = start(folder := tmp_path / "node")
     disk.keep(Note("ours", "run.run", 1, b"", next_serial=9))
     shutil.rmtree(folder)
-    start(folder).put(*fragment_of(1)) if other == "another node's" else fill(folder, "saves/run/1/slot", "game.exe")
+    put(start(folder), *fragment_of(1)) if other == "another node's" else fill(folder, "saves/run/1/slot", "game.exe")
     before = contents(folder)
-    for action in (disk.sweep, disk.discard_all, disk.note_versions, lambda: disk.put(*fragment_of(9))):
+    for action in (disk.sweep, disk.discard_all, disk.note_versions, lambda: put(disk, *fragment_of(9))):
         with pytest.raises(InvalidInputError, match="no longer the folder"):
             action()
     assert contents(folder) == before
@@ -142,6 +142,6 @@ def test_an_older_release_s_folder_is_served_though_its_disk_is_too_full_for_an_
         def write(self, path: Path, data: memoryview, sync: bool) -> None:
             raise OSError(28, "No space left on device")
 
-    start(tmp_path).put(*fragment_of(1))
+    put(start(tmp_path), *fragment_of(1))
     (tmp_path / IDENTITY).unlink()
     assert held(Disk(tmp_path, Full())) == {1}

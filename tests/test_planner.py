@@ -18,7 +18,7 @@ from shardline.agent.packing import Packing
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.tables import pack_table, unpack_layout
-from shardline.limits import BLOCK_BYTES, MIB, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
 from shardline.plan import overlaps
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
@@ -66,18 +66,18 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
     """All readers are on one host. Return the number of rounds."""
     fillings = [Filling(state, rank, len(states), 1) for rank, state in enumerate(states)]
     lookup, found, _ = look_up(index, [filling.layout for filling in fillings])
-    window = SharedMemory.create("test", SEGMENT_BYTES)
+    window = SharedMemory.create("test", SECTION_BYTES)
     rounds = list(found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0))))
     for trips in rounds:
         for filling, pieces in zip(fillings, lookup.by_reader(found.pieces(trips)), strict=True):
             filling.begin(Plan(pack_table(pieces)), window)
         for trip in trips:
             data = b"".join(
-                memoryview(segments[trip.segment])[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in trip.wanted
+                memoryview(segments[trip.section])[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in trip.wanted
             )
             window.view[: len(data)] = data
             for filling in fillings:
-                filling.copy(Fill([Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), 0)]))
+                filling.copy(Fill([Placed(trip.section * SECTION_BYTES, trip.wanted.tolist(), 0)]))
     for filling in fillings:
         filling.finish()
     return len(rounds)

@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 
 from shardline import Checkpointer, Shard
 from shardline.bench.meters import peak_memory_bytes
-from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SECTION_BYTES
 from shardline.plan.sharing import NO_LOT, STRIPS_FRACTION_MAX, Wants, plan_trips, share_out, wants_of
 from shardline.wire.local import agent_pid, agent_traffic
 
@@ -44,7 +44,7 @@ def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(host
         wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), lots[rows]
         fetched: list[int] = []
         for trip in plan_trips(wants, mine, np.random.default_rng(0)):
-            base = trip.segment * SEGMENT_BYTES // BLOCK_BYTES
+            base = trip.section * SECTION_BYTES // BLOCK_BYTES
             assert set(trip.wanted) <= set(trip.extent)
             assert len(trip.extent) <= EXTENT_BLOCKS
             home = host if trip.lot == NO_LOT else mine.home[trip.lot]
@@ -79,7 +79,7 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
 
     served = np.zeros(hosts)
     for trip in plan_trips(wants, lots, np.random.default_rng(0)):
-        fraction = density[trip.segment * EXTENT_BLOCKS + trip.wanted].mean()
+        fraction = density[trip.section * EXTENT_BLOCKS + trip.wanted].mean()
         served[lots.home[trip.lot]] += len(trip.wanted) * (1 if fraction > STRIPS_FRACTION_MAX else fraction)
     assert served.max() <= 1.5 * served.mean()
 

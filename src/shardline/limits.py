@@ -2,16 +2,21 @@
 
 KIB, MIB = 1 << 10, 1 << 20
 
-# Part of the stored format: changing either needs a new format version.
+# Part of the stored format: changing any needs a new format version.
 BLOCK_BYTES = 64 * KIB
 """The unit of checksums, striping and reading. Small, so that reading a few tensors reads little else."""
-SEGMENT_BYTES = 32 * MIB
-"""The unit of placement. Large enough that an fsync is cheap per byte, small enough to code in memory."""
+SECTION_BYTES = 32 * MIB
+"""The unit of coding and of transfers, small enough to hold in memory. A segment is one section or several."""
+SECTION_BLOCKS = SECTION_BYTES // BLOCK_BYTES
+SEGMENT_SECTIONS_MAX = 64
+"""A segment is the unit of placement, and a file on each of its nodes. At 2 GiB, a save of 5 TB is 25,600 files."""
 
+SEGMENTS_AT_ONCE = 10
+"""How many segments a host streams side by side. It cuts even a small share into that many, to use many nodes."""
 PIECE_BYTES_MIN = 1 * MIB
 """A replicated shard is cut no finer than this among its holders: every piece is work for every reader."""
-EXTENT_BYTES = SEGMENT_BYTES
-"""The most that a restore fetches in one go: any blocks of one segment, adjacent or not."""
+EXTENT_BYTES = SECTION_BYTES
+"""The most that a restore fetches in one go: any blocks of one section, adjacent or not."""
 EXTENT_BLOCKS = EXTENT_BYTES // BLOCK_BYTES
 
 RESERVED_BYTES = 4 * MIB
@@ -43,5 +48,5 @@ DISK_SLOW_SECONDS = 5.0
 DISK_HUNG_SECONDS = 20.0
 """A disk that has finished none of its calls for this long is given up. That may fail a save, so it is generous."""
 
-assert SEGMENT_BYTES % BLOCK_BYTES == 0
+assert SECTION_BYTES % BLOCK_BYTES == 0
 assert DISK_SLOW_SECONDS < DISK_HUNG_SECONDS < TRANSFER_SECONDS

@@ -94,7 +94,11 @@ BUGS = {
     # Only a store with several nodes in a domain shows this one.
     "no-domains": Bug("survives", "node/server.py", {"self._domain = domain or name": "self._domain = name"}),
     # Only a real power cut shows this one.
-    "no-fsync": Bug("survives", "node/disk.py", {"sync=True": "sync=False", "self._files.sync_folder(": "str("}),
+    "no-fsync": Bug(
+        "survives",
+        "node/disk.py",
+        {"sync=True": "sync=False", "draft.file.sync()": "pass", "self._files.sync_folder(": "str("},
+    ),
 }
 
 

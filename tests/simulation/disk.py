@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
-from shardline.node.filesystem import FileSystem, Usage
+from shardline.node.filesystem import FileSystem, NewFile, Usage
 from simulation.loop import Process
 
 _SIZE = 1 << 40
@@ -122,18 +122,15 @@ class Mount(FileSystem):
             self._wait(1)
         return [memoryview(bytearray(data[offset : offset + size])) for offset, size in ranges]
 
-    def write(self, path: Path, data: memoryview, sync: bool) -> None:
+    def create(self, path: Path) -> NewFile:
         self._begin_change("write", path)
         if not self.exists(path):
             self._link(path, File(b""))
         file = self._file(path)
         file.data, file.is_synced, file.is_rotten = b"", False, False
-        if self._drive.is_full:
-            raise _error(errno.ENOSPC)
-        file.data = bytes(data)
-        if sync:
-            self._sync(path)
-            file.is_synced = True
+        return _OpenFile(self, path, file)
+
+    write = FileSystem.write  # it only calls `create`
 
     def sync_folder(self, folder: Path) -> None:
         if isinstance(found := self._find(folder), File):
@@ -231,6 +228,26 @@ class Mount(FileSystem):
         if not isinstance(found := self._find(path), Folder):
             raise _error(errno.ENOTDIR)
         return found
+
+
+class _OpenFile(NewFile):
+    def __init__(self, mount: Mount, path: Path, file: File) -> None:
+        self._mount, self._path, self._contents = mount, path, file
+
+    def append(self, data: memoryview) -> None:
+        if self._contents.data:  # the first write is one step with the creation, which keeps seeds quick
+            self._mount._begin_change("write", self._path)
+        if self._mount._drive.is_full:
+            raise _error(errno.ENOSPC)
+        self._contents.data += bytes(data)
+        self._contents.is_synced = False
+
+    def sync(self) -> None:
+        self._mount._sync(self._path)
+        self._contents.is_synced = True
+
+    def close(self) -> None:
+        pass
 
 
 def _error(number: int) -> OSError:

@@ -7,12 +7,14 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline.format.segments import slice_spans
 from shardline.format.tables import pack_layout, unpack_layout
-from shardline.limits import SEGMENT_BYTES
+from shardline.limits import SECTION_BYTES
 from shardline.native.copy import Copies
-from shardline.plan.boxes import Ints, Mask, expand, starts_of
+from shardline.plan.boxes import Ints, Mask, starts_of
 from shardline.plan.fingerprints import hashed_by_agent
 from shardline.plan.layout import Layout, arena_offsets, combine, owned_parts, packing_order, sizes_of
+from shardline.plan.save import segment_starts
 from shardline.wire.local import Arena
 
 
@@ -40,9 +42,9 @@ class Packing:
         return np.frombuffer(b"".join(by_worker), np.uint64)[self._order]
 
     def batches(self, chosen: Mask) -> list[Ints]:
-        """Split the chosen rows into batches of about a segment's bytes."""
+        """Split the chosen rows into batches of about a section's bytes."""
         rows = np.flatnonzero(chosen)
-        return np.split(rows, np.flatnonzero(np.diff(starts_of(self._size[rows]) // SEGMENT_BYTES)) + 1)
+        return np.split(rows, np.flatnonzero(np.diff(starts_of(self._size[rows]) // SECTION_BYTES)) + 1)
 
     def size_of(self, rows: Ints) -> int:
         return int(self._size[rows].sum())
@@ -57,14 +59,9 @@ class Packing:
 
     def segments(self, arenas: Sequence[Arena], uploads: Mask) -> list[Ints]:
         """Return each segment as rows of (pointer, size)."""
-        pointers, size = self._pointers(arenas, uploads), self._size[uploads]
-        start = starts_of(size)
-        first, last = start // SEGMENT_BYTES, (start + size - 1) // SEGMENT_BYTES
-        row, segment = expand(first, last - first + 1)
-        lo = np.maximum(start[row], segment * SEGMENT_BYTES)
-        hi = np.minimum((start + size)[row], (segment + 1) * SEGMENT_BYTES)
-        spans = np.column_stack([(pointers - start)[row] + lo, hi - lo])
-        return np.split(spans, np.flatnonzero(np.diff(segment)) + 1) if len(spans) else []
+        spans = np.column_stack([self._pointers(arenas, uploads), self._size[uploads]])
+        starts = segment_starts(int(spans[:, 1].sum()))
+        return [slice_spans(spans, start, starts.step) for start in starts]
 
     def _pointers(self, arenas: Sequence[Arena], rows: Ints | Mask) -> Ints:
         worker, offset = self._worker[rows], self._offset[rows]

@@ -14,7 +14,7 @@ from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import DataLossError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SECTION_BYTES
 from shardline.plan.batches import batched_by_size
 from shardline.plan.restore import PieceFinder, Pieces, span_of
 from shardline.plan.sharing import Trip
@@ -130,7 +130,7 @@ class Delivery:
             fill = Fill([])
             for trip in batch:
                 if not all(reader.is_finished for reader in self._readers):
-                    placed = Placed(trip.segment * SEGMENT_BYTES, trip.wanted.tolist(), offset)
+                    placed = Placed(trip.section * SECTION_BYTES, trip.wanted.tolist(), offset)
                     within = pieces[finder.within(*span_of(placed.base, placed.blocks))]
                     await self._persist(partial(source.fetch, trip, within, window.view[offset:]))
                     fill.extents.append(placed)

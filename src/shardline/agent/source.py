@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from bisect import bisect_right
 from collections.abc import AsyncIterator, Callable
 
 import numpy as np
@@ -14,7 +15,7 @@ from shardline.format.lookup import Lookup
 from shardline.format.records import SaveId
 from shardline.format.strips import Strips
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
-from shardline.limits import SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES
 from shardline.plan.overlaps import Overlaps
 from shardline.plan.restore import Pieces
 from shardline.plan.sharing import NO_LOT, Lots, Trip, Wants, no_lots, plan_trips
@@ -65,7 +66,8 @@ class Source:
         self._nonce = runtime.new_id()
         self._homes = api.Homes(is_ready=False)
         self._lots = no_lots()
-        self._placements: dict[int, api.Placement] = {}
+        self._sections: list[int] = []
+        self._located = api.Placements([])
         self._located_at = 0.0
 
     async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Trip]:
@@ -77,15 +79,18 @@ class Source:
         if self._homes.lots:
             self._lots = unpack_table(Lots, self._homes.lots)
         trips = plan_trips(self._wants, self._lots, np.random.default_rng(runtime.new_id()))
-        await self._locate(sorted({trip.segment for trip in trips}))
+        self._sections = sorted({trip.section for trip in trips})
+        await self._locate()
         return trips
 
     def size_of(self, trip: Trip) -> int:
-        return self._placements[trip.segment].segment.plain_size(trip.wanted.tolist())
+        placement, first_block = self._find(trip)
+        return placement.segment.plain_size((first_block + trip.wanted).tolist())
 
     async def fetch(self, trip: Trip, pieces: Pieces, out: memoryview) -> None:
         """Put the trip's blocks in `out`, checked: at least the bytes of them that the pieces cover."""
-        placement, blocks = self._placements[trip.segment], tuple(trip.wanted.tolist())
+        placement, first_block = self._find(trip)
+        blocks = tuple((first_block + trip.wanted).tolist())
         homes, readers = list[str](), 1
         if trip.lot != NO_LOT:
             homes = [self._homes.addresses[host] for host in self._homes.candidates[trip.lot]]
@@ -94,11 +99,10 @@ class Source:
         if placement.keeper and (readers <= _KEEPER_READERS_MAX or placement.keeper == self._services.peer_address):
             homes.insert(0, placement.keeper)
         if homes and self._services.peer_address:
-            extent = tuple(trip.extent.tolist())
+            extent = tuple((first_block + trip.extent).tolist())
             request = GetBlocks(self._save, placement, extent, readers, self._homes.share_bytes, blocks)
-            strips = Strips(
-                pieces.address - trip.segment * SEGMENT_BYTES, pieces.itemsize, pieces.counts, pieces.strides
-            )
+            segment_address = trip.section * SECTION_BYTES - first_block * BLOCK_BYTES
+            strips = Strips(pieces.address - segment_address, pieces.itemsize, pieces.counts, pieces.strides)
             if await self._peers.fetch(homes, request, strips, out):
                 return
         try:
@@ -106,10 +110,14 @@ class Source:
             self._services.traffic.bytes_in += placement.segment.plain_size(blocks)
         except ShardlineError:
             if runtime.now() - self._located_at > _RELOCATE_SECONDS:
-                await self._locate(list(self._placements))
+                await self._locate()
             raise
 
-    async def _locate(self, numbers: list[int]) -> None:
+    def _find(self, trip: Trip) -> tuple[api.Placement, int]:
+        """Return the segment that has the trip's section, and the number in it of that section's first block."""
+        number = bisect_right(self._located.first_sections, trip.section) - 1
+        return self._located.placements[number], (trip.section - self._located.first_sections[number]) * SECTION_BLOCKS
+
+    async def _locate(self) -> None:
         self._located_at = runtime.now()
-        reply = await self._services.leader.call(api.Locate(self._save, numbers), api.Placements)
-        self._placements = dict(zip(numbers, reply.placements, strict=True))
+        self._located = await self._services.leader.call(api.Locate(self._save, self._sections), api.Placements)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -15,9 +16,9 @@ from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import Account
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import RETRY_SECONDS, SEGMENTS_AT_ONCE
 from shardline.plan.boxes import Ints, Mask
-from shardline.storage.writer import SEGMENTS_AT_ONCE, SegmentWriter
+from shardline.storage.writer import SegmentWriter
 from shardline.wire.agent_api import Staged
 from shardline.wire.coordinator_api import GetShare, HostSave, HostShare, LaunchId, NodeSet, Report, Upload
 from shardline.wire.local import Arena
@@ -87,9 +88,9 @@ class Uploader:
         arenas, save = [staging.arena for staging in stagings], SaveId(self._launch.run, upload.serial)
         segments = packing.segments(arenas, uploads)
         writer = SegmentWriter(self._services.client, self._services.coding_buffers, save, self._nodes, stopwatch.tally)
-        writes = (writer.write(spans, number) for number, spans in enumerate(segments, share.first_segment))
-        written = zip(await run_all(writes, SEGMENTS_AT_ONCE), segments, strict=True)
-        stored = {segment: StagedSegment(spans, checksums) for (segment, checksums), spans in written}
+        writes = (writer.write_all(spans, number) for number, spans in enumerate(segments, share.first_segment))
+        written = chain.from_iterable(await run_all(writes, SEGMENTS_AT_ONCE))
+        stored = {each.segment: StagedSegment(each.spans, each.checksums) for each in written}
         samples = await _fingerprints(packing, stagings, _unpack_bits(share.hashes, len(packing)), upload.attempt.step)
         stopwatch.size = sum(segment.size for segment in stored)
         stopwatch.finish()

@@ -99,13 +99,14 @@ class Desk:
             case api.GetListings(keys=keys):
                 numbers = manifest.index.root.pages_of_keys(np.frombuffer(keys, "<i8", len(keys) // 8))
                 return api.Pages(_pick(manifest.index.pages, numbers))
-            case api.Locate(segment_numbers=numbers):
+            case api.Locate(sections=sections):
+                numbers = manifest.segments_with(sections)
                 keepers.begin_asking(save, manifest.keepers)
                 segments, kept_by = _pick(manifest.segments, numbers), await keepers.of(save, numbers)
                 placements = await self._fleet.placements(save, segments)
                 for placement, keeper in zip(placements, kept_by, strict=True):
                     placement.keeper = keeper
-                return api.Placements(placements)
+                return api.Placements(placements, manifest.first_sections[numbers].tolist())
             case api.Describe():
                 return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
 

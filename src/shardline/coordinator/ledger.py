@@ -25,7 +25,7 @@ from shardline.coordinator.witnesses import (
     meets_every_witness,
 )
 from shardline.errors import RefusedError, UnavailableError, VersionError
-from shardline.format import FORMAT_VERSION
+from shardline.format import FORMAT_VERSION, READABLE_FORMATS
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, Note, Run, Store, Term
 from shardline.format.seals import seal, unseal
 from shardline.limits import CONTROL_SECONDS
@@ -241,8 +241,8 @@ class Ledger:
         self._notes[note.key] = note
 
     def _show(self, note: Note) -> None:
-        if note.format != FORMAT_VERSION:
-            raise VersionError(f"The catalog has format {note.format}, and this release reads {FORMAT_VERSION}.")
+        if note.format not in READABLE_FORMATS:
+            raise VersionError(f"The catalog has format {note.format}, and this release reads up to {FORMAT_VERSION}.")
         self._notes[note.key] = note
         if note.key == STORE_KEY:
             self.store = msgspec.msgpack.decode(note.body, type=Store)

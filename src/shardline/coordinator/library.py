@@ -13,7 +13,7 @@ from shardline.errors import PinExpiredError, ShardlineError
 from shardline.format.manifest import Manifest, pack_manifest, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment, spans_of
-from shardline.limits import SEGMENT_BYTES
+from shardline.limits import SECTION_BYTES
 from shardline.storage.placement import stripe_width
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import SegmentWriter, coding_buffers
@@ -47,7 +47,7 @@ class Library:
         data = memoryview(pack_manifest(manifest))
         writer = SegmentWriter(self._client, self._buffers, save, self.nodes)
         writer.avoid(node.address for node in self._fleet.up() if node.is_hesitant)
-        parts = [data[start : start + SEGMENT_BYTES] for start in range(0, len(data), SEGMENT_BYTES)]
+        parts = [data[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
         stored = tuple([(await writer.write(spans_of(part), number)).segment for number, part in enumerate(parts)])
         self._remember(save, manifest)
         return stored
@@ -58,7 +58,7 @@ class Library:
             if save not in self._manifests:
                 data = bytearray(sum(segment.size for segment in checkpoint.manifest))
                 for number, placement in enumerate(await self._fleet.placements(save, checkpoint.manifest)):
-                    out = memoryview(data)[number * SEGMENT_BYTES :]
+                    out = memoryview(data)[number * SECTION_BYTES :]
                     await self._reader.read(save, placement, placement.segment.blocks, out)
                 self._remember(save, unpack_manifest(data))
             self._manifests.move_to_end(save)

@@ -19,6 +19,7 @@ from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdic
 from shardline.format.segments import Segment
 from shardline.format.tables import unpack_layout
 from shardline.format.timeline import pack_timeline
+from shardline.limits import SECTION_BYTES
 from shardline.plan.boxes import Tensor
 from shardline.plan.save import Share, Twins, compare_copies, plan_save
 from shardline.wire.coordinator_api import GetShare, HostShare, LaunchId, Occasion, Report, Tell, Upload
@@ -164,7 +165,8 @@ class Saves:
         if not (prepared and upload and launch) or prepared.digest != upload.plan_digest:
             raise DataLossError("The ranks went on to another save.")
         sizes = [share.size for share in prepared.shares.values()]
-        if sizes != [sum(segment.size for segment in report.segments) for report in reports]:
+        has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])
+        if has_gaps or sizes != [sum(segment.size for segment in report.segments) for report in reports]:
             raise DataLossError("A host uploaded something other than its share.")
         if [8 * len(share.uploads) for share in prepared.shares.values()] != [len(each.samples) for each in reports]:
             raise DataLossError("A host did not sample every box of its layout.")

@@ -1,3 +1,5 @@
 """The bytes that are stored or sent: pure, versioned, and never pickled."""
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+READABLE_FORMATS = (1, 2)
+"""Format 1 is format 2 with no segment of more than one section, so the same code reads both."""

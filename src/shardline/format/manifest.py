@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from shardline.errors import VersionError
-from shardline.format import FORMAT_VERSION
+from shardline.format import FORMAT_VERSION, READABLE_FORMATS
 from shardline.format.parsing import parse, require
 from shardline.format.segments import Segment
 from shardline.format.tables import pack_table, pack_with_tensors, unpack_table, unpack_with_tensors
@@ -83,14 +83,25 @@ class Index(msgspec.Struct, array_like=True):
     pages: list[bytes]
 
 
-class Manifest(msgspec.Struct, array_like=True):
+class Manifest(msgspec.Struct, array_like=True, dict=True):
     segments: list[Segment]
-    """Segment i holds the addresses from i * SEGMENT_BYTES."""
+    """In order of address. Section i of them all holds the addresses from i * SECTION_BYTES."""
     index: Index
     keepers: list[tuple[str, int]] = []
     """For each host in turn: where it may still serve its segments from memory, and how many they are."""
     timeline: bytes = b""
     """Packed, so that readers pay nothing for it. Empty if no agent timed the save."""
+
+    @cached_property
+    def first_sections(self) -> Ints:
+        """Where each segment begins among the save's sections, and then where the last one ends."""
+        return np.cumsum([0, *(segment.sections for segment in self.segments)])
+
+    def segments_with(self, sections: Sequence[int]) -> list[int]:
+        """The numbers of the segments that these sections are in, each once."""
+        require(max(sections, default=-1) < self.first_sections[-1], "the checkpoint has no such section")
+        numbers: list[int] = np.unique(self.first_sections.searchsorted(sections, "right") - 1).tolist()
+        return numbers
 
 
 _MANIFEST = msgspec.msgpack.Decoder(Manifest)
@@ -127,6 +138,6 @@ def pack_manifest(manifest: Manifest) -> bytes:
 
 
 def unpack_manifest(data: bytes | bytearray) -> Manifest:
-    if data and data[0] != FORMAT_VERSION:
-        raise VersionError(f"This checkpoint has format {data[0]}, and this release reads {FORMAT_VERSION}.")
+    if data and data[0] not in READABLE_FORMATS:
+        raise VersionError(f"This checkpoint has format {data[0]}, and this release reads up to {FORMAT_VERSION}.")
     return parse(_MANIFEST, memoryview(data)[1:])

@@ -7,6 +7,8 @@ record for each block:
 
 So any k fragments give the block and the checksum made where it was staged, and a node can check its
 own fragment. Checksums are CRC-64, seeded with the segment's random id and the position.
+
+A segment can be 2 GiB, so it is coded, sent and read in sections of 32 MiB. These leave no mark in the file.
 """
 
 import ctypes
@@ -23,7 +25,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import BLOCK_BYTES, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES, SEGMENT_SECTIONS_MAX
 from shardline.native.copy import Copies
 from shardline.native.library import Memory, isal, kernels, pointer_to
 from shardline.plan.boxes import Ints, Mask, expand, starts_of
@@ -32,13 +34,13 @@ _TRAILER_BYTES = 16
 K_MAX, M_MAX = 8, 2
 
 Blocks = Sequence[int]
-"""Numbers of blocks in a segment, rising. Their bytes, or their records, lie end to end in a buffer."""
+"""Numbers of blocks in a segment, rising and all in one section. Their bytes or records lie end to end in a buffer."""
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     id: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
     """Random, and new for every upload."""
-    size: Annotated[int, msgspec.Meta(ge=1, le=SEGMENT_BYTES)]
+    size: Annotated[int, msgspec.Meta(ge=1, le=SEGMENT_SECTIONS_MAX * SECTION_BYTES)]
     k: Annotated[int, msgspec.Meta(ge=1, le=K_MAX)]
     m: Annotated[int, msgspec.Meta(ge=1, le=M_MAX)]
 
@@ -49,6 +51,18 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def blocks(self) -> range:
         return range(-(-self.size // BLOCK_BYTES))
+
+    @property
+    def sections(self) -> int:
+        return -(-self.size // SECTION_BYTES)
+
+    def section(self, number: int) -> range:
+        """Its blocks."""
+        return self.blocks[number * SECTION_BLOCKS : (number + 1) * SECTION_BLOCKS]
+
+    def sealed_at(self, sections: int) -> "Segment":
+        """The same segment, ending after that many sections. No record of those sections changes."""
+        return msgspec.structs.replace(self, size=min(self.size, sections * SECTION_BYTES))
 
     @property
     def fragment_size(self) -> int:
@@ -72,13 +86,14 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def has(self, blocks: Blocks) -> bool:
         is_rising = all(map(operator.lt, blocks, blocks[1:]))
-        return bool(blocks) and is_rising and blocks[0] >= 0 and blocks[-1] < len(self.blocks)
+        return bool(blocks) and is_rising and blocks[0] >= 0 and blocks[-1] in self.section(blocks[0] // SECTION_BLOCKS)
 
     def _record_size(self, block_size: int) -> int:
         return -(-block_size // self.k) + _TRAILER_BYTES
 
 
-FRAGMENT_BYTES_MAX = Segment(0, SEGMENT_BYTES, 1, 1).fragment_size
+RECORDS_BYTES_MAX = Segment(0, SECTION_BYTES, 1, 1).fragment_size
+"""The most that a fragment holds of one section."""
 
 
 class Decoded(NamedTuple):
@@ -86,23 +101,25 @@ class Decoded(NamedTuple):
     intact: Mask
 
 
-def encode(segment: Segment, spans: Ints, fragments: Sequence[memoryview]) -> None:
-    """Fill the fragments from `spans`, rows of (pointer, size) that together hold the segment's bytes."""
-    _require(int(spans[:, 1].sum()) == segment.size and len(fragments) == segment.width)
-    _require(all(len(fragment) == segment.fragment_size for fragment in fragments))
+def encode(segment: Segment, spans: Ints, records: Sequence[memoryview], section: int = 0) -> None:
+    """Fill in each fragment's records of one section. `spans` are rows of (pointer, size) that hold its bytes."""
+    blocks = segment.section(section)
+    _require(int(spans[:, 1].sum()) == segment.plain_size(blocks) and len(records) == segment.width)
+    _require(all(len(each) == segment.records_size(blocks) for each in records))
     tables = _tables(segment.k, tuple(range(segment.k)), tuple(range(segment.k, segment.width)))
-    consumed = np.array(spans, np.int64, order="C")
-    kernels.encode_segment(_header(segment), segment.m, tables, _at(consumed), _pointers(fragments))
+    consumed, bounds = np.array(spans, np.int64, order="C"), (c_int64(blocks.start), c_int64(blocks.stop))
+    kernels.encode_blocks(_header(segment), segment.m, *bounds, tables, _at(consumed), _pointers(records))
 
 
-def checksums_in(segment: Segment, fragment: memoryview) -> NDArray[np.uint64]:
-    """Those of the whole blocks, which every fragment has."""
-    ends = np.minimum((np.array(segment.blocks) + 1) * segment.record_offset(1), segment.fragment_size)
-    return np.frombuffer(np.asarray(fragment)[ends[:, None] - _TRAILER_BYTES + np.arange(8)], np.uint64)
+def checksums_in(segment: Segment, records: memoryview) -> NDArray[np.uint64]:
+    """Those of the whole blocks, which every fragment has. `records` are one fragment's, of one section."""
+    stride = segment.record_offset(1)
+    ends = np.minimum(np.arange(stride, len(records) + stride, stride), len(records))
+    return np.frombuffer(np.asarray(records)[ends[:, None] - _TRAILER_BYTES + np.arange(8)], np.uint64)
 
 
 def gather(segment: Segment, spans: Ints, blocks: Blocks, out: memoryview) -> None:
-    """Copy these blocks out of the spans that `encode` was given."""
+    """Copy these blocks out of spans that hold the whole segment."""
     _require(int(spans[:, 1].sum()) == segment.size and segment.has(blocks) and len(out) == segment.plain_size(blocks))
     starts = starts_of(spans[:, 1])
     lo, hi, place = np.array([(run.start, run.stop, before) for run, before in runs_of(blocks)]).T * BLOCK_BYTES
@@ -125,6 +142,14 @@ def runs_of(blocks: Blocks) -> Iterator[tuple[range, int]]:
 
 def spans_of(memory: Memory) -> Ints:
     return np.array([[pointer_to(memory), len(memory)]], np.int64)
+
+
+def slice_spans(spans: Ints, start: int, size: int) -> Ints:
+    """The spans that hold `size` bytes from `start` on, or as many as there are."""
+    starts = starts_of(spans[:, 1])
+    lo, hi = np.maximum(starts, start), np.minimum(starts + spans[:, 1], start + size)
+    sliced: Ints = np.column_stack([spans[:, 0] + lo - starts, hi - lo])[lo < hi]
+    return sliced
 
 
 def check(segment: Segment, index: int, blocks: Blocks, records: Memory) -> Mask:

@@ -10,14 +10,14 @@ import numpy as np
 from shardline.format.parsing import require
 from shardline.format.segments import Blocks, Segment, runs_of
 from shardline.format.tables import unpack_table
-from shardline.limits import BLOCK_BYTES, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.native.copy import Copies
 from shardline.native.library import isal, pointer_to
 from shardline.plan.boxes import Ints, Table, product
 
-_TABLE_BYTES_MAX = 2 * SEGMENT_BYTES
+_TABLE_BYTES_MAX = 2 * SECTION_BYTES
 _SPAN_MAX = 1 << 56
-_VISITED_BYTES_MAX = 4 * SEGMENT_BYTES
+_VISITED_BYTES_MAX = 4 * SECTION_BYTES
 """Strips may overlap each other, and each is walked through even to measure it."""
 
 

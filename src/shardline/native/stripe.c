@@ -46,14 +46,14 @@ typedef struct {
     int64_t size;
 } Span;
 
-/* Consumes `spans`, which together hold the segment's bytes. */
-void encode_segment(const Segment *segment, int m, const uint8_t *tables, Span *spans, uint8_t **fragments) {
+/* Consumes `spans`, which together hold the bytes of the blocks from `first` to before `stop`. */
+void encode_blocks(const Segment *segment, int m, int64_t first, int64_t stop, const uint8_t *tables, Span *spans, uint8_t **fragments) {
     int k = segment->k;
-    for (int64_t block = 0; block * BLOCK_BYTES < segment->size; block++) {
+    for (int64_t block = first; block < stop; block++) {
         int64_t left = block_bytes(segment, block), cell = cell_bytes(segment, left);
         uint64_t block_checksum = checksum(segment, block, WHOLE_BLOCK, 0, 0);
         uint8_t *cells[WIDTH_MAX];
-        for (int i = 0; i < k + m; i++) cells[i] = fragments[i] + block * record_stride(segment);
+        for (int i = 0; i < k + m; i++) cells[i] = fragments[i] + (block - first) * record_stride(segment);
         for (int i = 0; i < k; i++) {
             int64_t wanted = left < cell ? left : cell;
             for (int64_t filled = 0, size; filled < wanted; filled += size) {

@@ -18,17 +18,21 @@ _GAP_BYTES_MAX = 64 * KIB
 """Reading through a smaller gap costs the disk less than another request does."""
 
 
-def write_all(fd: int, data: memoryview) -> None:
-    aligned = len(data) // ALIGNMENT * ALIGNMENT if pointer_to(data) % ALIGNMENT == 0 else 0
+def write_all(fd: int, data: memoryview, offset: int) -> None:
+    """Whole pages bypass the cache, provided that `data` lies within its pages as it will within those of the file."""
+    head = -offset % ALIGNMENT
+    is_aligned = (pointer_to(data) + head) % ALIGNMENT == 0
+    pages = range(head, len(data) - (len(data) - head) % ALIGNMENT if is_aligned else 0, ALIGNMENT)
     done = 0
     while done < len(data):
-        is_direct = _set_direct(fd, done < aligned and done % ALIGNMENT == 0)
+        is_direct = _set_direct(fd, done in pages)
+        stop = pages.stop if is_direct else pages.start if pages and done < pages.start else len(data)
         try:
-            done += os.write(fd, data[done : aligned if is_direct else len(data)])
+            done += os.pwrite(fd, data[done:stop], offset + done)
         except OSError as error:
             if not is_direct or error.errno != errno.EINVAL:
                 raise
-            aligned = 0  # this disk wants another alignment
+            pages = range(0)  # this disk wants another alignment
 
 
 def read_ranges(path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview]:

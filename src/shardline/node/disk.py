@@ -13,6 +13,7 @@ import mmap
 import os
 import re
 from collections.abc import Collection, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -28,10 +29,10 @@ from shardline.errors import (
 )
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, SaveId, Term
 from shardline.format.seals import seal, unseal
-from shardline.format.segments import FRAGMENT_BYTES_MAX, Blocks, Segment, check
-from shardline.limits import RESERVED_BYTES, SEGMENT_BYTES
+from shardline.format.segments import RECORDS_BYTES_MAX, Blocks, Segment, check
+from shardline.limits import RESERVED_BYTES, SECTION_BLOCKS
 from shardline.node.direct import round_up
-from shardline.node.filesystem import FileSystem, Usage
+from shardline.node.filesystem import FileSystem, NewFile, Usage
 from shardline.node.identity import TEMPORARY_NAME, IdentityFile
 from shardline.storage.holding import pack_holding
 from shardline.wire.node_api import Fragment, Origin, Shelf
@@ -40,6 +41,26 @@ log = logging.getLogger(__name__)
 
 _FILE_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d+)-([1-8])\+([12])\.(\d)")
 _PROBE_BYTES = 4096
+
+
+@dataclass(eq=False)
+class Draft:
+    """A fragment that is being written. It lies in incoming/ until it is synced, so nobody can find a torn one."""
+
+    fragment: Fragment
+    is_from_job: bool = False
+    sections: int = 0
+    file: NewFile | None = None
+    is_abandoned: bool = False
+    """Whoever gives a draft up sets this, and the next sweep deletes it. So giving up never waits for a hung disk."""
+
+    @property
+    def size(self) -> int:
+        return self.fragment.segment.record_offset(self.sections * SECTION_BLOCKS)
+
+    @property
+    def next_blocks(self) -> range:
+        return self.fragment.segment.section(self.sections)
 
 
 class Disk:
@@ -66,6 +87,7 @@ class Disk:
         self._folders_lock = runtime.lock()
         self._damaged: set[Fragment] = set()
         self._unsynced: set[Fragment] = set()
+        self._drafts: dict[Draft, Path] = {}
         self._changes: dict[SaveId, str] = {}
         self._boot = runtime.new_name(4)
         self._refused_bytes = 0
@@ -105,23 +127,33 @@ class Disk:
         note = self.notes.get(RUN_KEY_PREFIX + save.run)
         return note is None or not note.declares_dead(save.serial)
 
-    def add(self, fragment: Fragment, data: memoryview) -> None:
-        """A job's `put`. It replaces nothing, which holds even on a node that has yet to hear of the commit."""
-        note = self.notes.get(RUN_KEY_PREFIX + fragment.save.run)
-        if (note and fragment.save.serial in note.committed_serials) or self._files.exists(self._path(fragment)):
-            raise AuthenticationError("A job cannot replace a fragment, or add one to a committed save.")
-        self.put(fragment, data)
-
-    def put(self, fragment: Fragment, data: memoryview) -> None:
-        if not check(fragment.segment, fragment.index, fragment.segment.blocks, data).all():
+    def append(self, draft: Draft, records: memoryview) -> None:
+        """Check and write the fragment's next section. After the last one, the fragment is durable."""
+        fragment, segment = draft.fragment, draft.fragment.segment
+        self._require_wanted(fragment, draft.is_from_job)
+        if not check(segment, fragment.index, draft.next_blocks, records).all():
             raise DataLossError("A fragment was damaged on its way to the node.")
-        if not self.is_live(fragment.save):
-            raise NotFoundError("The save has been aborted or retired.")
         with _disk_errors():
-            self._require_room(len(data))
+            self._require_room(segment.fragment_size - draft.size)
+            if draft.file is None:
+                self._drafts[draft] = self._new_incoming_path()
+                draft.file = self._files.create(self._drafts[draft])
+            draft.file.append(records)
+        draft.sections += 1
+        if not draft.next_blocks:
+            self.finish(draft)
+
+    def finish(self, draft: Draft) -> None:
+        """Make what has been appended durable, as the fragment of a segment that ends there."""
+        assert draft.file is not None
+        fragment = msgspec.structs.replace(draft.fragment, segment=draft.fragment.segment.sealed_at(draft.sections))
+        with _disk_errors():
+            draft.file.sync()
+            draft.file.close()
+            self._require_wanted(fragment, draft.is_from_job)  # a stream can outlast its save's commit
             self._unsynced.add(fragment)
             try:
-                self._write_durably(self._path(fragment), data)
+                self._rename_durably(self._drafts[draft], self._path(fragment))
                 self._damaged.discard(fragment)
             except OSError:
                 self._damaged.add(fragment)  # in case the file is there: it may not be after a power cut
@@ -129,6 +161,7 @@ class Disk:
             finally:
                 self._unsynced.discard(fragment)
                 self._mark_changed(fragment.save)
+        del self._drafts[draft]
 
     def probe(self) -> None:
         """Raise `DiskError` unless a small file can be made durable, and the last refused fragment would now fit."""
@@ -155,12 +188,12 @@ class Disk:
             raise DataLossError("A node's fragment is cut short")
         return parts
 
-    def inspect(self, fragment: Fragment, buffer: memoryview) -> bool:
-        """Say whether a fragment is intact on the disk itself, and list it as damaged if it is not."""
-        segment = fragment.segment
+    def inspect(self, fragment: Fragment, section: int, buffer: memoryview) -> bool:
+        """Say whether a section is intact on the disk itself, and list the fragment as damaged if it is not."""
+        blocks = fragment.segment.section(section)
         with contextlib.suppress(ShardlineError):
-            (records,) = self.read_records(fragment, segment.blocks, buffer)
-            if check(segment, fragment.index, segment.blocks, records).all():
+            (records,) = self.read_records(fragment, blocks, buffer)
+            if check(fragment.segment, fragment.index, blocks, records).all():
                 return True
             self._mark_damaged(fragment)
         return False
@@ -210,7 +243,13 @@ class Disk:
                 self.notes.pop(key, None)
 
     def sweep(self) -> None:
-        """Catch what a put that was under way added to a save after it had died."""
+        """Delete the drafts that were given up, and what a put that was under way added to a save that had died."""
+        for draft in [draft for draft in list(self._drafts) if draft.is_abandoned]:
+            with contextlib.suppress(OSError):
+                if draft.file:
+                    draft.file.close()
+                self._files.remove_file(self._drafts[draft])
+                del self._drafts[draft]
         with self._notes_lock:
             self._check_identity()
             for note in list(self.notes.values()):
@@ -233,18 +272,26 @@ class Disk:
         """Whether a note or a fragment proves that a node has used the folder, as before disks had identities."""
         if any(self._read_note(name) for name in self._files.entries(self._root / "notes")):
             return True
-        buffer = memoryview(mmap.mmap(-1, round_up(FRAGMENT_BYTES_MAX)))
+        buffer = memoryview(mmap.mmap(-1, round_up(RECORDS_BYTES_MAX)))
         for fragment in (each for save in self._saves() for each in self._fragments(save)):
             segment = fragment.segment
             with contextlib.suppress(OSError, ValueError):
-                is_possible = fragment.index < segment.width and 0 < segment.size <= SEGMENT_BYTES
+                is_possible = fragment.index < segment.width and segment.size > 0
                 if is_possible and self._files.size(self._path(fragment)) == segment.fragment_size:
-                    (records,) = self._files.read_ranges(
-                        self._path(fragment), segment.record_ranges(segment.blocks), buffer
-                    )
-                    if check(segment, fragment.index, segment.blocks, records).any():
+                    blocks = segment.section(0)
+                    (records,) = self._files.read_ranges(self._path(fragment), segment.record_ranges(blocks), buffer)
+                    if check(segment, fragment.index, blocks, records).any():
                         return True
         return False
+
+    def _require_wanted(self, fragment: Fragment, is_from_job: bool) -> None:
+        """A job replaces nothing, which holds even on a node that has yet to hear of the commit."""
+        note = self.notes.get(RUN_KEY_PREFIX + fragment.save.run)
+        is_committed = note is not None and fragment.save.serial in note.committed_serials
+        if is_from_job and (is_committed or self._files.exists(self._path(fragment))):
+            raise AuthenticationError("A job cannot replace a fragment, or add one to a committed save.")
+        if not self.is_live(fragment.save):
+            raise NotFoundError("The save has been aborted or retired.")
 
     def _require_room(self, size: int) -> None:
         if self.usage().free < size + RESERVED_BYTES:
@@ -304,18 +351,25 @@ class Disk:
         return None
 
     def _write_durably(self, path: Path, data: memoryview) -> None:
-        draft = self._root / "incoming" / runtime.new_name(8)
+        incoming = self._new_incoming_path()
+        try:
+            self._files.write(incoming, data, sync=True)
+            self._rename_durably(incoming, path)
+        except OSError:
+            self._files.remove_file(incoming)
+            raise
+
+    def _new_incoming_path(self) -> Path:
         with self._folders_lock:  # whoever finds a folder there must be able to count on it
             self._make_folders(self._root)
             self._identity.renew(self.store_id)  # somebody may have emptied the folder
-            self._make_folders(draft.parent)
+            self._make_folders(self._root / "incoming")
+        return self._root / "incoming" / runtime.new_name(8)
+
+    def _rename_durably(self, incoming: Path, path: Path) -> None:
+        with self._folders_lock:
             self._make_folders(path.parent)
-        try:
-            self._files.write(draft, data, sync=True)
-            self._files.rename(draft, path)
-        except OSError:
-            self._files.remove_file(draft)
-            raise
+        self._files.rename(incoming, path)
         self._files.sync_folder(path.parent)
 
     def _make_folders(self, folder: Path) -> None:

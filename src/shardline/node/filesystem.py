@@ -4,6 +4,7 @@
 what was not synced. A new method needs its twin there, and a test in tests/contract.
 """
 
+import contextlib
 import fcntl
 import os
 import shutil
@@ -19,6 +20,25 @@ class Usage(NamedTuple):
     total: int
     used: int
     free: int
+
+
+class NewFile:
+    """It stays open from the first write to the sync, since a later descriptor might not be told of a failed write."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("wb", buffering=0)
+        self._size = 0
+
+    def append(self, data: memoryview) -> None:
+        write_all(self._file.fileno(), data, self._size)
+        self._size += len(data)
+
+    def sync(self) -> None:
+        """This makes the contents survive a power cut. The name does only after `sync_folder`."""
+        os.fsync(self._file.fileno())
+
+    def close(self) -> None:
+        self._file.close()
 
 
 class FileSystem:
@@ -66,12 +86,14 @@ class FileSystem:
     def read_ranges(self, path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview]:
         return read_ranges(path, ranges, buffer)
 
+    def create(self, path: Path) -> NewFile:
+        return NewFile(path)
+
     def write(self, path: Path, data: memoryview, sync: bool) -> None:
-        """Syncing makes the contents survive a power cut. The name does only after `sync_folder`."""
-        with path.open("wb", buffering=0) as file:
-            write_all(file.fileno(), data)
+        with contextlib.closing(self.create(path)) as file:
+            file.append(data)
             if sync:
-                os.fsync(file.fileno())
+                file.sync()
 
     def sync_folder(self, folder: Path) -> None:
         sync_directory(folder)

@@ -4,16 +4,17 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from copy import copy
 from pathlib import Path
 
 from shardline import runtime
 from shardline.errors import DiskError, InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, encode, spans_of
-from shardline.limits import MIB, SEGMENT_BYTES
-from shardline.node.direct import round_up
-from shardline.node.disk import Disk
+from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, encode, spans_of
+from shardline.limits import MIB, SECTION_BYTES
+from shardline.node.direct import ALIGNMENT, round_up
+from shardline.node.disk import Disk, Draft
 from shardline.node.filesystem import FileSystem
 from shardline.node.monitor import DiskMonitor
 from shardline.node.turnstile import Turnstile
@@ -37,6 +38,8 @@ Request = JobRequest | api.Rebuild | api.KeepNotes | api.DropNotes | api.GetNote
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _REBUILD_IDLE_SECONDS = 1.0
 """How long its buffers and connections outlast a rebuild. Repair is in no hurry."""
+_STREAM_IDLE_SECONDS = 600.0
+"""Between two sections. The writer may be in a long queue at another node, or its machine may have lost power."""
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
 _PROBE_SECONDS_WELL, _PROBE_SECONDS_SICK = 10, 1
@@ -55,13 +58,13 @@ class Node:
         self._token = token
         self._client = Client(token)
         self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
-        self._rebuild_buffers = Buffers(1, SEGMENT_BYTES + (1 + M_MAX) * FRAGMENT_BYTES_MAX, _REBUILD_IDLE_SECONDS)
+        self._rebuild_buffers = Buffers(1, SECTION_BYTES + (1 + M_MAX) * RECORDS_BYTES_MAX, _REBUILD_IDLE_SECONDS)
         self._disk = Disk(folder, files)
         self._monitor = DiskMonitor()
         self._usage = self._disk.usage()
         """As last measured. Asking the disk from the event loop could hang the whole node."""
-        self._read_buffers = Buffers(_GETS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX))
-        self._inbound = Turnstile(Buffers(_PUTS_AT_ONCE, round_up(FRAGMENT_BYTES_MAX)))
+        self._read_buffers = Buffers(_GETS_AT_ONCE, round_up(RECORDS_BYTES_MAX))
+        self._inbound = Turnstile(Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)))
         self._outbound = Turnstile(self._read_buffers)
         self._traffic = api.Traffic()
         self._has_served = False
@@ -91,8 +94,10 @@ class Node:
             case api.GetRecords(fragment, blocks):
                 await self._get(fragment, blocks, connection)
                 return None
-            case api.Inspect(fragment):
-                return api.Inspected(await self._inspect(fragment))
+            case api.Inspect(fragment, section):
+                sections = range(fragment.segment.sections) if section is None else [section]
+                async with reassuring(connection):
+                    return api.Inspected(await self._inspect(fragment, sections))
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 async with reassuring(connection):
@@ -110,17 +115,36 @@ class Node:
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
-        size = fragment.segment.fragment_size
+        """Each section waits for a turn of its own, so a stream that waits for other nodes keeps nobody out here."""
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
-        self._monitor.require("write")
         self._traffic.data_requests += 1
+        with self._drafting(fragment, is_from_job=not connection.is_operator) as draft:
+            await self._take_section(draft, connection)
+            while draft.next_blocks:
+                if not await connection.has_more_payload(_STREAM_IDLE_SECONDS):
+                    return await self._monitor.call("write", self._disk.finish, draft)
+                await self._take_section(draft, connection)
+        return None
+
+    async def _take_section(self, draft: Draft, connection: Connection) -> None:
+        self._monitor.require("write")
+        size = draft.fragment.segment.records_size(draft.next_blocks)
         async with self._inbound.enter(connection) as (buffer, end_turn):
-            await connection.fetch_payload(buffer[:size])
+            await connection.fetch_payload(records := buffer[draft.size % ALIGNMENT :][:size])
             end_turn(size)
             self._traffic.bytes_in += size
-            write = self._disk.put if connection.is_operator else self._disk.add
-            await self._monitor.call("write", write, fragment, buffer[:size])
+            await self._monitor.call("write", self._disk.append, draft, records)
+
+    @contextlib.contextmanager
+    def _drafting(self, fragment: api.Fragment, is_from_job: bool) -> Iterator[Draft]:
+        draft = Draft(fragment, is_from_job)
+        try:
+            yield draft
+        except BaseException:
+            draft.is_abandoned = True
+            self._has_trash.set()
+            raise
 
     async def _get(self, fragment: api.Fragment, blocks: Blocks, connection: Connection) -> None:
         if not fragment.segment.has(blocks):
@@ -134,19 +158,27 @@ class Node:
             await connection.until_delivered(lambda: self._outbound.is_link_scarce)
             end_turn(size)
 
-    async def _inspect(self, fragment: api.Fragment) -> bool:
-        self._monitor.require("read")
-        async with self._read_buffers.borrow() as buffer:
-            return await self._monitor.call("read", self._disk.inspect, fragment, buffer)
+    async def _inspect(self, fragment: api.Fragment, sections: Iterable[int]) -> bool:
+        for section in sections:
+            if section >= fragment.segment.sections:
+                raise InvalidInputError("The segment has no such section.")
+            self._monitor.require("read")
+            async with self._read_buffers.borrow() as buffer:
+                if not await self._monitor.call("read", self._disk.inspect, fragment, section, buffer):
+                    return False
+        return True
 
     async def _rebuild(self, fragment: api.Fragment, placement: Placement) -> None:
         """Every block is checked against the checksum made where it was staged, so rot is never copied."""
         segment = fragment.segment
         async with self._rebuild_buffers.borrow() as buffer:
-            plain, coded = buffer[: segment.size], carve(buffer[SEGMENT_BYTES:], segment.width, segment.fragment_size)
-            await self._reader.read(fragment.save, placement, segment.blocks, plain)
-            await in_thread(encode, segment, spans_of(plain), coded)
-            await self._monitor.call("write", self._disk.put, fragment, coded[fragment.index])
+            with self._drafting(fragment, is_from_job=False) as draft:
+                while blocks := draft.next_blocks:
+                    plain = buffer[: segment.plain_size(blocks)]
+                    coded = carve(buffer[SECTION_BYTES:], segment.width, segment.records_size(blocks))
+                    await self._reader.read(fragment.save, placement, blocks, plain)
+                    await in_thread(encode, segment, spans_of(plain), coded, draft.sections)
+                    await self._monitor.call("write", self._disk.append, draft, coded[fragment.index])
 
     async def _scrub(self) -> None:
         """Read everything, over and over, to find rot while the other fragments can still mend it."""
@@ -156,14 +188,16 @@ class Node:
                 await self._scrub_once()
 
     async def _scrub_once(self) -> None:
-        fragments, requests = await in_thread(self._disk.all_fragments), self._traffic.data_requests
+        fragments, traffic = await in_thread(self._disk.all_fragments), copy(self._traffic)
         runtime.random().shuffle(fragments)  # or a node that often restarts would always check the same ones
         for fragment in fragments:
-            is_busy, requests = requests != self._traffic.data_requests, self._traffic.data_requests
-            if self._disk.is_live(fragment.save):
-                await self._inspect(fragment)
-                rate = _SCRUB_BYTES_PER_SECOND_BUSY if is_busy else _SCRUB_BYTES_PER_SECOND_IDLE
-                await asyncio.sleep(fragment.segment.fragment_size / rate)
+            segment = fragment.segment
+            for section in range(segment.sections):
+                is_busy, traffic = traffic != self._traffic, copy(self._traffic)
+                if self._disk.is_live(fragment.save):
+                    await self._inspect(fragment, [section])
+                    rate = _SCRUB_BYTES_PER_SECOND_BUSY if is_busy else _SCRUB_BYTES_PER_SECOND_IDLE
+                    await asyncio.sleep(segment.records_size(segment.section(section)) / rate)
 
     async def _probe(self) -> None:
         """Find a sick disk before the next save does, and find out when it is well again."""

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from shardline.limits import SEGMENT_BYTES
+from shardline.limits import SECTION_BYTES
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, expand, product
 from shardline.plan.index import Listings
@@ -58,7 +58,7 @@ class Overlaps:
 
     def _rows_of(self, trips: Sequence[Trip]) -> tuple[Ints, Ints]:
         """For each trip, a range of chunks. It begins with the last that starts no later than the trip does."""
-        spans = [span_of(trip.segment * SEGMENT_BYTES, trip.wanted[[0, -1]].tolist()) for trip in trips]
+        spans = [span_of(trip.section * SECTION_BYTES, trip.wanted[[0, -1]].tolist()) for trip in trips]
         start, stop = np.array(spans, np.int64).reshape(-1, 2).T
         address = self._chunks.address.astype(np.int64, copy=False)
         last = np.maximum(np.searchsorted(address, start, "right") - 1, 0)

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.errors import InvalidInputError
-from shardline.limits import PIECE_BYTES_MIN, SEGMENT_BYTES
+from shardline.limits import PIECE_BYTES_MIN, SECTION_BYTES, SEGMENT_SECTIONS_MAX, SEGMENTS_AT_ONCE
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, Boxes, Ints, Mask, Tensor, run_starts, shapes_of, starts_of
 from shardline.plan.fingerprints import differ
 from shardline.plan.layout import Holdings, Layout, combine, owned_parts, sizes_of
@@ -223,13 +223,21 @@ def _raise_flaw(layout: Layout, boxes: Holdings, flaw: Flaw) -> NoReturn:
     raise InvalidInputError(f"The boxes of {tensor.name!r} leave a gap: no rank holds {item}.")
 
 
+def segment_starts(share_size: int) -> range:
+    """Where a host cuts its share. Its segments are streamed in whole waves, so that no stream is left to run alone."""
+    sections = max(1, -(-share_size // SECTION_BYTES))
+    waves = -(-sections // (SEGMENTS_AT_ONCE * SEGMENT_SECTIONS_MAX))
+    return range(0, share_size, -(-sections // (waves * SEGMENTS_AT_ONCE)) * SECTION_BYTES)
+
+
 def _assign_addresses(sizes: Ints, hashes: Mask, rows_by_host: Sequence[int]) -> tuple[Ints, list[Share]]:
-    addresses, shares, segment = [], [], 0
+    addresses, shares, section, segment = [], [], 0, 0
     edges = np.cumsum(rows_by_host)[:-1]
     for host_sizes, host_hashes in zip(np.split(sizes, edges), np.split(hashes, edges), strict=True):
-        addresses.append(segment * SEGMENT_BYTES + starts_of(host_sizes))
-        shares.append(Share(host_sizes > 0, host_hashes, segment, int(host_sizes.sum())))
-        segment += -(-shares[-1].size // SEGMENT_BYTES)
+        addresses.append(section * SECTION_BYTES + starts_of(host_sizes))
+        shares.append(share := Share(host_sizes > 0, host_hashes, segment, int(host_sizes.sum())))
+        section += -(-share.size // SECTION_BYTES)
+        segment += len(segment_starts(share.size))
     return np.concatenate(addresses), shares
 
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SEGMENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SECTION_BLOCKS, SECTION_BYTES
 from shardline.plan.boxes import Ints, Table, expand, product, run_starts, starts_of
 from shardline.plan.restore import Pieces
 
@@ -23,7 +23,6 @@ NO_LOT = -1
 STRIPS_FRACTION_MAX = 1 / 3
 """A host that wants more than this of some blocks is sent them whole."""
 
-_SEGMENT_BLOCKS = SEGMENT_BYTES // BLOCK_BYTES
 _ADDRESS_MAX = 1 << 50
 _SMALL_EXTENT_BYTES = 4 * MIB
 _CELL_BYTES = 1 * MIB
@@ -70,9 +69,9 @@ class Lots(Runs):
 
 
 class Trip(NamedTuple):
-    """An extent that a host fetches. Blocks are numbered within their segment."""
+    """An extent that a host fetches. Blocks are numbered within their section."""
 
-    segment: int
+    section: int
     wanted: Ints
     lot: int
     """The row of its lot, or `NO_LOT`."""
@@ -140,13 +139,13 @@ def _blocks_of(runs: Runs) -> tuple[Ints, Ints]:
 
 
 def _extents(blocks: Ints, lot: Ints, most: int) -> Iterator[slice]:
-    firsts = np.flatnonzero(run_starts(lot, blocks // _SEGMENT_BLOCKS)).tolist()
+    firsts = np.flatnonzero(run_starts(lot, blocks // SECTION_BLOCKS)).tolist()
     for first, stop in pairwise([*firsts, len(blocks)]):
         yield from (slice(start, min(start + most, stop)) for start in range(first, stop, most))
 
 
 def _trip(wanted: Ints, lot: int, extent: Ints) -> Trip:
-    return Trip(int(wanted[0]) // _SEGMENT_BLOCKS, wanted % _SEGMENT_BLOCKS, int(lot), extent % _SEGMENT_BLOCKS)
+    return Trip(int(wanted[0]) // SECTION_BLOCKS, wanted % SECTION_BLOCKS, int(lot), extent % SECTION_BLOCKS)
 
 
 def _overlay(runs: Runs, amounts: Floats) -> tuple[Runs, Floats, Floats]:
@@ -206,7 +205,7 @@ def _cut_into_lots(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
     stretch = np.searchsorted(position, edges[:-1], "right") - 1
     start = shared.start[stretch] + edges[:-1] - position[stretch]
     # Runs stay in one lot across a gap if they can go in one request.
-    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SEGMENT_BYTES)) - 1
+    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SECTION_BYTES)) - 1
     return Runs(start, start + np.diff(edges)), number
 
 

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from shardline import runtime
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Blocks, Segment, check, decode, salvage
-from shardline.limits import BLOCK_BYTES, TRANSFER_SECONDS
+from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, Segment, check, decode, salvage
+from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, TRANSFER_SECONDS
 from shardline.storage.buffers import IDLE_SECONDS, Buffers, carve
 from shardline.storage.tally import Tally
 from shardline.wire.client import Client
@@ -36,7 +36,7 @@ class SegmentReader:
         self.last_heard = 0.0
         """When any node last gave a sign of life."""
         self._client = client
-        self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * FRAGMENT_BYTES_MAX, idle_seconds)
+        self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * RECORDS_BYTES_MAX, idle_seconds)
         self._shunned_until: dict[str, float] = {}
         self._tallies: dict[SaveId, Tally] = {}
         self._background = Background()
@@ -88,7 +88,7 @@ class SegmentReader:
     def _report_damage(self, fetch: "_Fetch") -> None:
         async def report(node: str, fragment: Fragment) -> None:
             with contextlib.suppress(ShardlineError):
-                await self._client.call(node, Inspect(fragment), Inspected)
+                await self._client.call(node, Inspect(fragment, fetch.blocks[0] // SECTION_BLOCKS), Inspected)
 
         for index, records in fetch.records.items():
             if not check(fetch.segment, index, fetch.blocks, records).all():

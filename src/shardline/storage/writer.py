@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -11,19 +12,20 @@ from numpy.typing import NDArray
 from shardline import runtime
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import FRAGMENT_BYTES_MAX, M_MAX, Segment, checksums_in, encode
-from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
+from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans
+from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
 from shardline.plan.boxes import Ints
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
+from shardline.storage.stream import SEAL, FragmentStream, close_all
 from shardline.storage.tally import Tally
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet
-from shardline.wire.messages import Done, Message, Queued
-from shardline.wire.node_api import Fragment, PutFragment
-from shardline.wire.tasks import cancel_all, in_thread
+from shardline.wire.messages import Message, Queued
+from shardline.wire.node_api import Fragment
+from shardline.wire.tasks import in_thread
 
-SEGMENTS_AT_ONCE = 8
+SECTIONS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 1.0
 _CRAWLER_SECONDS_MIN = 5.0
 """Longer, because doing without a node that the stripe needs means sending the segment again."""
@@ -35,11 +37,12 @@ _LOOK_SECONDS = 0.25
 
 class Written(NamedTuple):
     segment: Segment
+    spans: Ints
     checksums: NDArray[np.uint64]
 
 
 def coding_buffers() -> Buffers:
-    return Buffers(SEGMENTS_AT_ONCE, (1 + M_MAX) * FRAGMENT_BYTES_MAX)
+    return Buffers(SECTIONS_AT_ONCE, (1 + M_MAX) * RECORDS_BYTES_MAX)
 
 
 class SegmentWriter:
@@ -61,25 +64,32 @@ class SegmentWriter:
         """For a while, and only where the stripe can do without them."""
         self._slow_until.update(dict.fromkeys(nodes, runtime.now() + _SHUN_SECONDS))
 
+    async def write_all(self, spans: Ints, number: int) -> list[Written]:
+        """Write these bytes as one segment, or as several if nodes are lost on the way."""
+        written = []
+        while size := int(spans[:, 1].sum()):
+            written.append(await self.write(spans, number))
+            spans = slice_spans(spans, written[-1].segment.size, size)
+        return written
+
     async def write(self, spans: Ints, number: int) -> Written:
-        """Return once the segment would survive the loss of any failure domain. `number` rotates its placement."""
+        """Return once a segment with these bytes, or with their first sections, would survive the loss of any domain.
+
+        `number` rotates its placement.
+        """
         give_up = None
-        async with self._buffers.borrow() as buffer:
-            while True:
-                domains = self._candidates()
-                if (stripe := self._stripe_for(domains)).k >= 1:
-                    segment = Segment(runtime.new_id(), int(spans[:, 1].sum()), stripe.k, stripe.m)
-                    fragments = carve(buffer, segment.width, segment.fragment_size)
-                    await in_thread(encode, segment, spans, fragments)
-                    if await self._spread(segment, stripe, fragments, domains, number):
-                        return Written(segment, checksums_in(segment, fragments[0]))
-                    continue  # with fewer nodes than before
-                give_up = give_up or runtime.now() + _OUTAGE_SECONDS
-                if runtime.now() > give_up:
-                    raise UnavailableError(self._why_too_few())
-                await asyncio.sleep(4 * _LOOK_SECONDS)
-                if runtime.now() < give_up:
-                    self._failed.clear()
+        while True:
+            if (stripe := self._stripe_for(self._candidates())).k >= 1:
+                segment = Segment(runtime.new_id(), int(spans[:, 1].sum()), stripe.k, stripe.m)
+                if written := await self._stream(segment, stripe, spans, number):
+                    return written
+                continue  # with fewer nodes than before
+            give_up = give_up or runtime.now() + _OUTAGE_SECONDS
+            if runtime.now() > give_up:
+                raise UnavailableError(self._why_too_few())
+            await asyncio.sleep(4 * _LOOK_SECONDS)
+            if runtime.now() < give_up:
+                self._failed.clear()
 
     def _why_too_few(self) -> str:
         """The leader's words come first, since they have the nodes' names."""
@@ -100,32 +110,78 @@ class SegmentWriter:
     def _stripe_for(self, domains: dict[str, str]) -> Stripe:
         return choose_stripe(self._nodes().total, Counter(domains.values()).values())
 
-    async def _spread(
-        self, segment: Segment, stripe: Stripe, fragments: list[memoryview], domains: dict[str, str], number: int
-    ) -> bool:
-        """Put each fragment on a node of its own, and say whether enough are durable to survive a domain's loss."""
-        started, missing, taken = runtime.now(), set(range(segment.width)), list[str]()
-        untried = placement_order(domains, number + self._save.serial)
-        while missing and (nodes := first_with_room(untried, domains, stripe.per_domain, taken)[: len(missing)]):
-            puts = {
-                asyncio.create_task(self._put(node, Fragment(self._save, segment, index), fragments[index])): node
-                for index, node in zip(sorted(missing), nodes, strict=False)
-            }
+    async def _stream(self, segment: Segment, stripe: Stripe, spans: Ints, number: int) -> Written | None:
+        """Return None if too few fragments are left to survive a domain's loss. Nothing of the segment then counts.
+
+        After losing a node, the segment is sealed as soon as it can be. The rest of its bytes then get a whole stripe
+        elsewhere, and a second loss cannot make the host send gigabytes again.
+        """
+        streams, checksums = list[FragmentStream](), []
+        try:
+            for section in range(segment.sections):
+                before = len(streams)
+                async with self._buffers.borrow() as buffer:
+                    records = carve(buffer, segment.width, segment.records_size(segment.section(section)))
+                    part = slice_spans(spans, section * SECTION_BYTES, SECTION_BYTES)
+                    await in_thread(encode, segment, part, records, section)
+                    checksums.append(checksums_in(segment, records[0]))
+                    if section == 0:
+                        await self._open(segment, stripe, records, number, streams)
+                    else:
+                        streams = await self._send(
+                            {each: records[each.index] for each in streams}, stripe, runtime.now()
+                        )
+                if len(streams) < max(before, stripe.needed):
+                    break
+            if len(streams) >= stripe.needed and len(checksums) < segment.sections:
+                streams = await self._send(dict.fromkeys(streams, SEAL), stripe, runtime.now())
+        finally:
+            await close_all(streams)
+        if len(streams) < stripe.needed:
+            return None
+        segment = segment.sealed_at(len(checksums))
+        return Written(segment, slice_spans(spans, 0, segment.size), np.concatenate(checksums))
+
+    async def _open(
+        self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int, streams: list[FragmentStream]
+    ) -> None:
+        """Add a stream for each fragment, by sending a node the first section. Another is tried for each that fails."""
+        started, domains, taken = runtime.now(), self._candidates(), list[str]()
+        untried = placement_order(domains, number + self._save.serial) if domains else []
+        while True:
+            missing = sorted(set(range(segment.width)) - {each.index for each in streams})
+            if not (nodes := first_with_room(untried, domains, stripe.per_domain, taken)[: len(missing)]):
+                return
             untried = [node for node in untried if node not in nodes]
-            try:
-                await self._await_puts(puts, stripe, started, durable_before=segment.width - len(missing))
-                missing -= {put.result() for put in puts if put.done()}
-                self._tally.outrun(node for put, node in puts.items() if not put.done())
-                taken += [domains[node] for put, node in puts.items() if put.done() and put.result() is not None]
-                # A spare fragment does not wait for each disk of a slow server in turn.
-                if segment.width - len(missing) >= stripe.needed:
-                    taken += [domains[node] for put, node in puts.items() if not put.done()]
-            finally:
-                await cancel_all(puts)
-        return segment.width - len(missing) >= stripe.needed
+            tried = {}
+            for index, node in zip(missing, nodes, strict=False):
+                fragment = Fragment(self._save, segment, index)
+                tried[FragmentStream(self._client, node, fragment, partial(self._hear, node))] = records[index]
+            streams += (opened := await self._send(tried, stripe, started, len(streams)))
+            taken += [domains[each.node] for each in opened]
+            if len(streams) >= stripe.needed:  # a spare fragment does not wait for each disk of a slow server in turn
+                taken += [domains[each.node] for each in tried if each not in opened and each.node not in self._failed]
+
+    async def _send(
+        self,
+        records: dict[FragmentStream, memoryview],
+        stripe: Stripe,
+        section_started: float,
+        sent_before: int = 0,
+    ) -> list[FragmentStream]:
+        """Send one section on each stream, and return those that have kept up. The others are ended."""
+        puts = {asyncio.create_task(self._put(stream, data)): stream.node for stream, data in records.items()}
+        kept_up: list[FragmentStream] = []
+        try:
+            await self._await_puts(puts, stripe, section_started, sent_before)
+            self._tally.outrun(node for put, node in puts.items() if not put.done())
+            kept_up = [stream for stream, put in zip(records, puts, strict=True) if put.done() and put.result()]
+        finally:
+            await close_all((stream for stream in records if stream not in kept_up), *puts)
+        return kept_up
 
     async def _await_puts(
-        self, puts: dict[asyncio.Task[int | None], str], stripe: Stripe, segment_started: float, durable_before: int
+        self, puts: dict[asyncio.Task[bool], str], stripe: Stripe, section_started: float, sent_before: int
     ) -> None:
         """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
         started, half_at, enough_at, pending = runtime.now(), None, None, set(puts)
@@ -133,16 +189,14 @@ class SegmentWriter:
             await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
             pending = {put for put, node in puts.items() if not put.done() and self._is_alive(node)}
             now = runtime.now()
-            durable = durable_before + sum(put.done() and put.result() is not None for put in puts)
-            if durable >= stripe.needed:
+            sent = sent_before + sum(put.done() and put.result() for put in puts)
+            if sent >= stripe.needed:
                 enough_at = enough_at or now
                 # So patience doubles with each node that is tried: on a busy store, all of them have a queue.
-                if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - segment_started):
+                if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - section_started):
                     self.avoid(puts[put] for put in pending)
                     return
-            elif 2 * durable >= stripe.k + stripe.m and (
-                durable >= 2 or self._can_spare({puts[put] for put in pending})
-            ):
+            elif 2 * sent >= stripe.k + stripe.m and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
                 half_at = half_at or now
                 # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
                 since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
@@ -164,18 +218,15 @@ class SegmentWriter:
         """When the node last said to wait. The queue in front of a sick disk may never move, so it does not count."""
         return 0 if node in self._nodes().sick else self._last_queued.get(node, 0)
 
-    async def _put(self, node: str, fragment: Fragment, data: memoryview) -> int | None:
-        def heard(message: Message) -> None:
-            if isinstance(message, Queued):
-                self._last_queued[node] = runtime.now()
+    def _hear(self, node: str, message: Message) -> None:
+        if isinstance(message, Queued):
+            self._last_queued[node] = runtime.now()
 
-        request = PutFragment(fragment)
+    async def _put(self, stream: FragmentStream, records: memoryview) -> bool:
         try:
-            with self._tally.request(node, len(data)):
-                await self._client.call(
-                    node, request, Done, payload=data, silence_seconds=TRANSFER_SECONDS, on_heard=heard
-                )
+            with self._tally.request(stream.node, len(records)):
+                await stream.send(records)
         except ShardlineError as error:
-            self._failed[node] = str(error)
-            return None
-        return fragment.index
+            self._failed[stream.node] = str(error)
+            return False
+        return True

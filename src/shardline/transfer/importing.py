@@ -11,7 +11,7 @@ from shardline.errors import InvalidInputError, NotSavedError, RefusedError
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.segments import Segment, spans_of
 from shardline.format.tables import pack_layout
-from shardline.limits import MIB, SEGMENT_BYTES
+from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import VALUE
 from shardline.plan.layout import sizes_of
 from shardline.storage.writer import SegmentWriter, coding_buffers
@@ -118,14 +118,14 @@ class Importer:
 
 def _cut(stream: Iterable[bytes]) -> Iterator[memoryview]:
     """Yield the same bytes in whole segments. The last comes only when the stream has ended without an error."""
-    segment, filled = np.empty(SEGMENT_BYTES, np.uint8).data, 0
+    segment, filled = np.empty(SECTION_BYTES, np.uint8).data, 0
     for part in stream:
         data = memoryview(part)
         while data:
-            if filled == SEGMENT_BYTES:
+            if filled == SECTION_BYTES:
                 yield segment
-                segment, filled = np.empty(SEGMENT_BYTES, np.uint8).data, 0
-            count = min(len(data), SEGMENT_BYTES - filled)
+                segment, filled = np.empty(SECTION_BYTES, np.uint8).data, 0
+            count = min(len(data), SECTION_BYTES - filled)
             segment[filled : filled + count], data = data[:count], data[count:]
             filled += count
     if filled:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import cache
 from typing import Any, TypeVar
 
@@ -25,7 +25,7 @@ from shardline.wire.config import family_of, parse_address, parse_store
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.wire.handshake import greet_server
-from shardline.wire.messages import Failure, Message, Payload, Proceed, Queued
+from shardline.wire.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
 from shardline.wire.server import IDLE_SECONDS
 from shardline.wire.tasks import run_all
 from shardline.wire.tls import tls_from_environment
@@ -57,21 +57,26 @@ class Client:
         reply_type: type[R],
         *,
         payload: memoryview = _NOTHING,
+        next_payload: Callable[[], Awaitable[memoryview]] | None = None,
         into: memoryview | None = None,
         silence_seconds: float = CONTROL_SECONDS,
         on_heard: Callable[[Message], None] = lambda _: None,
     ) -> R:
         """Raise the server's error, or `UnavailableError`.
 
-        `payload` is sent when the server asks for it. The reply's payload must fill `into` exactly.
+        `payload` is sent when the server asks for it. If the server then expects more, `next_payload` gives the next
+        part, or an empty one to end the stream. The reply's payload must fill `into` exactly.
         """
         async with self._connection(address, silence_seconds) as connection:
             await connection.send(request)
             while True:
-                reply: R | Failure | Queued | Proceed = await connection.receive(_reply_decoder(reply_type))
+                reply: R | Failure | Queued | Proceed | Received = await connection.receive(_reply_decoder(reply_type))
                 on_heard(reply)
                 if isinstance(reply, Proceed):
                     await connection.send(Payload(), payload)
+                elif isinstance(reply, Received):
+                    payload = await next_payload() if next_payload else _NOTHING
+                    await connection.send(Continue(has_more=len(payload) > 0))
                 elif not isinstance(reply, Queued):
                     break
             if into is not None and not isinstance(reply, Failure):
@@ -146,7 +151,7 @@ class Client:
 
 @cache
 def _reply_decoder(reply_type: Any) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(reply_type | Failure | Queued | Proceed)
+    return msgspec.msgpack.Decoder(reply_type | Failure | Queued | Proceed | Received)
 
 
 class Leader:

@@ -21,7 +21,7 @@ import msgspec
 from shardline.errors import InvalidInputError
 from shardline.format.parsing import parse
 from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
-from shardline.wire.messages import Message, Payload, Proceed
+from shardline.wire.messages import Continue, Message, Payload, Proceed, Received
 from shardline.wire.streams import PlainStream, TlsStream
 from shardline.wire.tasks import in_thread
 
@@ -32,6 +32,7 @@ _LAST_DATA = struct.Struct("44xI4xI")  # in tcp_info: the milliseconds since dat
 _READ_AHEAD_BYTES = 16 * KIB
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(Payload)
+_CONTINUE_DECODER = msgspec.msgpack.Decoder(Continue)
 
 
 class Connection:
@@ -93,6 +94,14 @@ class Connection:
         await self.send(Proceed())
         await self.receive(_PAYLOAD_DECODER, KIB)
         await self.receive_payload(into)
+
+    async def has_more_payload(self, patience_seconds: float) -> bool:
+        """Acknowledge one part of a streamed payload, and wait until the client has the next or ends the stream."""
+        await self.send(Received())
+        usual, self.silence_seconds = self.silence_seconds, patience_seconds
+        has_more = (await self.receive(_CONTINUE_DECODER, KIB)).has_more
+        self.silence_seconds = usual
+        return has_more
 
     async def until_delivered(self, while_needed: Callable[[], bool]) -> None:
         """The kernel takes megabytes from `send` at once. Wait until nearly all of that has really arrived."""

@@ -209,8 +209,10 @@ class Pages(Message):
 
 
 class Locate(Message):
+    """Answered by `Placements`, of the segments that have these sections, in order of address."""
+
     save: SaveId
-    segment_numbers: list[Natural]
+    sections: list[Natural]
 
 
 class Placement(msgspec.Struct, array_like=True):
@@ -225,6 +227,8 @@ class Placement(msgspec.Struct, array_like=True):
 
 class Placements(Message):
     placements: list[Placement]
+    first_sections: list[int] = []
+    """In answer to `Locate`, where each segment begins among the save's sections."""
 
 
 class RestoreId(msgspec.Struct, frozen=True, array_like=True):

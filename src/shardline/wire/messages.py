@@ -32,6 +32,15 @@ class Payload(Message):
     pass
 
 
+class Received(Message):
+    """Not yet the reply: the server has taken one part of a payload that is streamed, and waits for `Continue`."""
+
+
+class Continue(Message):
+    has_more: bool
+    """Whether the client has another part ready. If not, it ends its stream early."""
+
+
 class Failure(Message):
     kind: str
     text: str

@@ -19,7 +19,10 @@ class Fragment(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PutFragment(Message):
-    """The payload is the fragment. `Done` means that it is intact and on disk."""
+    """The payload is the fragment, streamed a section at a time. `Done` means that it is intact and on disk.
+
+    If the client ends the stream early, the node keeps it as the fragment of a segment that is sealed at that section.
+    """
 
     fragment: Fragment
 
@@ -35,6 +38,8 @@ class Inspect(Message):
     """The node checks this fragment, and if need be lists it as damaged. Answered by `Inspected`."""
 
     fragment: Fragment
+    section: Natural | None = None
+    """None for all of them."""
 
 
 class Inspected(Message):
