@@ -8,23 +8,32 @@ cd tests && ../.venv/bin/python -m history run --out /tmp/history    # 1,000 fau
 ../.venv/bin/python -m history judge /tmp/history/*/history.jsonl    # check the records again
 ```
 
+`make faults` makes three such runs, beside the simulator and the soaks. [Another page](why-the-checker-missed.md) says why the checker
+once missed the losses that programs and operators cause, and how it looks for them now.
+
 ## What is promised, and how the record shows a breach
 
 | Name | Promise | A violation is |
 |---|---|---|
-| bytes | A restore is byte-identical on any layout, and never a mix. | Any word that is not of the one save returned, or not in its place; another step than was named. |
+| bytes | A restore is byte-identical on any layout, and never a mix, not even of two tries at one step. | Any word that is not of the one save returned, or not in its place; another step than was named. |
 | one step | All ranks get the same answer. | Two answers to a launch's n-th restore. |
 | latest | The latest committed, or the last commit of a named step. | An older save, when a newer one was confirmed or restored before the call. |
 | final | Saved means committed. Never a partial save. Outcomes are final. | A save is confirmed or restored that some rank had not made, or was told had failed or been skipped. |
-| kept | Nothing confirmed is lost. Retention spares the newest. | "None", after a commit; a named step missing before `keep_last` others can have committed. |
+| kept | Nothing confirmed is lost. Retention spares the newest, and what a job that has not restored found. | "None", after a commit; a named step missing before `keep_last` others can have committed, not counting those from such a job on. |
 | pin | Retention spares what is being read. | `PinExpiredError` sooner than the pin can have run out. |
-| survives | Any one node can be lost. | Any `DataLossError`. |
-| fence | A new launch fences older ones. | A commit that began after a newer writer had joined. |
+| survives | Any one node or failure domain can be lost. | Any `DataLossError`. |
+| fence | A launch fences older ones at its first accepted save or rewind. | A commit or a rewind that began after a newer launch's commit, or any rewind from outside, was confirmed; a `save` that does not raise after an outcome has told of the fence. An old save that lands on top of a newer launch's counts as *latest*. |
+| bystander | Joining, restoring and a refused save or rewind fence nobody. | A launch is told that it is fenced, though no newer one can have saved or rewound, and no catalog that knew it was lost. |
+| rollback | A restore fails its launch's saves that lack a rank. | Such a save is still in flight after the restore. |
+| fresh | A job that has not restored needs `overwrite` to save at or below another's step. | It commits such a step; or a job is refused that has restored, has passed `overwrite`, or is above all others. |
+| rewind | A rewind lasts. A second one to that step needs `overwrite` if there are commits since. | A restore gets what a confirmed rewind had undone; a second rewind discards commits; a read-only launch rewinds; a refusal with no cause. |
+| copies | Copies that differ fail the save. | Such a save commits, or one with equal copies fails for that reason. |
+| told | No save is lost in silence. | `wait` or `last_commit` disagrees with the outcomes; `close` is silent about an unread save that did not commit, or raises otherwise; `save` does not raise after an unread failure of the state. |
 | stall | A save blocks within its limit. | A call half a second over `stall_limit`, not counting time in which the process stood still. |
 | skip | Skipped, never queued. | A save not skipped with one in flight, or skipped with none. |
-| errors | Faults cost time, never a right answer. | Any error but silence, a refused join, or a lost catalog after one was lost. |
+| errors | Faults cost time, never a right answer. | Any error but silence, a refused join, a lost catalog after one was lost, or a refusal that a rule above allows. From `save`, silence is one too. |
 | heals | Whatever comes back catches up. | No commit and restore within 120 s of a burst of faults. At the end: a call that hangs, `tolerates` below 2, a damaged segment that a checkpoint needs, a listed checkpoint that does not restore (also with a node down), a server that crashed. |
-| works | | Fewer commits or restores than half the faults; or, while a fault is in force, than a tenth. Next to nothing passed from host to host. |
+| works | | Fewer commits or restores than half the faults; or, while a fault is in force, than a tenth. Next to nothing passed from host to host. Any of 17 kinds of mistake and refusal that the record does not show. |
 
 ## Choices
 
@@ -107,7 +116,7 @@ zeroed blocks from a peer, were each caught as *bytes* in a run of 18 faults.
 
 ## Not covered
 
-- A launch never tries a step twice. No `PerRank` values or bare arrays. No save has more than one segment for each host.
+- No `PerRank` values, and [more](why-the-checker-missed.md#what-it-still-does-not-cover). No save has more than one segment for each host.
 - No peer sends damaged bytes or crawls. Only `test_sharing.py` has those.
 - Bits are flipped in fragments only, not in notes or catalog files. A catalog is never lost while a node's disk is in doubt.
 - On one machine `fsync` does nothing, as the disks are memory. Only separate machines test it.

@@ -398,6 +398,7 @@ def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
     [
         *("skip-staged-early", "no-overlap", "no-stall-limit", "rotten-memory"),
         *("found-steps-not-kept", "rewind-at-every-start", "silent-close", "unread-failure", "no-domains"),
+        *("restore-leaves-partial-save", "copies-only-warn"),
     ],
 )
 def test_a_bug_that_takes_long_to_catch_can_still_be_planted(tmp_path: Path, bug: str) -> None:

@@ -69,6 +69,10 @@ BUGS = {
     ),
     "rotten-memory": Bug("bytes", "agent/keeper.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
     "blend-after-rollback": Bug("final", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}),
+    "restore-leaves-partial-save": Bug(
+        "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker)": "True"}
+    ),
+    "copies-only-warn": Bug("copies", "plan/save.py", {"if arrays := [": "if arrays := [] and ["}),
     "fence-at-joining": Bug(
         "bystander",
         "coordinator/rules.py",
