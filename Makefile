@@ -26,7 +26,7 @@ test: .venv/installed-dev
 simulate: .venv/installed
 	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS)
 
-# For a trial, shorten it: make faults SEEDS=100 OPTIONS="--faults 450 --saves 100"
+# OPTIONS="--faults N --saves N" and SEEDS change the lengths. Much shorter runs miss their floors, and do not level off.
 faults: .venv/installed-dev
 	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
 	$(BIN)/python tests/long_checks.py $(OPTIONS)

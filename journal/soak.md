@@ -203,3 +203,16 @@ Servers' ports now stay below the ephemeral ones. Once each, on virtual machines
 | `--etcd 3`, 530 s | 939 | 57.0, 57.1, 57.2, 58.2 | 74.5, 76.6 | 61.0, 62.4 |
 
 The etcd member went from 113.5 to 112.7 MB.
+
+## Repeated on 9b58de5: all three runs pass
+
+A job that has not restored now keeps the steps that it finds. The soak's writers never restore, so they pass `overwrite=True`, which leaves the workload as it was. The save that must be skipped is now checked to be.
+Once each, on 32 shared cores at load averages of up to 184. Only the saves that lacked a rank or missed their deadline failed.
+
+| Run | Committed | The node's memory in each quarter, MB | Agent, quarters 2 and 4 | Workers |
+|---|---|---|---|---|
+| SQLite, 599 s | 936 | 57.8, 57.8, 58.8, 58.8 | 78.3, 78.4 | 63.6, 65.8 |
+| `--warm`, 593 s | 936 | 56.6, 56.7, 57.7, 57.7 | 70.9, **75.2** (the limit was 75.4) | 64.1, 65.9 |
+| `--etcd 3`, 727 s | 939 | 57.7, 57.8, 58.9, 58.8 | 75.6, 77.8 | 63.7, 65.8 |
+
+The warm agent grew in one step, between quarters 2 and 3, and the cause was not looked for. A run of 120 saves fails, because the run's record is still growing then.

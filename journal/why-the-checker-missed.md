@@ -41,6 +41,45 @@ A stamp now holds the number of rollbacks. Stores named `domains-sqlite` and `do
 
 Most new rules come in pairs: the store must refuse when it has cause, and **only** then. The old judge had few rules of the second kind, and so accepted any failure.
 
+The writers of the five old runs pass `overwrite=True`, so that they still save after a restore has raised, as they always did.
+
+**Two mistakes of the new judge showed in its first run.** It looked for the word "differ" in reasons, and found it in "different failure domains". And it took
+every `shardline rewind` that failed for one that might still take effect. More than half of them failed, so from about the 13th second on, any fence in that run had an
+excuse. It now records the exit code, judges the cause of a refusal, and leaves only an unanswered command open.
+
+## Each new rule can fail
+
+Each bug was planted in a copy of the source (`history run --plant NAME`, one store, kills and pauses), on a machine that was heavily loaded. The first four are part of `make test`.
+
+| Planted bug | Caught as | After |
+|---|---|---|
+| `blend-after-rollback` | final | under 30 s |
+| `fence-at-joining` | bystander | 18 s |
+| `no-fresh-start-guard` | fresh | 25 s |
+| `rewind-not-durable` | rewind | 34 s |
+| `copies-only-warn` | copies | 9 faults |
+| `silent-close`, `unread-failure` | told | 18 faults each |
+| `no-domains`, also with emptied disks | survives | 18 faults |
+| `restore-leaves-partial-save` | rollback | 27 faults |
+| `rewind-at-every-start` | rewind | 36 faults |
+| `found-steps-not-kept` | kept | 45 faults |
+
+## What it found
+
+Each run was made once, with `history run --faults 334` and two stores, so that each store met as many faults as in a long run. The 32 cores were shared, at load averages of up to 184.
+
+| Commit | Seed and stores | Faults | Commits | Violations |
+|---|---|---|---|---|
+| 9b58de5 | 1: `sqlite,etcd` | 342 | 852 | 0 |
+| 9b58de5 | 3: `sqlite,etcd` | 342 | 829 | 0 |
+| 9b58de5 | 5: `domains-sqlite,domains-etcd`, `--low-limits` | 342 | 1,144 | **1 of *rollback*** |
+| cf877d1 | 7: `etcd,domains-sqlite` | 342 | 1,020 | **3 of *rollback*** |
+| 288675b, after the fix | 7: `etcd,domains-sqlite` | 342 | 1,734 | 0 |
+
+**All four were one bug: a restore returned while its launch's partial save was still in flight.** The leader answers a restore at once, and fails such a save a second later. If it was
+killed or cut off within that second, the agent waited 3 s for the verdict and then let the restore go on. The step that the job retrained was then skipped. No bytes were wrong.
+Since ac22f38 the restore waits for the verdict.
+
 ## What it still does not cover
 
 Named tests are the only evidence for these.
@@ -51,6 +90,6 @@ Named tests are the only evidence for these.
 - That a fenced launch knows within 2 s. Some fault is nearly always in force. It checks only that `save` raises once an outcome has told of the fence.
 - Foreign disks and stores, `export`, the service agent, forks, memory limits and broken installations. It does not time `close` while an exception leaves the block.
 - That a store with too few domains refuses to commit, and draining a domain.
-- A fence with no cause in the rewound run, once one of the operator's rewinds has failed: that rewind may take effect at any later time.
+- A fence with no cause in the rewound run, once one of the operator's rewinds has gone unanswered: that rewind may take effect at any later time.
 
 The mistakes that it makes are the ones that somebody has already found. It looks for them in new orders and under faults, but it will not invent the next one.
