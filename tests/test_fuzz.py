@@ -31,19 +31,20 @@ from shardline.coordinator.saves import prepare
 from shardline.format.manifest import Manifest, pack_manifest, read_tensor_pages, unpack_manifest
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.segments import Segment
-from shardline.format.strips import Cutter, Strips, unpack_strips
+from shardline.format.strips import Cutter, unpack_strips
 from shardline.format.tables import pack_layout, pack_table, unpack_layout, unpack_table
 from shardline.format.timeline import Account, Span
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES, JOB_REQUEST_BYTES_MAX, MIB
 from shardline.plan.layout import sizes_of
 from shardline.plan.sharing import Wants
+from shardline.plan.strips import Strips
 from shardline.wire import coordinator_api as api
 from shardline.wire import server
 from shardline.wire.connection import Connection
 from shardline.wire.messages import Done, Message, Payload
 from shardline.wire.node_api import Fragment, GetRecords, Inspect, PutFragment
-from shardline.wire.peer_api import GetBlocks, IsKept
+from shardline.wire.peer_api import GetBlocks, IsKept, Lot, Segments
 from shardline.wire.tasks import Background
 from shardline.wire.tokens import job_token
 from shardline.worker.state import Box, layout_of
@@ -53,7 +54,7 @@ pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")  # that is how 
 BOXES = [Box("w", "int32", (4, 6), (row, 0), (2, 6), 4) for row in (0, 2)] + [Box("b", "int8", (5,), (0,), (5,), 1)]
 LAYOUT, _ = layout_of(BOXES, rank=0)
 SEGMENT = Segment(1, 4 * BLOCK_BYTES, 4, 2)
-STRIPS = Strips(np.array([-100, 64]), np.array([4, 2]), np.array([[90, 3], [5, 7]]), np.array([[4000, 4], [100, 2]]))
+STRIPS = Strips(*np.array([[0, 0], [-100, 64], [4, 2]]), *np.array([[[90, 3], [5, 7]], [[4000, 4], [100, 2]]]))
 WANTS = Wants(*np.array([[0, 64], [32, 96], [32, 8]]) * BLOCK_BYTES)
 PACKED_VALUE = pack_value(
     {"a": [1 << 70, 2j, bytearray(b"x")], (1,): {np.float32(1)}, "rng": np.arange(2), "s": np.zeros(1, "i4,f4")}
@@ -133,22 +134,23 @@ def test_strips_that_are_accepted_take_from_the_blocks_what_python_would(data: b
             yield from addresses(start + step * stride, size, inner)
 
     with contextlib.suppress(ShardlineError):
-        accepted = unpack_strips(data, [0, 1])
-        rows = zip(*(column.tolist() for column in accepted.columns()), strict=True)
+        accepted = unpack_strips(data, 1)
+        cutter = Cutter([(0, len(blocks))], accepted)
+        rows = zip(*(column.tolist() for column in accepted.columns()[1:]), strict=True)
         runs = [run for start, size, *axes in rows for run in addresses(start, size, list(zip(*axes, strict=True)))]
-        cut = Cutter(SEGMENT, [0, 1], accepted).cut(blocks.data)
+        cut = memoryview(bytearray(cutter.size))
+        cutter.cut([(BLOCK_BYTES, blocks[BLOCK_BYTES:].data), (0, blocks[:BLOCK_BYTES].data)], cut)
         assert cut.tobytes() == b"".join(blocks[run.start : run.stop].tobytes() for run in runs if run)
 
 
-def test_strips_that_would_take_hours_to_measure_are_refused() -> None:
-    def every_other_byte(rows: int) -> bytes:
-        return pack_table(
-            Strips(*np.full((2, rows), [[-(1 << 30)], [1]]), *np.full((2, rows, 1), [[[1 << 40]], [[2]]]))
-        )
+def test_strips_that_would_take_hours_to_cut_are_refused() -> None:
+    def every_other_byte(rows: int) -> Cutter:
+        strips = Strips(*np.full((3, rows), [[0], [-(1 << 30)], [1]]), *np.full((2, rows, 1), [[[1 << 40]], [[2]]]))
+        return Cutter([(0, 32 * MIB)], unpack_strips(pack_table(strips), 1))
 
-    unpack_strips(every_other_byte(8), range(512))
-    with pytest.raises(InvalidInputError, match="larger than their blocks"):
-        unpack_strips(every_other_byte(9), range(512))
+    every_other_byte(2)
+    with pytest.raises(InvalidInputError, match="too large for one reply"):
+        every_other_byte(3)
 
 
 @thoroughly
@@ -328,12 +330,13 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         with cluster.launch("victim", 1) as job:
             job.commit(1)
         save, reader = SaveId("victim", 1), api.LaunchId("victim", "reader")
-        (placement,) = call(ports["coordinator"], token, api.Locate(save, [0]), api.Placements).placements
+        (placement,) = call(ports["coordinator"], token, api.Locate(save, [(0, 1)]), api.Placements).placements
         (index,) = (index for index, node in placement.holders if node.endswith(f":{ports['node']}"))
         fragment, restore = Fragment(save, placement.segment, index), api.RestoreId(reader, 0, 1)
         joining = api.Tell(reader, 0, [api.Member(1, 0, 1, True, 1)], restores={0: None})
         account = Account("host", [0], 1.0, [Span("fetching", 0.0, 1.0)], True, 1, "node", bytes(56))
-        blocks = GetBlocks(save, placement, (0, 1), 2, MIB, (1,), pack_table(STRIPS))
+        lot, wanted = Lot(((0, 2 * BLOCK_BYTES),), 2), ((BLOCK_BYTES, 2 * BLOCK_BYTES),)
+        blocks = GetBlocks(save, Segments([placement], [0]), lot, wanted, 1.0, pack_table(STRIPS))
         sound: dict[str, list[Message]] = {
             "node": [PutFragment(fragment), GetRecords(fragment, (0, 2)), Inspect(fragment)],
             "agent": [blocks, msgspec.structs.replace(blocks, save=SaveId("victim", 2)), IsKept(save)],
@@ -344,7 +347,7 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
                 api.GetPages(save, [0, 1]),
                 api.GetOutline(save),
                 api.GetListings(save, (1 << 32).to_bytes(8, "little") + bytes(range(8))),
-                api.Locate(save, [0]),
+                api.Locate(save, [(0, 1)]),
                 api.Recount(api.Occasion(reader, "restore", 1, 0), account),
                 api.Recall("victim", "restore"),
                 *map(example_of, (api.GetShare, api.Find, api.ListSteps, api.Describe)),

@@ -8,7 +8,6 @@ from collections.abc import Callable, Coroutine, Iterator
 from types import SimpleNamespace
 from typing import Any, cast
 
-import numpy as np
 import pytest
 from harness import PATIENCE
 
@@ -18,9 +17,10 @@ from shardline.agent.peers import Peers
 from shardline.agent.services import Services
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, checksums_in, encode, spans_of
-from shardline.format.strips import Strips
-from shardline.limits import MIB, QUEUED_SECONDS
+from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS
 from shardline.node.turnstile import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
+from shardline.plan.overlaps import Fetch
+from shardline.plan.trips import Trip
 from shardline.storage.buffers import Buffers
 from shardline.storage.reader import SegmentReader
 from shardline.storage.tally import Tally
@@ -30,13 +30,14 @@ from shardline.wire.client import Client
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import NodeSet, Placement
 from shardline.wire.messages import Done, Message, Queued
-from shardline.wire.peer_api import GetBlocks, Served
+from shardline.wire.peer_api import GetBlocks, Lot, Segments, Served
 
 Run = Callable[[Coroutine[Any, Any, Any]], Any]
 Heard = Callable[[Message], None]
 
 SAVE = SaveId("run", 1)
 ZEROS = bytes(1000)
+FIRST_BLOCK = ((0, BLOCK_BYTES),)
 
 
 class Clock(selectors.DefaultSelector):
@@ -225,7 +226,7 @@ def test_a_spare_fragment_finds_a_node_though_all_that_are_left_have_long_queues
 def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool]:
     """Ask a home for each time. Until then, it says that it waits for storage."""
     segment, fragments = zeros(1, 1)
-    strips = Strips(np.array([0]), np.array([1]), np.array([[segment.size]]), np.array([[1]]))
+    fetch = Fetch(Trip(FIRST_BLOCK, 0), None, FIRST_BLOCK, BLOCK_BYTES)
 
     async def call(home: str, *_: object, on_heard: Heard, **__: object) -> Served:
         while time.monotonic() < float(home):
@@ -236,9 +237,9 @@ def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool
     async def fetch_all() -> list[bool]:
         services = SimpleNamespace(peer_address="own", client=SimpleNamespace(call=call), traffic=AgentTraffic())
         peers = Peers(cast(Services, services), timeout)
-        request = GetBlocks(SAVE, Placement(segment, []), (0,), 2, 0, (0,))
+        request = GetBlocks(SAVE, Segments([Placement(segment, [])], [0]), Lot(FIRST_BLOCK, 2), FIRST_BLOCK, 1)
         out = memoryview(bytearray(segment.size))
-        return await asyncio.gather(*(peers.fetch([str(when)], request, strips, out) for when in ready_at))
+        return await asyncio.gather(*(peers.fetch([str(when)], request, fetch, out) for when in ready_at))
 
     return cast(list[bool], run(fetch_all()))
 
@@ -259,8 +260,10 @@ def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run
         for _ in range(seconds):
             await asyncio.sleep(1)
             home.forget_idle()
-        request = GetBlocks(SAVE, Placement(segment, [(0, "node")]), (0,), 10, 0, (0,))
-        await home.read(request, memoryview(bytearray(segment.size)))
+        request = GetBlocks(
+            SAVE, Segments([Placement(segment, [(0, "node")])], [0]), Lot(FIRST_BLOCK, 10), FIRST_BLOCK, 1
+        )
+        await home.read(request, None, memoryview(bytearray(BLOCK_BYTES)))
 
     async def serve() -> None:
         client = cast(Client, SimpleNamespace(call=call))

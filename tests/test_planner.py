@@ -5,6 +5,7 @@ import math
 import time
 import tracemalloc
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import Any
 from unittest import mock
 
@@ -14,18 +15,21 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from layouts import Case, cases, tiling
 
+from shardline import Shard
 from shardline.agent.packing import Packing
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
-from shardline.format.tables import pack_table, unpack_layout
-from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
+from shardline.format.strips import Cutter
+from shardline.format.tables import dump_columns, unpack_layout
+from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan import overlaps
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
 from shardline.plan.overlaps import Overlaps
 from shardline.plan.save import compare_copies, plan_save
-from shardline.plan.sharing import no_lots, plan_trips
+from shardline.plan.sharing import no_lots, share_out
 from shardline.plan.tiling import find_flaw
+from shardline.plan.trips import by_section, plan_trips
 from shardline.wire.agent_api import Fill, Placed, Plan
 from shardline.wire.local import SharedMemory
 from shardline.worker.filling import Filling
@@ -62,34 +66,43 @@ def look_up(index: Index, readers: Sequence[Layout]) -> tuple[Lookup, Overlaps, 
     return lookup, found, pages
 
 
-def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence[Any]) -> int:
+def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence[Any], from_peers: bool = False) -> int:
     """All readers are on one host. Return the number of rounds."""
     fillings = [Filling(state, rank, len(states), 1) for rank, state in enumerate(states)]
     lookup, found, _ = look_up(index, [filling.layout for filling in fillings])
     window = SharedMemory.create("test", SECTION_BYTES)
-    rounds = list(found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0))))
-    for trips in rounds:
-        for filling, pieces in zip(fillings, lookup.by_reader(found.pieces(trips)), strict=True):
-            filling.begin(Plan(pack_table(pieces)), window)
-        for trip in trips:
-            data = b"".join(
-                memoryview(segments[trip.section])[block * BLOCK_BYTES :][:BLOCK_BYTES] for block in trip.wanted
-            )
-            window.view[: len(data)] = data
+    lots = share_out([found.wants] * 4)[0] if from_peers else no_lots()
+    rounds = list(found.rounds(plan_trips(found.wants, lots, np.random.default_rng(0)), lambda _: from_peers))
+    for fetches, pieces in rounds:
+        for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):
+            filling.begin(Plan(own.counts.shape[1], dump_columns(own)), window)
+        for trip, strips, ranges, _ in fetches:
+            parts = [
+                (start, memoryview(segments[start // SECTION_BYTES])[start % SECTION_BYTES :][: stop - start])
+                for runs in by_section(trip.runs)
+                for start, stop in runs
+            ]
+            if strips is None:
+                data = b"".join(part for _, part in parts)
+                window.view[: len(data)] = data
+            else:
+                Cutter(trip.runs, strips).cut(parts, window.view)
+            offsets = accumulate((stop - start for start, stop in ranges), initial=0)
+            fill = Fill([Placed(*addresses, offset) for addresses, offset in zip(ranges, offsets, strict=False)])
             for filling in fillings:
-                filling.copy(Fill([Placed(trip.section * SECTION_BYTES, trip.wanted.tolist(), 0)]))
+                filling.copy(fill)
     for filling in fillings:
         filling.finish()
     return len(rounds)
 
 
 @settings(max_examples=400)
-@given(cases(), st.sampled_from([1, 5, overlaps.PIECES_AT_ONCE]))
-def test_any_layout_restores_any_other(case: Case, pieces_at_once: int) -> None:
+@given(cases(), st.sampled_from([1, 5, overlaps.PIECES_AT_ONCE]), st.booleans())
+def test_any_layout_restores_any_other(case: Case, pieces_at_once: int, from_peers: bool) -> None:
     index, segments = save_in_memory(case.writers)
     assert sum(map(len, segments.values())) == sum(whole.nbytes for whole in case.tensors.values())
     with mock.patch.object(overlaps, "PIECES_AT_ONCE", pieces_at_once):
-        restore_in_memory(index, segments, case.readers)
+        restore_in_memory(index, segments, case.readers, from_peers)
     case.assert_readers_are_filled()
 
 
@@ -149,6 +162,30 @@ def test_the_chunks_that_a_restore_keeps_take_under_half_the_memory_of_the_plan(
     assert sum(each.nbytes for each in found._chunks.columns()) < sum(each.nbytes for each in plan.chunks.columns()) / 2
 
 
+@pytest.mark.parametrize("columns", [[0, 1, 2, 3], [0, 0, 2, 40], [63, 5, 6, 9]])
+@pytest.mark.parametrize("pieces_at_once", [3, overlaps.PIECES_AT_ONCE])
+def test_strips_of_many_hosts_rows_come_end_to_end_and_fill_each_worker_s_columns(
+    monkeypatch: pytest.MonkeyPatch, columns: list[int], pieces_at_once: int
+) -> None:
+    """Lots begin and end in the middle of chunks and of rows, and reach from one host's section into the next."""
+    monkeypatch.setattr(overlaps, "PIECES_AT_ONCE", pieces_at_once)
+    whole = np.arange(11 * 300 * 67 * 3).reshape(-1, 67, 3)
+    writers = [{"w": Shard(whole[row : row + 300], whole.shape, (row, 0, 0))} for row in range(0, len(whole), 300)]
+    shards = [Shard(np.zeros_like(whole[:, :1]), whole.shape, (0, column, 0)) for column in columns]
+    with mock.patch.object(Cutter, "cut", autospec=True, side_effect=Cutter.cut) as cut:
+        restore_in_memory(*save_in_memory(writers), [{"w": shard} for shard in shards], from_peers=True)
+    assert cut.called
+    assert np.array_equal(np.hstack([shard.data for shard in shards]), whole[:, columns])
+
+
+def test_a_host_plans_its_workers_neighbouring_columns_as_one() -> None:
+    plan = plan_save([rows_of(rank, 64, 768, 10) for rank in range(64)])
+    readers = [layout_of([Box("t0", "float32", (768, 64), (0, n), (768, 1), 4)], n)[0] for n in range(8)]
+    lookup, found, _ = look_up(build_index(plan.tensors, plan.chunks), readers)
+    (only,) = found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0)), lambda _: False)
+    assert [len(only.pieces), *map(len, lookup.by_reader(only.pieces))] == [64] * 9
+
+
 def test_planning_columns_from_rows_takes_no_more_memory_for_more_pieces() -> None:
     writers, tensors = 512, 100
     plan = plan_save([rows_of(rank, writers, 12 * writers, tensors) for rank in range(writers)])
@@ -162,9 +199,10 @@ def test_planning_columns_from_rows_takes_no_more_memory_for_more_pieces() -> No
         ]
         tracemalloc.start()
         try:
-            _, found, _ = look_up(index, readers)
-            rounds = found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0)))
-            assert sum(len(found.pieces(trips)) for trips in rounds) >= workers * writers * tensors
+            lookup, found, _ = look_up(index, readers)
+            rounds = found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0)), lambda _: False)
+            pieces = (own for each in rounds for own in lookup.by_reader(each.pieces))
+            assert sum(map(len, pieces)) >= workers * writers * tensors
             return tracemalloc.get_traced_memory()[1]
         finally:
             tracemalloc.stop()

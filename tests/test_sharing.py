@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import time
+import tracemalloc
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,8 +16,9 @@ from hypothesis import strategies as st
 
 from shardline import Checkpointer, Shard
 from shardline.bench.meters import peak_memory_bytes
-from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SECTION_BYTES
-from shardline.plan.sharing import NO_LOT, STRIPS_FRACTION_MAX, Wants, plan_trips, share_out, wants_of
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB
+from shardline.plan.sharing import STRIPS_FRACTION_MAX, Wants, share_out, wants_of
+from shardline.plan.trips import NO_LOT, Trip, plan_trips, size_of
 from shardline.wire.local import agent_pid, agent_traffic
 
 WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
@@ -32,6 +34,10 @@ def blocks_of(start: int, stop: int) -> set[int]:
     return set(range(start // BLOCK_BYTES, stop // BLOCK_BYTES))
 
 
+def blocks_in(trip: Trip) -> list[int]:
+    return sorted(block for run in trip.runs for block in blocks_of(*run))
+
+
 edges = st.lists(st.integers(0, 700), unique=True, max_size=12).map(sorted)
 
 
@@ -39,28 +45,30 @@ edges = st.lists(st.integers(0, 700), unique=True, max_size=12).map(sorted)
 def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(hosts: list[Wants]) -> None:
     lots, rows_by_host = share_out(hosts)
     everything: set[int] = set()
-    extents = set()
-    for host, (wants, rows) in enumerate(zip(hosts, rows_by_host, strict=True)):
+    read_alone = 0
+    for wants, rows in zip(hosts, rows_by_host, strict=True):
         wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), lots[rows]
         fetched: list[int] = []
         for trip in plan_trips(wants, mine, np.random.default_rng(0)):
-            base = trip.section * SECTION_BYTES // BLOCK_BYTES
-            assert set(trip.wanted) <= set(trip.extent)
-            assert len(trip.extent) <= EXTENT_BLOCKS
-            home = host if trip.lot == NO_LOT else mine.home[trip.lot]
-            extents.add((home, trip.lot == NO_LOT, tuple(base + trip.extent)))
-            fetched += (base + trip.wanted).tolist()
+            assert not trip.is_wide
+            if trip.lot == NO_LOT:
+                read_alone += len(blocks_in(trip))
+            else:
+                lot = lots[lots.number == mine.number[trip.lot]]
+                assert set(blocks_in(trip)) <= set().union(*map(blocks_of, lot.start, lot.stop))
+            fetched += blocks_in(trip)
         assert sorted(fetched) == sorted(wanted)
         everything |= wanted
-    assert len(everything) <= sum(len(blocks) for *_, blocks in extents) <= 1.02 * len(everything)
+    assert len(everything) <= read_alone + (lots.stop - lots.start).sum() // BLOCK_BYTES <= 1.02 * len(everything)
 
 
 def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:
     """All want the same hot blocks, and pairs of hosts share forty times as many cold ones."""
     hosts = [wants_of_blocks((0, 2048), (4096 + host // 2 * 2560, 6656 + host // 2 * 2560)) for host in range(64)]
     lots, _ = share_out(hosts)
-    sizes = lots.stop - lots.start
-    held, served = np.bincount(lots.home, sizes, 64), np.bincount(lots.home, sizes * lots.readers, 64)
+    held, served = np.bincount(lots.home, lots.stop - lots.start, 64), np.zeros(64)
+    for trip in (trip for wants in hosts for trip in plan_trips(wants, lots, np.random.default_rng(0))):
+        served[lots.home[trip.lot]] += size_of(trip.runs)
     assert held.max() <= 1.3 * held.mean()
     assert served.max() <= 1.3 * served.mean()
 
@@ -79,9 +87,34 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
 
     served = np.zeros(hosts)
     for trip in plan_trips(wants, lots, np.random.default_rng(0)):
-        fraction = density[trip.section * EXTENT_BLOCKS + trip.wanted].mean()
-        served[lots.home[trip.lot]] += len(trip.wanted) * (1 if fraction > STRIPS_FRACTION_MAX else fraction)
+        fraction = density[blocks_in(trip)].mean()
+        served[lots.home[trip.lot]] += len(blocks_in(trip)) * (1 if fraction > STRIPS_FRACTION_MAX else fraction)
     assert served.max() <= 1.5 * served.mean()
+
+
+@pytest.mark.parametrize("hosts", [192, 384])
+def test_a_strip_of_every_block_of_5_tb_takes_few_requests_and_little_memory_to_plan(hosts: int) -> None:
+    size = 5 * 10**12 // BLOCK_BYTES * BLOCK_BYTES
+    wants = Wants(*np.array([[0], [size], [size // hosts]]))
+    tracemalloc.start()
+    try:
+        lots, rows = share_out([wants] * hosts)
+        trips = plan_trips(wants, lots[rows[0]], np.random.default_rng(0))
+        assert tracemalloc.get_traced_memory()[1] < 100 * MIB
+    finally:
+        tracemalloc.stop()
+    assert len(trips) <= 5000
+    assert sum(size_of(trip.runs) for trip in trips) == size
+    # Every host takes a home's lots in the same order, or the home would have to hold them all.
+    due = [lots.due_from[trip.lot] for trip in trips if lots.home[trip.lot] == 0]
+    assert len(due) >= 10 and due == sorted(due)
+
+
+def test_columns_of_rows_that_are_longer_than_a_block_are_few_runs() -> None:
+    start = np.arange(10_000) * 8 * MIB
+    demand = Wants(start + BLOCK_BYTES, start + 8 * MIB, np.full(len(start), 40_000))
+    assert len(wants_of([demand])) == 1
+    assert len(wants_of([demand[:100]])) == 100  # a small read reads no block that it does not want
 
 
 def copies(rank: int, size: int) -> Shard:

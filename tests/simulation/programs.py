@@ -60,6 +60,9 @@ class Program:
     ignores_errors: bool = False
     reuses: str = ""
     """The name of an earlier launch, which this one takes again by mistake."""
+    axes: tuple[int, int] | None = None
+    """Along which it splits what it saves, and what it restores. By default they are drawn."""
+    uses_all_hosts: bool = False
 
 
 @dataclass
@@ -83,10 +86,11 @@ class Job:
         name, size, random = f"launch{len(history.launches)}", program.world_size, cluster.random
         self.launch = Launch(model.run, name, size, program.overwrite, program.keep_last, cluster.loop.now)
         self.launch.keep_every = program.keep_every
-        self._axes = random.randrange(2), random.randrange(2)
+        self._axes = program.axes or (random.randrange(2), random.randrange(2))
         history.launches.append(self.launch)
         powered = [host for host in cluster.hosts if host not in cluster.network.dark]
         hosts = random.sample(powered, random.randint(1, len(powered))) if powered else []
+        hosts = powered if program.uses_all_hosts else hosts
         self._ranks = [
             _Rank(rank, cluster.new_process(f"{name}/{rank}", hosts[rank * len(hosts) // size]), program.first_step)
             for rank in range(size if hosts else 0)

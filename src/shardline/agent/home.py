@@ -1,48 +1,42 @@
-"""Serves extents to the other hosts: from the memory where they were staged, or fetched once for them all."""
+"""Serves blocks and strips to the other hosts: from the memory where they were staged, or fetched once for them all."""
 
 import asyncio
 import contextlib
-from dataclasses import dataclass, field
+from bisect import bisect_right
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from itertools import pairwise
 
-import msgspec
 import numpy as np
 
 from shardline import runtime
 from shardline.agent.keeper import Keeper
-from shardline.errors import DataLossError, InvalidInputError, ShardlineError, UnavailableError
+from shardline.agent.shelf import KEEP_SECONDS, Held, Shelf
+from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.format.parsing import require
 from shardline.format.records import SaveId
-from shardline.format.segments import Segment, are_intact, runs_of
+from shardline.format.segments import Blocks, Segment, are_intact
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
-from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, MIB, QUEUED_SECONDS
+from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, QUEUED_SECONDS, SECTION_BYTES
+from shardline.plan.sharing import ADDRESS_MAX, LOT_BYTES_MAX
+from shardline.plan.trips import FEW_READERS, Run, by_section, sections_of, size_of
 from shardline.storage.buffers import Buffers
 from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
 from shardline.wire.messages import Queued
-from shardline.wire.peer_api import GetBlocks, Served
+from shardline.wire.peer_api import GetBlocks, Lot, Segments, Served
 from shardline.wire.server import reassuring
-from shardline.wire.tasks import maybe_in_thread
+from shardline.wire.tasks import maybe_in_thread, run_all
 
-SPARE_BYTES = 64 * MIB
-"""Held beyond a host's share, for the lots of homes that are lost."""
 _CUTS_AT_ONCE = 4
 """Hundreds of hosts ask for strips at once, and a thread for each would hold megabytes of tables."""
-_KEEP_SECONDS = 30.0
+_READ_AHEAD_AT_ONCE = EXTENTS_AT_ONCE // 2
 _LOADING_SECONDS = 0.5
 _STORAGE_SILENT_SECONDS = 6 * QUEUED_SECONDS
 
-_Key = tuple[Segment, tuple[int, ...]]
-
-
-@dataclass
-class _Held:
-    save: SaveId
-    data: memoryview
-    checksums: asyncio.Task[bytes]
-    unserved: int
-    began: float = field(default_factory=runtime.now)
-    last_used: float = field(default_factory=runtime.now)
+_Parts = list[tuple[int, memoryview]]
+"""The bytes of runs, each with its address."""
 
 
 class Home:
@@ -52,135 +46,199 @@ class Home:
         self._reader = reader
         self._keeper = keeper
         self._traffic = traffic
-        self._held: dict[_Key, _Held] = {}
-        self._held_bytes = 0
+        self._shelf = Shelf()
         self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES)
         self._cutting = asyncio.Semaphore(_CUTS_AT_ONCE)
+        self._loading = asyncio.Semaphore(EXTENTS_AT_ONCE)
+        self._last_loaded = 0.0
         self._shunned_until: dict[str, float] = {}
 
     async def serve(self, request: GetBlocks, connection: Connection) -> None:
-        segment, extent = request.placement.segment, request.extent
-        if not (segment.has(extent) and segment.has(request.wanted) and set(request.wanted) <= set(extent)):
-            raise InvalidInputError("The segment has no such extent.")
-        if not all(0 <= index < segment.width for index, _ in request.placement.holders):
-            raise InvalidInputError("The segment has no such fragment.")
-        if self._keeper.has(request.save, segment):
+        async def reassure(waiting_since: float) -> None:
+            if runtime.now() - max(waiting_since, self._last_loaded, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
+                raise UnavailableError("this host gets no word from storage")
+            await connection.send(Queued())
+
+        _check(request)
+        if self._is_warm(request):
             async with contextlib.AsyncExitStack() as stack:
                 async with reassuring(connection, _LOADING_SECONDS):
                     buffer = await stack.enter_async_context(self._warm_buffers.borrow())
-                data = buffer[: segment.plain_size(request.wanted)]
-                if checksums := await self._read_warm(request, data):
-                    if request.strips is not None:  # the reader cannot check strips against the writer
-                        await maybe_in_thread(len(data), verify, request, checksums, data)
+                # A reader checks blocks against the writer's checksums itself, but it cannot check strips.
+                if checksums := await self._read_warm(request, buffer, must_verify=request.strips is not None):
                     connection.silence_seconds = CONTROL_SECONDS  # others wait for the buffer
-                    return await self._send(request, connection, [data], checksums)
-        held = self._find(request)
-        while not held.checksums.done() and not (await asyncio.wait([held.checksums], timeout=_LOADING_SECONDS))[0]:
-            if runtime.now() - max(held.began, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
-                raise UnavailableError("this host gets no word from storage")
-            await connection.send(Queued())
-        return await self._send(request, connection, *self._take(request, held))
+                    await self._send(request, connection, parts_of(request.wanted, buffer), checksums)
+                    return
+        async with self._holding(request, reassure) as held:
+            checksums = b"" if request.strips is not None else held.checksums_of(request.wanted)
+            await self._send(request, connection, list(held.parts(request.wanted)), checksums)
 
-    async def read(self, request: GetBlocks, out: memoryview) -> bytes:
-        """For this host's own workers. Fill `out` with the wanted blocks, and return their checksums."""
-        if checksums := await self._read_warm(request, out):
-            return checksums
-        held = self._find(request)
-        await asyncio.wait([held.checksums])
-        parts, checksums = self._take(request, held)
-        await maybe_in_thread(len(out), np.concatenate, parts, 0, np.asarray(out))
-        return checksums
+    async def read(self, request: GetBlocks, cutter: Cutter | None, out: memoryview) -> None:
+        """For this host's own workers. Fill `out` with the wanted blocks, or with their strips, checked."""
+
+        async def go_on_waiting(_: float) -> None:
+            pass
+
+        if self._is_warm(request):
+            async with self._warm_buffers.borrow() if cutter else contextlib.nullcontext(out) as buffer:
+                if await self._read_warm(request, buffer, must_verify=True):
+                    if cutter:
+                        await maybe_in_thread(cutter.size, cutter.cut, parts_of(request.wanted, buffer), out)
+                    return
+        async with self._holding(request, go_on_waiting) as held:
+            if cutter:
+                await maybe_in_thread(cutter.size, cutter.cut, held.parts(request.wanted), out)
+            else:
+                parts, size = [part for _, part in held.parts(request.wanted)], size_of(request.wanted)
+                await maybe_in_thread(size, np.concatenate, parts, 0, np.asarray(out[:size]))
+
+    async def read_ahead(self, save: SaveId, lots: Iterable[Lot], segments: Callable[[], Segments]) -> None:
+        """Read this home's own lots before they are asked for, so that storage is busy while readers are served."""
+
+        async def load(lot: Lot, section: int) -> None:
+            shelf = self._shelf
+            await shelf.changed.until(lambda: shelf.has_dropped(save, lot) or shelf.has_spare_room(save, lot), None)
+            if not shelf.has_dropped(save, lot) and (held := shelf.take(save, lot)):
+                await asyncio.wait([self._start_loading(held, section, segments())])
+
+        extents = ((lot, runs[0][0] // SECTION_BYTES) for lot in lots for runs in by_section(lot.runs))
+        await run_all((load(*extent) for extent in extents), _READ_AHEAD_AT_ONCE)
 
     def forget_idle(self) -> None:
-        """Some readers never come: they want none of this extent of the lot, or have died."""
-        for key, held in list(self._held.items()):
-            if self._reader.is_restoring(held.save):  # the others are as slow as this host, and may yet come
-                held.last_used = runtime.now()
-            elif held.checksums.done() and runtime.now() - held.last_used > _KEEP_SECONDS:
-                self._drop(key)
+        self._shelf.forget_idle(self._reader.is_restoring)
         self._shunned_until = {keeper: end for keeper, end in self._shunned_until.items() if end > runtime.now()}
 
-    async def _read_warm(self, request: GetBlocks, out: memoryview) -> bytes | None:
-        if checksums := await self._keeper.read(request.save, request.placement.segment, request.wanted, out):
-            self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(out)
+    def _is_warm(self, request: GetBlocks) -> bool:
+        """What few hosts want of the save that was staged here is served from there, and is not held."""
+        (start, _), (_, stop) = request.wanted[0], request.wanted[-1]
+        if request.lot.readers > FEW_READERS or start // SECTION_BYTES != (stop - 1) // SECTION_BYTES:
+            return False
+        return self._keeper.has(request.save, request.segments.placement_at(start).segment)
+
+    async def _read_warm(self, request: GetBlocks, out: memoryview, must_verify: bool) -> bytes | None:
+        placement, blocks = request.segments.find(request.wanted)
+        data = out[: placement.segment.plain_size(blocks)]
+        if checksums := await self._keeper.read(request.save, placement.segment, blocks, data):
+            self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(data)
+            if must_verify:
+                await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
         return checksums
 
-    async def _send(
-        self, request: GetBlocks, connection: Connection, parts: list[memoryview], checksums: bytes
-    ) -> None:
-        if request.strips is not None:
-            work = sum(map(len, parts)) // 8
+    async def _send(self, request: GetBlocks, connection: Connection, parts: _Parts, checksums: bytes) -> None:
+        if request.strips is None:
+            payload = [part for _, part in parts]
+            start, stop = request.wanted[-1]
+            placement, blocks = request.segments.find([(stop - BLOCK_BYTES, stop)])  # the last block may be short
+            payload[-1] = payload[-1][: stop - start - BLOCK_BYTES + placement.segment.plain_size(blocks)]
+        else:
             async with self._cutting:
-                packed, checksums = await maybe_in_thread(work, _cut, request, request.strips, parts)
-            parts = [packed]
-        await connection.send(Served(checksums), *parts)
-        self._traffic.bytes_out += sum(map(len, parts))
+                packed, checksums = await maybe_in_thread(size_of(request.wanted) // 8, _cut, request, parts)
+            payload = [packed]
+        await connection.send(Served(checksums), *payload)
+        self._traffic.bytes_out += sum(map(len, payload))
 
-    def _find(self, request: GetBlocks) -> _Held:
-        segment, extent = request.placement.segment, request.extent
-        key = segment, request.extent
-        if key not in self._held:
-            data = np.empty(segment.plain_size(extent), np.uint8).data
-            self._make_room(request.share_bytes + SPARE_BYTES - len(data))
-            loading = asyncio.create_task(self._load(request, data))
-            self._held[key] = held = _Held(request.save, data, loading, request.readers)
-            self._held_bytes += len(data)
-            held.checksums.add_done_callback(lambda _: self._drop_if_spent(key, held))
-        return self._held[key]
+    @contextlib.asynccontextmanager
+    async def _holding(self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]]) -> AsyncIterator[Held]:
+        """Wait until the wanted blocks are in memory. `reassure` is told now and then since when storage is awaited."""
+        shelf = self._shelf
+        while not (held := shelf.take(request.save, request.lot)):
+            if not await shelf.changed.until(lambda: shelf.take(request.save, request.lot), _LOADING_SECONDS):
+                await reassure(runtime.now())
+        held.users += 1
+        try:
+            sections = (section for first, stop in sections_of(request.wanted) for section in range(first, stop))
+            loads = [self._start_loading(held, section, request.segments) for section in sections]
+            while pending := [load for load in loads if not load.done()]:
+                if (await asyncio.wait(pending, timeout=_LOADING_SECONDS))[1]:
+                    await reassure(held.last_load_began)
+            for load in loads:
+                load.result()
+            yield held
+        finally:
+            held.users -= 1
+            held.unserved -= request.portion
+            shelf.settle(held)
 
-    async def _load(self, request: GetBlocks, out: memoryview) -> bytes:
-        checksums, keeper = None, request.placement.keeper
-        if keeper not in ("", self._address) and keeper not in self._shunned_until:
-            try:
+    def _start_loading(self, held: Held, section: int, segments: Segments) -> asyncio.Task[None]:
+        def on_done(load: asyncio.Task[None]) -> None:
+            if load.cancelled() or load.exception():
+                del held.loads[section]
+            self._shelf.settle(held)
+
+        if section not in held.loads:
+            held.loads[section] = asyncio.create_task(self._load(held, held.extents[section], segments))
+            held.loads[section].add_done_callback(on_done)
+            held.last_load_began = runtime.now()
+        return held.loads[section]
+
+    async def _load(self, held: Held, runs: tuple[Run, ...], segments: Segments) -> None:
+        (placement, blocks), place = segments.find(runs), held.place_of(runs[0][0])
+        out = held.data[place:][: placement.segment.plain_size(blocks)]
+        request = GetBlocks(held.save, segments.around(runs), Lot(runs, 1), runs, 1)
+        async with self._loading:
+            checksums = None
+            with contextlib.suppress(DataLossError):
+                checksums = await self._read_warm(request, out, must_verify=True)
+            if not checksums:
                 checksums = await self._load_from_keeper(request, out)
-            except (ShardlineError, TimeoutError):
-                self._shunned_until[keeper] = runtime.now() + _KEEP_SECONDS
-        if checksums is None:
-            checksums = (await self._reader.read(request.save, request.placement, request.extent, out)).tobytes()
-        self._traffic.bytes_in += len(out)
-        return checksums
+                checksums = checksums or (await self._reader.read(held.save, placement, blocks, out)).tobytes()
+                self._traffic.bytes_in += len(out)
+        held.checksums[place // BLOCK_BYTES :][: len(blocks)] = np.frombuffer(checksums, np.uint64)
+        self._last_loaded = runtime.now()
 
-    async def _load_from_keeper(self, request: GetBlocks, out: memoryview) -> bytes:
-        whole = msgspec.structs.replace(request, readers=1, wanted=request.extent, strips=None)
-        async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2):
-            served = await self._client.call(request.placement.keeper, whole, Served, into=out)
-        await maybe_in_thread(len(out), verify, whole, served.checksums, out)
+    async def _load_from_keeper(self, request: GetBlocks, out: memoryview) -> bytes | None:
+        placement, blocks = request.segments.find(request.wanted)
+        if placement.keeper in ("", self._address) or placement.keeper in self._shunned_until:
+            return None
+        try:
+            async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2):
+                served = await self._client.call(placement.keeper, request, Served, into=out)
+            await maybe_in_thread(len(out), verify, placement.segment, blocks, served.checksums, out)
+        except (ShardlineError, TimeoutError):
+            self._shunned_until[placement.keeper] = runtime.now() + KEEP_SECONDS
+            return None
         return served.checksums
 
-    def _take(self, request: GetBlocks, held: _Held) -> tuple[list[memoryview], bytes]:
-        key = request.placement.segment, request.extent
-        held.unserved, held.last_used = held.unserved - 1, runtime.now()
-        self._drop_if_spent(key, held)
-        checksums = held.checksums.result()
-        runs = [run for run, _ in runs_of(np.searchsorted(request.extent, request.wanted).tolist())]
-        parts = [held.data[run.start * BLOCK_BYTES : run.stop * BLOCK_BYTES] for run in runs]
-        return parts, b"".join(checksums[8 * run.start : 8 * run.stop] for run in runs)
 
-    def _make_room(self, most: int) -> None:
-        if self._held_bytes > most:
-            for key, held in list(self._held.items()):
-                if self._held_bytes > most and held.checksums.done():
-                    self._drop(key)
-
-    def _drop_if_spent(self, key: _Key, held: _Held) -> None:
-        has_failed = held.checksums.cancelled() or held.checksums.exception()
-        if (has_failed or held.unserved <= 0) and self._held.get(key) is held:
-            self._drop(key)
-
-    def _drop(self, key: _Key) -> None:
-        self._held_bytes -= len(self._held.pop(key).data)
-
-
-def verify(request: GetBlocks, checksums: bytes, blocks: memoryview) -> None:
-    if not are_intact(request.placement.segment, request.wanted, blocks, checksums):
+def verify(segment: Segment, blocks: Blocks, checksums: bytes, data: memoryview) -> None:
+    if not are_intact(segment, blocks, data, checksums):
         raise DataLossError("its blocks fail their checksums")
 
 
-def _cut(request: GetBlocks, strips: bytes, parts: list[memoryview]) -> tuple[memoryview, bytes]:
-    segment, blocks = request.placement.segment, request.wanted
-    data = parts[0] if len(parts) == 1 else np.concatenate(parts).data
-    cutter = Cutter(segment, blocks, unpack_strips(strips, blocks))
-    if cutter.size > len(data):
-        raise InvalidInputError("The strips are larger than their blocks.")
-    packed = cutter.cut(data)
-    return packed, checksum_strips(segment, blocks, strips, packed)
+def checksum_of(request: GetBlocks, packed: memoryview) -> bytes:
+    segment = request.segments.placement_at(request.wanted[0][0]).segment
+    return checksum_strips(segment.id, request.wanted, request.strips or b"", packed)
+
+
+def parts_of(runs: Sequence[Run], data: memoryview) -> _Parts:
+    """`data` holds the runs end to end."""
+    parts = []
+    for start, stop in runs:
+        parts.append((start, data[: stop - start]))
+        data = data[stop - start :]
+    return parts
+
+
+def _cut(request: GetBlocks, parts: _Parts) -> tuple[memoryview, bytes]:
+    cutter = Cutter(request.wanted, unpack_strips(request.strips or b"", len(request.wanted)))
+    packed = np.empty(cutter.size, np.uint8).data
+    cutter.cut(parts, packed)
+    return packed, checksum_of(request, packed)
+
+
+def _check(request: GetBlocks) -> None:
+    """A request is only a job's word."""
+    lot, wanted, segments = request.lot.runs, request.wanted, request.segments
+    for runs in (lot, wanted):
+        edges = [-1, *(edge for run in runs for edge in run), ADDRESS_MAX]
+        require(all(left < right for left, right in pairwise(edges)), "the runs are not in order")
+        require(not any(edge % BLOCK_BYTES for edge in edges[1:]), "a run is not of whole blocks")
+    require(size_of(lot) <= LOT_BYTES_MAX, "the lot is too large")
+    for start, stop in wanted:
+        first, last = lot[bisect_right(lot, (start, ADDRESS_MAX)) - 1]
+        require(first <= start and stop <= last, "the lot has no such run")
+    is_one_section = wanted[0][0] // SECTION_BYTES == (wanted[-1][1] - 1) // SECTION_BYTES
+    require(is_one_section or request.strips is not None, "the blocks are of several sections")
+    require(0 <= request.portion <= 1 and len(segments.placements) == len(segments.first_sections), "a wrong count")
+    for placement in segments.placements:
+        require(all(0 <= index < placement.segment.width for index, _ in placement.holders), "no such fragment")

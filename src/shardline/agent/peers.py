@@ -5,16 +5,14 @@ import logging
 import statistics
 from collections import deque
 
-import numpy as np
-
 from shardline import runtime
-from shardline.agent.home import verify
+from shardline.agent.home import checksum_of, verify
 from shardline.agent.services import Services
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
-from shardline.format.strips import Cutter, Strips, checksum_strips
+from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table
 from shardline.limits import TRANSFER_SECONDS
-from shardline.plan.sharing import STRIPS_FRACTION_MAX
+from shardline.plan.overlaps import Fetch
 from shardline.wire.peer_api import GetBlocks, Served
 from shardline.wire.tasks import cancel_all, maybe_in_thread
 
@@ -22,8 +20,6 @@ log = logging.getLogger(__name__)
 
 _SILENT_SECONDS_MIN = 2.0
 _TIMES_TYPICAL = 6
-_BYTES_PER_STRIP = 32
-"""What describing one is taken to cost."""
 
 
 class Peers:
@@ -37,29 +33,28 @@ class Peers:
         self._shunned: set[str] = set()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
-    async def fetch(self, homes: list[str], request: GetBlocks, strips: Strips, out: memoryview) -> bool:
-        """Fill the strips' places in `out` from the first home that can. Return False if none can.
+    async def fetch(self, homes: list[str], request: GetBlocks, fetch: Fetch, out: memoryview) -> bool:
+        """Fill `out` from the first home that can. Return False if none can.
 
         All readers try the same homes in the same order, so a lost home costs one more read from storage.
         """
-        segment, blocks = request.placement.segment, request.wanted
-        out = out[: segment.plain_size(blocks)]
-        cutter = _choose_cutter(request, strips, len(out))
         for home in homes:
             if home in self._shunned:
                 continue
             try:
                 if home == self._services.peer_address:
-                    checksums = await self._services.home.read(request, out)
-                    await maybe_in_thread(len(out), verify, request, checksums, out)
-                elif cutter:
-                    request.strips = request.strips or pack_table(strips)
-                    packed = np.empty(cutter.size, np.uint8).data
-                    checksum = await self._ask(home, request, packed)
-                    await maybe_in_thread(len(packed), _paste, request, cutter, packed, checksum, out)
+                    cutter = None if fetch.strips is None else Cutter(request.wanted, fetch.strips)
+                    await self._services.home.read(request, cutter, out)
+                elif fetch.strips is None:
+                    placement, blocks = request.segments.find(request.wanted)
+                    data = out[: placement.segment.plain_size(blocks)]
+                    checksums = await self._ask(home, request, data)
+                    await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
                 else:
-                    checksums = await self._ask(home, request, out)
-                    await maybe_in_thread(len(out), verify, request, checksums, out)
+                    request.strips = request.strips or pack_table(fetch.strips)
+                    checksum = await self._ask(home, request, out[: fetch.size])
+                    if checksum != await maybe_in_thread(fetch.size, checksum_of, request, out[: fetch.size]):
+                        raise DataLossError("its strips fail their checksum")
                 self._last_fetched = runtime.now()
                 return True
             except ShardlineError as error:
@@ -98,17 +93,3 @@ class Peers:
         self._durations.append(runtime.now() - started)
         self._services.traffic.bytes_in += len(into)
         return checksums
-
-
-def _choose_cutter(request: GetBlocks, strips: Strips, whole_size: int) -> Cutter | None:
-    """Strips cost more work for each byte, and carry only the home's checksum. Take them when they are far fewer."""
-    if len(strips) * _BYTES_PER_STRIP > whole_size // 4:
-        return None
-    cutter = Cutter(request.placement.segment, request.wanted, strips)
-    return cutter if cutter.size <= whole_size * STRIPS_FRACTION_MAX else None  # as the lots were weighed
-
-
-def _paste(request: GetBlocks, cutter: Cutter, packed: memoryview, checksum: bytes, out: memoryview) -> None:
-    if checksum != checksum_strips(request.placement.segment, request.wanted, request.strips or b"", packed):
-        raise DataLossError("its strips fail their checksum")
-    cutter.paste(packed, out)

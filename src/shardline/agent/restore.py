@@ -13,21 +13,21 @@ from shardline.agent.source import Source, asking_others_to_wait, look_up
 from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import DataLossError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.tables import pack_table
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SECTION_BYTES
+from shardline.format.tables import dump_columns
+from shardline.limits import EXTENT_BYTES, MIB
 from shardline.plan.batches import batched_by_size
-from shardline.plan.restore import PieceFinder, Pieces, span_of
-from shardline.plan.sharing import Trip
+from shardline.plan.overlaps import Fetch
+from shardline.plan.restore import PieceFinder, Pieces
 from shardline.storage.reader import EXTENTS_AT_ONCE
 from shardline.wire.agent_api import Fill, Filled, Placed, Plan
 from shardline.wire.coordinator_api import RestoreId
 from shardline.wire.local import SharedMemory
 from shardline.wire.messages import Failure, as_shardline_error
-from shardline.wire.tasks import Pulse, run_all
+from shardline.wire.tasks import Pulse, cancel_all, run_all
 
 T = TypeVar("T")
 
-_BATCH_BLOCKS_MAX = 32
+_BATCH_BYTES_MAX = 2 * MIB
 _LAGGARD_SECONDS = 10.0
 _RETRY_SECONDS = 0.5
 _DATA_LOSS_TRIES = 5
@@ -115,39 +115,43 @@ class Delivery:
         trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
         self._stopwatch.begin("fetching")
         window = SharedMemory.create("window", EXTENTS_AT_ONCE * EXTENT_BYTES)
-        for some_trips in overlaps.rounds(trips):
-            if all(reader.is_finished for reader in self._readers):
-                break
-            pieces = overlaps.pieces(some_trips)  # in no thread, since malloc would keep as much again for each
-            self._send_plans(dict(zip(readers, lookup.by_reader(pieces), strict=True)), window)
-            await self._deliver_round(source, some_trips, pieces, window)
+        reading_ahead = asyncio.create_task(source.read_ahead())
+        try:
+            # Rounds are worked out in no thread, since malloc would keep as much again for each.
+            for fetches, pieces in overlaps.rounds(trips, source.is_from_peer):
+                if all(reader.is_finished for reader in self._readers):
+                    break
+                for reader, plan in zip(readers, lookup.by_reader(pieces), strict=True):
+                    self._send_plan(reader, plan, window)
+                await self._deliver_round(source, fetches, window)
+        finally:
+            await cancel_all([reading_ahead])
 
-    async def _deliver_round(self, source: Source, trips: list[Trip], pieces: Pieces, window: SharedMemory) -> None:
-        finder, free_offsets = PieceFinder(pieces), deque(range(0, len(window.view), EXTENT_BYTES))
+    async def _deliver_round(self, source: Source, fetches: list[Fetch], window: SharedMemory) -> None:
+        free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
 
-        async def deliver(batch: list[Trip]) -> None:
+        async def deliver(batch: list[Fetch]) -> None:
             slot = offset = free_offsets.popleft()
             fill = Fill([])
-            for trip in batch:
+            for fetch in batch:
                 if not all(reader.is_finished for reader in self._readers):
-                    placed = Placed(trip.section * SECTION_BYTES, trip.wanted.tolist(), offset)
-                    within = pieces[finder.within(*span_of(placed.base, placed.blocks))]
-                    await self._persist(partial(source.fetch, trip, within, window.view[offset:]))
-                    fill.extents.append(placed)
-                    offset += len(trip.wanted) * BLOCK_BYTES
-                    self._stopwatch.size += source.size_of(trip)
+                    size = await self._persist(partial(source.fetch, fetch, window.view[offset:]))
+                    for start, stop in fetch.ranges:
+                        fill.ranges.append(Placed(start, stop, offset))
+                        offset += stop - start
+                    self._stopwatch.size += size
                     self._tell_progress()
             await self._hand_over(fill)
             free_offsets.append(slot)
 
-        await run_all(map(deliver, _batches(trips)), EXTENTS_AT_ONCE)
+        await run_all(map(deliver, _batches(fetches)), EXTENTS_AT_ONCE)
 
-    def _send_plans(self, plans: dict[Reader, Pieces], window: SharedMemory) -> None:
+    def _send_plan(self, reader: Reader, pieces: Pieces, window: SharedMemory) -> None:
         """A plan replaces the one before, whose fills have all been copied by now."""
-        for reader in self._readers:
-            self._finders[reader] = PieceFinder(plans[reader])
-            if len(plans[reader]) and not reader.is_finished:
-                reader.call.answer(Plan(pack_table(plans[reader])), window)
+        if reader in self._readers:
+            self._finders[reader] = PieceFinder(pieces)
+            if len(pieces) and not reader.is_finished:
+                reader.call.answer(Plan(pieces.counts.shape[1], dump_columns(pieces)), window)
 
     async def _hand_over(self, fill: Fill) -> None:
         readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, fill)]
@@ -163,7 +167,7 @@ class Delivery:
                 reader.call.still_waiting(None)
 
     def _is_for(self, reader: Reader, fill: Fill) -> bool:
-        found = (self._finders[reader].within(*span_of(each.base, each.blocks)) for each in fill.extents)
+        found = (self._finders[reader].within(each.start, each.stop) for each in fill.ranges)
         return any(rows.stop > rows.start for rows in found)
 
     async def _persist(self, attempt: Callable[[], Awaitable[T]]) -> T:
@@ -181,7 +185,7 @@ class Delivery:
                 await asyncio.sleep(_RETRY_SECONDS)
 
 
-def _batches(trips: list[Trip]) -> Iterator[list[Trip]]:
+def _batches(fetches: list[Fetch]) -> Iterator[list[Fetch]]:
     """Small trips share a slot of the window, since waking eight workers costs more than copying them does."""
-    most = min(_BATCH_BLOCKS_MAX, sum(len(trip.wanted) for trip in trips) // (4 * EXTENTS_AT_ONCE))
-    return batched_by_size(trips, lambda trip: len(trip.wanted), most)
+    most = min(_BATCH_BYTES_MAX, sum(fetch.size for fetch in fetches) // (4 * EXTENTS_AT_ONCE))
+    return batched_by_size(fetches, lambda fetch: fetch.size, most)

@@ -2,30 +2,33 @@
 
 import asyncio
 import contextlib
-from bisect import bisect_right
+from collections import Counter
 from collections.abc import AsyncIterator, Callable
+from itertools import pairwise
 
 import numpy as np
 
 from shardline import runtime
+from shardline.agent.home import parts_of
 from shardline.agent.peers import Peers
 from shardline.agent.services import Services
+from shardline.agent.shelf import KEEP_SECONDS
 from shardline.errors import ShardlineError
 from shardline.format.lookup import Lookup
 from shardline.format.records import SaveId
-from shardline.format.strips import Strips
+from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
-from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SECTION_BYTES
-from shardline.plan.overlaps import Overlaps
-from shardline.plan.restore import Pieces
-from shardline.plan.sharing import NO_LOT, Lots, Trip, Wants, no_lots, plan_trips
+from shardline.limits import EXTENT_BYTES
+from shardline.plan.boxes import run_starts
+from shardline.plan.overlaps import Fetch, Overlaps
+from shardline.plan.sharing import Candidates, Lots, Wants, no_lots
+from shardline.plan.trips import FEW_READERS, NO_LOT, Run, Trip, by_section, plan_trips, sections_of, size_of
 from shardline.wire import coordinator_api as api
 from shardline.wire.manifests import get_listings, get_outline, get_pages
-from shardline.wire.peer_api import GetBlocks
-from shardline.wire.tasks import cancel_all, in_thread
+from shardline.wire.peer_api import GetBlocks, Lot, Segments
+from shardline.wire.tasks import cancel_all, in_thread, maybe_in_thread
 
 _HOLD_SECONDS = 0.5
-_KEEPER_READERS_MAX = 3
 _RELOCATE_SECONDS = 0.25
 
 
@@ -58,16 +61,23 @@ def _hold_seconds(restore: api.RestoreId) -> float:
 
 
 class Source:
+    """A trip's bytes come from the first of these that has them: a keeper, the lot's home, its stand-ins, storage."""
+
     def __init__(self, services: Services, save: SaveId, wants: Wants, timeout: float) -> None:
         self._services = services
         self._save = save
         self._wants = wants
         self._peers = Peers(services, timeout)
+        # A home must have given up on a slow reader well before the others give up on the home.
+        self._patience = min(KEEP_SECONDS, timeout / 8)
         self._nonce = runtime.new_id()
         self._homes = api.Homes(is_ready=False)
-        self._lots = no_lots()
-        self._sections: list[int] = []
-        self._located = api.Placements([])
+        self._lots: dict[int, Lot] = {}
+        self._homes_of: dict[int, list[str]] = {}
+        self._wanted_of: Counter[int] = Counter()
+        self._sections: list[tuple[int, int]] = []
+        self._segments = Segments([], [])
+        self._has_keepers = False
         self._located_at = 0.0
 
     async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Trip]:
@@ -76,35 +86,73 @@ class Source:
         while not self._homes.is_ready:
             self._homes = await self._services.leader.call(want, api.Homes, held_seconds=hold)
             on_waiting()
-        if self._homes.lots:
-            self._lots = unpack_table(Lots, self._homes.lots)
-        trips = plan_trips(self._wants, self._lots, np.random.default_rng(runtime.new_id()))
-        self._sections = sorted({trip.section for trip in trips})
+        lots = unpack_table(Lots, self._homes.lots) if self._homes.lots else no_lots()
+        self._learn(lots)
+        trips = plan_trips(self._wants, lots, np.random.default_rng(runtime.new_id()))
+        self._wanted_of.clear()
+        for trip in trips:
+            self._wanted_of[trip.lot] += size_of(trip.runs)
+        needed = [trip.runs for trip in trips] + [lot.runs for lot in self._own_lots()]
+        self._sections = sections_of(run for runs in needed for run in runs)
         await self._locate()
         return trips
 
-    def size_of(self, trip: Trip) -> int:
-        placement, first_block = self._find(trip)
-        return placement.segment.plain_size((first_block + trip.wanted).tolist())
+    async def read_ahead(self) -> None:
+        lots = sorted((lot for lot in self._own_lots() if not self._is_kept(lot)), key=lambda lot: lot.due)
+        await self._services.home.read_ahead(self._save, map(self._awaited, lots), lambda: self._segments)
 
-    async def fetch(self, trip: Trip, pieces: Pieces, out: memoryview) -> None:
-        """Put the trip's blocks in `out`, checked: at least the bytes of them that the pieces cover."""
-        placement, first_block = self._find(trip)
-        blocks = tuple((first_block + trip.wanted).tolist())
-        homes, readers = list[str](), 1
-        if trip.lot != NO_LOT:
-            homes = [self._homes.addresses[host] for host in self._homes.candidates[trip.lot]]
-            readers = int(self._lots.readers[trip.lot])
-        # What many want goes from its keeper to its home, and on from there, or a few keepers could hold up all.
-        if placement.keeper and (readers <= _KEEPER_READERS_MAX or placement.keeper == self._services.peer_address):
-            homes.insert(0, placement.keeper)
-        if homes and self._services.peer_address:
-            extent = tuple((first_block + trip.extent).tolist())
-            request = GetBlocks(self._save, placement, extent, readers, self._homes.share_bytes, blocks)
-            segment_address = trip.section * SECTION_BYTES - first_block * BLOCK_BYTES
-            strips = Strips(pieces.address - segment_address, pieces.itemsize, pieces.counts, pieces.strides)
-            if await self._peers.fetch(homes, request, strips, out):
-                return
+    def is_from_peer(self, trip: Trip) -> bool:
+        return trip.lot != NO_LOT or self._keeper_of(trip) not in ("", self._services.peer_address)
+
+    async def fetch(self, fetch: Fetch, out: memoryview) -> int:
+        """Put the trip's blocks or strips in `out`, checked. Return how many bytes they are."""
+        trip, size = fetch.trip, fetch.size
+        if fetch.strips is None:
+            placement, blocks = self._segments.find(trip.runs)
+            size = placement.segment.plain_size(blocks)
+        if homes := [*filter(None, [self._keeper_of(trip)]), *self._homes_of.get(trip.lot, [])]:
+            lot, portion = Lot(trip.runs, 1), 1.0
+            if trip.lot != NO_LOT:
+                lot, portion = self._awaited(self._lots[trip.lot]), size_of(trip.runs) / self._wanted_of[trip.lot]
+            request = GetBlocks(self._save, self._segments.around(trip.runs), lot, trip.runs, portion)
+            if await self._peers.fetch(homes, request, fetch, out):
+                return size
+        if fetch.strips is None:
+            await self._read_from_storage(trip.runs, out)
+        else:
+            cutter, buffer = Cutter(trip.runs, fetch.strips), np.empty(EXTENT_BYTES, np.uint8).data
+            for runs in by_section(trip.runs):
+                await self._read_from_storage(runs, buffer)
+                await maybe_in_thread(size_of(runs) // 8, cutter.cut, parts_of(runs, buffer), out)
+        return size
+
+    def _learn(self, lots: Lots) -> None:
+        runs = list(zip(lots.start.tolist(), lots.stop.tolist(), strict=True))
+        candidates = unpack_table(Candidates, self._homes.candidates).hosts.tolist() if runs else []
+        readers, due = lots.readers.tolist(), lots.due_from.tolist()
+        for first, stop in pairwise([*np.flatnonzero(run_starts(lots.number)).tolist(), len(lots)]):
+            self._lots[first] = Lot(tuple(runs[first:stop]), readers[first], due[first])
+            self._homes_of[first] = [self._homes.addresses[host] for host in candidates[first]]
+
+    def _own_lots(self) -> list[Lot]:
+        return [lot for row, lot in self._lots.items() if self._homes_of[row][0] == self._services.peer_address]
+
+    def _keeper_of(self, trip: Trip) -> str:
+        """What many want goes from its keeper to its home, and on from there, or a few keepers could hold up all."""
+        is_for_many = trip.lot != NO_LOT and self._lots[trip.lot].readers > FEW_READERS
+        if is_for_many or not self._services.peer_address:
+            return ""
+        return self._segments.placement_at(trip.runs[0][0]).keeper
+
+    def _is_kept(self, lot: Lot) -> bool:
+        """Whether its readers may go to a keeper, and never come to its home."""
+        return lot.readers <= FEW_READERS and self._has_keepers
+
+    def _awaited(self, lot: Lot) -> Lot:
+        return Lot(lot.runs, lot.readers, lot.due, 0 if self._is_kept(lot) else self._patience)
+
+    async def _read_from_storage(self, runs: tuple[Run, ...], out: memoryview) -> None:
+        placement, blocks = self._segments.find(runs)
         try:
             await self._services.reader.read(self._save, placement, blocks, out)
             self._services.traffic.bytes_in += placement.segment.plain_size(blocks)
@@ -113,11 +161,8 @@ class Source:
                 await self._locate()
             raise
 
-    def _find(self, trip: Trip) -> tuple[api.Placement, int]:
-        """Return the segment that has the trip's section, and the number in it of that section's first block."""
-        number = bisect_right(self._located.first_sections, trip.section) - 1
-        return self._located.placements[number], (trip.section - self._located.first_sections[number]) * SECTION_BLOCKS
-
     async def _locate(self) -> None:
         self._located_at = runtime.now()
-        self._located = await self._services.leader.call(api.Locate(self._save, self._sections), api.Placements)
+        located = await self._services.leader.call(api.Locate(self._save, self._sections), api.Placements)
+        self._segments = Segments(located.placements, located.first_sections)
+        self._has_keepers = any(placement.keeper for placement in located.placements)

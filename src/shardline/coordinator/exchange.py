@@ -11,7 +11,7 @@ from shardline import runtime
 from shardline.errors import InvalidInputError
 from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
-from shardline.plan.sharing import Wants, share_out
+from shardline.plan.sharing import Candidates, Wants, share_out
 from shardline.wire.coordinator_api import Homes, Want
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
@@ -43,13 +43,15 @@ def answer(wants: Sequence[Want]) -> dict[int, Homes]:
     step = 1 + lots.number * 0x9E3779B1 % (len(sharing) - 1)
     others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_LOT, len(sharing)) - 1)) % (len(sharing) - 1) + 1
     homes = np.column_stack([lots.home, (lots.home[:, None] + others) % len(sharing)])
-    share_bytes = int(np.bincount(lots.home, lots.stop - lots.start, len(sharing)).max())
-    for want, rows in zip(sharing, rows_by_host, strict=True):
-        if len(rows):
-            hosts, numbers = np.unique(homes[rows], return_inverse=True)
-            addresses = [sharing[host].address for host in hosts.tolist()]
-            candidates = numbers.reshape(len(rows), -1).tolist()
-            answers[want.nonce] = Homes(True, pack_table(lots[rows]), candidates, addresses, share_bytes)
+    for host, (want, read) in enumerate(zip(sharing, rows_by_host, strict=True)):
+        is_told = lots.home == host
+        is_told[read] = True
+        if is_told.any():
+            theirs = homes[is_told]
+            is_named = np.bincount(theirs.ravel(), minlength=len(sharing)) > 0
+            addresses = [sharing[other].address for other in np.flatnonzero(is_named).tolist()]
+            candidates = Candidates((np.cumsum(is_named) - 1)[theirs])
+            answers[want.nonce] = Homes(True, pack_table(lots[is_told]), pack_table(candidates), addresses)
     return answers
 
 

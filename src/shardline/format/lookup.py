@@ -1,6 +1,6 @@
 """Plans a host's restore from a manifest in two steps, each naming the pages that the next one needs."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -8,6 +8,7 @@ import numpy as np
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.manifest import Outline, read_tensor_pages
 from shardline.plan.boxes import PER_RANK, Boxes, Ints
+from shardline.plan.hulls import Hulls
 from shardline.plan.index import Bucketing
 from shardline.plan.layout import Layout
 from shardline.plan.overlaps import Overlaps
@@ -43,16 +44,18 @@ class Lookup:
             rows_by_reader.append(rows)
             wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._outline.dimensions))
             bucketings.append(saved.bucketing[position])
-        self._wanted = WantedBoxes(Boxes.concatenate(wanted), Bucketing.concatenate(bucketings))
         self._reader_of = np.repeat(np.arange(len(rows_by_reader)), [len(rows) for rows in rows_by_reader])
         self._row_of = np.concatenate(rows_by_reader)
+        bucketing = Bucketing.concatenate(bucketings)
+        self._hulls = Hulls(Boxes.concatenate(wanted), self._reader_of, bucketing.axis)
+        self._wanted = WantedBoxes(self._hulls.boxes, bucketing[self._hulls.first_member])
         return np.unique(self._wanted.keys)
 
     def overlaps(self, chunk_pages: Sequence[bytes]) -> Overlaps:
         firsts = range(0, max(len(chunk_pages), 1), _PAGES_AT_ONCE)
         tables = (self._outline.read_chunk_pages(chunk_pages[first : first + _PAGES_AT_ONCE]) for first in firsts)
-        overlaps = Overlaps(self._wanted, tables)
-        for box in overlaps.unfilled_boxes:
+        overlaps = Overlaps(self._wanted, self._hulls.weights(), tables)
+        for box in np.flatnonzero(np.isin(self._hulls.of_member, overlaps.unfilled_boxes)):
             reader, row = int(self._reader_of[box]), self._row_of[box]
             layout = self._readers[reader]
             tensor, rank = layout.tensors[layout.boxes.tensor[row]], layout.boxes.rank[row]
@@ -60,7 +63,6 @@ class Lookup:
                 self.errors[reader] = NotFoundError(f"The checkpoint lacks rank {rank}'s part of {tensor.name!r}.")
         return overlaps
 
-    def by_reader(self, pieces: Pieces) -> list[Pieces]:
-        """Each reader's pieces, with their boxes numbered as in its layout."""
-        readers, pieces = self._reader_of[pieces.box], replace(pieces, box=self._row_of[pieces.box])
-        return [pieces[readers == number] for number in range(len(self._readers))]
+    def by_reader(self, pieces: Pieces) -> Iterator[Pieces]:
+        """Each reader's part of a round's pieces, with their boxes numbered as in its layout."""
+        return (replace(each, box=self._row_of[each.box]) for each in self._hulls.divide(pieces, len(self._readers)))

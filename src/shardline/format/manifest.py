@@ -3,6 +3,7 @@
 Tensor pages come first and are in order of name. Chunk pages follow, in the order of `plan.index`.
 """
 
+import operator
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
@@ -97,11 +98,15 @@ class Manifest(msgspec.Struct, array_like=True, dict=True):
         """Where each segment begins among the save's sections, and then where the last one ends."""
         return np.cumsum([0, *(segment.sections for segment in self.segments)])
 
-    def segments_with(self, sections: Sequence[int]) -> list[int]:
-        """The numbers of the segments that these sections are in, each once."""
-        require(max(sections, default=-1) < self.first_sections[-1], "the checkpoint has no such section")
-        numbers: list[int] = np.unique(self.first_sections.searchsorted(sections, "right") - 1).tolist()
-        return numbers
+    def segments_with(self, sections: Sequence[tuple[int, int]]) -> list[int]:
+        """The numbers of the segments that these ranges of sections are in, each once. The ranges must be in order."""
+        edges = [0, *(edge for pair in sections for edge in pair), int(self.first_sections[-1])]
+        require(all(map(operator.le, edges, edges[1:])), "the checkpoint has no such sections")
+        start, stop = np.array(sections, np.int64).reshape(-1, 2).T
+        first = self.first_sections.searchsorted(start, "right") - 1
+        numbers = expand(first, self.first_sections.searchsorted(stop) - first)[1]
+        unique: list[int] = numbers[run_starts(numbers)].tolist()
+        return unique
 
 
 _MANIFEST = msgspec.msgpack.Decoder(Manifest)

@@ -108,21 +108,14 @@ int copy_boxes(const int64_t *table, int64_t rows, int dimensions, double deadli
 
 /* ---- The parts of boxes whose sources fall in a range of addresses. Sources are in C order. ---- */
 
-enum { TO_TARGETS, MEASURE, PACK, UNPACK };
-
 typedef struct {
     int64_t start, stop, memory; /* the addresses [start, stop) are at `memory` */
-    int64_t mode, packed;        /* `packed` advances over the bytes where they lie end to end */
 } Range;
 
 static inline void visit_run(int64_t source, int64_t target, int64_t run, Range *range) {
     int64_t first = source > range->start ? source : range->start;
     int64_t size = smaller(source + run, range->stop) - first, place = range->memory + first - range->start;
-    if (size <= 0) return;
-    if (range->mode == TO_TARGETS) move(target + first - source, place, size);
-    if (range->mode == PACK) move(range->packed, place, size);
-    if (range->mode == UNPACK) move(place, range->packed, size);
-    range->packed += size;
+    if (size > 0) move(target + first - source, place, size);
 }
 
 static void visit_box(const Box *box, int depth, int64_t source, int64_t target, Range *range) {
@@ -134,16 +127,13 @@ static void visit_box(const Box *box, int depth, int64_t source, int64_t target,
         depth == 1 ? visit_run(source, target, box->run, range) : visit_box(box, depth - 1, source, target, range);
 }
 
-/* Returns how many bytes were in the range. */
-int64_t visit_range(const int64_t *table, int64_t rows, int dimensions, int64_t start, int64_t stop, int64_t memory,
-                    int64_t mode, int64_t packed) {
-    Range range = {start, stop, memory, mode, packed};
+void copy_range(const int64_t *table, int64_t rows, int dimensions, int64_t start, int64_t stop, int64_t memory) {
+    Range range = {start, stop, memory};
     Box box;
     for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions) {
         read_box(table, dimensions, &box);
         visit_box(&box, box.depth, box.source, box.target, &range);
     }
-    return range.packed - packed;
 }
 
 /* ---- Fingerprints: hashes of a box's items in C order, which do not depend on its strides ---- */

@@ -10,12 +10,11 @@ from shardline.native.library import kernels
 
 Ints = NDArray[np.int64]
 
-_TO_TARGETS, _MEASURE, _PACK, _UNPACK = range(4)
 HASH_SAMPLE, HASH_WHOLE, HASH_GATHERED_SAMPLE = 1, 2, 4
 """What `Copies.fingerprints` hashes of a box. The last is for a source that holds only the items of a sample."""
 _TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
-kernels.visit_range.argtypes, kernels.visit_range.restype = [*_TABLE, *[c_int64] * 5], c_int64
+kernels.copy_range.argtypes, kernels.copy_range.restype = [*_TABLE, *[c_int64] * 3], None
 kernels.fingerprint_boxes.argtypes = [*_TABLE, c_void_p, c_uint64, c_double, c_void_p]
 kernels.sample_size.argtypes, kernels.sample_size.restype = [c_int64, c_int64], c_int64
 kernels.sampled_positions.argtypes = [c_int64, c_int64, c_uint64, c_void_p]
@@ -50,17 +49,7 @@ class Copies:
 
     def run_from(self, start: int, stop: int, memory: int) -> None:
         """Copy only the bytes whose sources lie in [start, stop), a range that is now at `memory`."""
-        kernels.visit_range(*self._arguments, start, stop, memory, _TO_TARGETS, 0)
-
-    def size_within(self, start: int, stop: int) -> int:
-        return int(kernels.visit_range(*self._arguments, start, stop, 0, _MEASURE, 0))
-
-    def pack(self, start: int, stop: int, memory: int, packed: int) -> None:
-        """Like `run_from`, but lay the bytes end to end at `packed`."""
-        kernels.visit_range(*self._arguments, start, stop, memory, _PACK, packed)
-
-    def unpack(self, start: int, stop: int, memory: int, packed: int) -> None:
-        kernels.visit_range(*self._arguments, start, stop, memory, _UNPACK, packed)
+        kernels.copy_range(*self._arguments, start, stop, memory)
 
     def fingerprints(self, modes: Ints, seed: int, deadline: float) -> NDArray[np.uint64] | None:
         """Return a fingerprint of each source box, or None once `time.monotonic()` passes the deadline.

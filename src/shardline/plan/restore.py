@@ -7,7 +7,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotFoundError
-from shardline.limits import BLOCK_BYTES
 from shardline.plan.boxes import (
     EMPTY_LIST,
     VALUE,
@@ -45,6 +44,10 @@ class Pieces(Table):
 
     def ends(self) -> Ints:
         return self.address + dot(self.counts - 1, self.strides) + self.itemsize
+
+    def sorted(self) -> "Pieces":
+        is_sorted = (self.address[1:] >= self.address[:-1]).all()
+        return self if is_sorted else self[np.argsort(self.address, kind="stable")]
 
 
 def match_tensors(wanted: Layout, saved: Sequence[Tensor | None]) -> Ints:
@@ -103,11 +106,6 @@ class WantedBoxes:
         """For each listing, where its key first occurs in `keys`, and how often."""
         first = np.searchsorted(self.keys, listings.key)
         return first, np.searchsorted(self.keys, listings.key, "right") - first
-
-
-def span_of(base: int, blocks: Sequence[int]) -> tuple[int, int]:
-    """The addresses from the first to the last of these blocks of the segment at `base`."""
-    return base + blocks[0] * BLOCK_BYTES, base + (blocks[-1] + 1) * BLOCK_BYTES
 
 
 def boxes_within(

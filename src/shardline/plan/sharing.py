@@ -2,36 +2,46 @@
 
 A block that one host wants is that host's own affair. The others are dealt out in lots, and each lot has
 one home, which reads it once and serves the rest. Any host can be a home, so the load is even however
-uneven the demand is.
+uneven the demand is. A host that wants only strips of a lot asks for them all at once, so lots are large: the
+number of requests is then the number of lots, and not that of the checkpoint's sections.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from itertools import groupby, pairwise
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB, SECTION_BLOCKS, SECTION_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB
+from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, Table, expand, product, run_starts, starts_of
 from shardline.plan.restore import Pieces
 
 Floats = NDArray[np.float64]
 
-NO_LOT = -1
 STRIPS_FRACTION_MAX = 1 / 3
 """A host that wants more than this of some blocks is sent them whole."""
+ADDRESS_MAX = 1 << 50
+SMALL_EXTENT_BYTES = 4 * MIB
+LOT_BYTES = 1280 * MIB
+"""The mean size of a lot, at most. A home holds a few lots, and 5 TB in strips is 3,840 requests from each host."""
+LOT_BYTES_MAX = 2 * LOT_BYTES + 2 * BLOCK_BYTES
+"""Lots are cut by size and by load together, so one that few hosts want is up to twice the mean."""
+DUE_MAX = 1 << 20
+"""When a lot is due is counted from 0, the start of the restore, to this."""
 
-_ADDRESS_MAX = 1 << 50
-_SMALL_EXTENT_BYTES = 4 * MIB
 _CELL_BYTES = 1 * MIB
 """The grain at which a host tells how much it wants. It is about that of the smallest lots."""
 _DENSITY_STEPS = (STRIPS_FRACTION_MAX / 4, STRIPS_FRACTION_MAX)
-_TRIPS_MIN = 100
-"""Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _LOTS_PER_HOST = (2, 16)
 """More lots even the load out, above all when a home is lost, but each is a request from all of its readers."""
+_LOTS_WORTHWHILE = 4096
+"""In all. There are more only if they would be too large otherwise."""
+_REPLY_BYTES_MIN = 1 * MIB
+"""Below about this, a request costs more than its bytes do."""
+_RUNS_AT_ONCE = 1 << 20
+_SPARSE_RUNS_MAX = 4096
+_GAPS_FRACTION = 1 / 16
 _REREAD_FRACTION = 0.02
 """Neighbours often share just the block at their border. Up to this much of a restore, they both read it."""
 
@@ -54,51 +64,51 @@ class Wants(Runs):
 
     def are_sound(self) -> bool:
         edges = np.column_stack([self.start, self.stop]).ravel()
-        is_in_range = all(((column >= 0) & (column <= _ADDRESS_MAX)).all() for column in self.columns())
+        is_in_range = all(((column >= 0) & (column <= ADDRESS_MAX)).all() for column in self.columns())
         is_rising = (self.start < self.stop).all() and (np.diff(edges) >= 0).all()
         return bool(is_in_range and is_rising and not (edges % BLOCK_BYTES).any())
 
 
 @dataclass(frozen=True)
 class Lots(Runs):
-    """A lot is one or more consecutive rows."""
+    """A lot is one or more consecutive rows, which agree in all but their runs."""
 
     number: Ints
     home: Ints
     readers: Ints
+    due_from: Ints
+    due_until: Ints
+    """The part of the restore in which readers should ask for it. Those of one home's lots follow each other."""
 
 
-class Trip(NamedTuple):
-    """An extent that a host fetches. Blocks are numbered within their section."""
+@dataclass(frozen=True)
+class Candidates(Table):
+    BY_AXIS = ("hosts",)
 
-    section: int
-    wanted: Ints
-    lot: int
-    """The row of its lot, or `NO_LOT`."""
-    extent: Ints
-    """What the lot's home reads along with the wanted blocks."""
+    hosts: Ints
+    """For each row of some lots, its home and then its stand-ins."""
 
 
 def no_lots() -> Lots:
-    return Lots(*np.zeros((5, 0), np.int64))
+    return Lots(*np.zeros((7, 0), np.int64))
 
 
 def demand_of(pieces: Pieces) -> Wants:
     """In full detail: a run ends wherever the blocks of a piece do. No piece may be empty."""
     start, stop = pieces.address // BLOCK_BYTES * BLOCK_BYTES, -(-pieces.ends() // BLOCK_BYTES) * BLOCK_BYTES
-    return _add_up(Wants(start, stop, product(pieces.counts) * pieces.itemsize))
+    return _add_up([Wants(start, stop, product(pieces.counts) * pieces.itemsize)])
 
 
 def wants_of(demands: Sequence[Wants]) -> Wants:
     """Sum demands up in few runs. Where much is wanted stays apart from where little is, or a hot spot would hide."""
-    demand = _add_up(Wants.concatenate(demands))
+    demand = _close_gaps(_add_up(demands))
     cells = _join(demand, demand.start // _CELL_BYTES)
     return _join(cells, np.searchsorted(_DENSITY_STEPS, cells.density()))
 
 
 def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
     """Return the lots, and for each host the rows of those that it reads from."""
-    shared, load = _shared_stretches(Wants.concatenate(hosts))
+    shared, load = _shared_stretches(hosts)
     if not len(shared):
         return no_lots(), [np.zeros(0, np.int64)] * len(hosts)
     cuts = _even_cuts(shared, load, len(hosts))
@@ -111,57 +121,46 @@ def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
     rows = np.bincount(number)
     first_row = starts_of(rows)
     rows_by_host = [expand(first_row[lots], rows[lots])[1] for lots in read_by_host]
-    return Lots(runs.start, runs.stop, number, home[number], readers[number]), rows_by_host
+    columns = (column[number] for column in (home, readers, *_schedule(home, size)))
+    return Lots(runs.start, runs.stop, number, *columns), rows_by_host
 
 
-def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> list[Trip]:
-    """Every host cuts a lot into the same extents, since it has all of the lot's rows."""
-    (_, wanted), (row, in_lots) = _blocks_of(wants), _blocks_of(lots)
-    is_wanted = np.isin(in_lots, wanted, assume_unique=True)
-    alone = wanted[~np.isin(wanted, in_lots, assume_unique=True)]
-    most = EXTENT_BLOCKS
-    while most * _TRIPS_MIN > len(wanted) and most * BLOCK_BYTES > _SMALL_EXTENT_BYTES:
-        most //= 2
-    trips = [(rng.random(), _trip(alone[part], NO_LOT, alone[part])) for part in _extents(alone, 0 * alone, most)]
-    # All hosts go through all lots side by side, in random order within a round. So no home is
-    # everybody's first, and each extent is asked for by all at about the same time, and can be dropped.
-    lot = lots.number[row]
-    for _, group in groupby(_extents(in_lots, lot, EXTENT_BLOCKS), lambda part: lot[part.start]):
-        parts = list(group)
-        for position, part in enumerate(parts):
-            if len(blocks := in_lots[part][is_wanted[part]]):
-                trips.append(((position + rng.random()) / len(parts), _trip(blocks, row[part.start], in_lots[part])))
-    return [trip for _, trip in sorted(trips, key=lambda pair: pair[0])]
+def _overlay(tables: Sequence[Wants], amount: Callable[[Floats], Floats]) -> tuple[Runs, Floats, Floats]:
+    """Cut at the edges of all runs. Return the stretches, how many runs cover each, and the sum of their amounts.
+
+    `amount` is given the runs' densities. The tables are taken a few at a time, since they can have millions of runs.
+    """
+    batches = list(batched_by_size(tables, len, _RUNS_AT_ONCE))
+    edges = np.zeros(0, np.int64)
+    for batch in batches:
+        edges = np.sort(np.concatenate([edges, *(side for each in batch for side in (each.start, each.stop))]))
+        edges = edges[run_starts(edges)]
+    covers, sums = np.zeros((2, len(edges)))
+    for wants in map(Wants.concatenate, batches):
+        amounts = amount(wants.density())
+        for sign, position in ((1, np.searchsorted(edges, wants.start)), (-1, np.searchsorted(edges, wants.stop))):
+            covers += sign * np.bincount(position, minlength=len(edges))
+            sums += sign * np.bincount(position, amounts, len(edges))
+    return Runs(edges[:-1], edges[1:]), np.cumsum(covers)[:-1], np.cumsum(sums)[:-1]
 
 
-def _blocks_of(runs: Runs) -> tuple[Ints, Ints]:
-    return expand(runs.start // BLOCK_BYTES, (runs.stop - runs.start) // BLOCK_BYTES)
-
-
-def _extents(blocks: Ints, lot: Ints, most: int) -> Iterator[slice]:
-    firsts = np.flatnonzero(run_starts(lot, blocks // SECTION_BLOCKS)).tolist()
-    for first, stop in pairwise([*firsts, len(blocks)]):
-        yield from (slice(start, min(start + most, stop)) for start in range(first, stop, most))
-
-
-def _trip(wanted: Ints, lot: int, extent: Ints) -> Trip:
-    return Trip(int(wanted[0]) // SECTION_BLOCKS, wanted % SECTION_BLOCKS, int(lot), extent % SECTION_BLOCKS)
-
-
-def _overlay(runs: Runs, amounts: Floats) -> tuple[Runs, Floats, Floats]:
-    """Cut at the edges of all runs. Return the stretches, how many runs cover each, and the sum of their amounts."""
-    edges, position = np.unique(np.concatenate([runs.start, runs.stop]), return_inverse=True)
-    covers, sums = (
-        np.cumsum(np.bincount(position, np.concatenate([each, -each])), dtype=np.float64)[:-1]
-        for each in (np.ones(len(runs)), amounts)
-    )
-    return Runs(edges[:-1], edges[1:]), covers, sums
-
-
-def _add_up(overlapping: Wants) -> Wants:
-    runs, covers, density = _overlay(overlapping, overlapping.density())
+def _add_up(overlapping: Sequence[Wants]) -> Wants:
+    runs, covers, density = _overlay(overlapping, lambda density: density)
     size = np.round(np.maximum(density, 0) * (runs.stop - runs.start)).astype(np.int64)
     return Wants(runs.start, runs.stop, size)[covers > 0]
+
+
+def _close_gaps(wants: Wants) -> Wants:
+    """Where a row is longer than a block, columns miss a block or two of every chunk, and each chunk would be a run."""
+    gaps, is_sparse = wants.start[1:] - wants.stop[:-1], wants.density() <= STRIPS_FRACTION_MAX
+    small = np.flatnonzero((gaps > 0) & (gaps <= _CELL_BYTES) & is_sparse[1:] & is_sparse[:-1])
+    if len(small) <= _SPARSE_RUNS_MAX:
+        return wants
+    small = small[np.argsort(gaps[small], kind="stable")]
+    closed = small[np.cumsum(gaps[small]) <= _GAPS_FRACTION * (wants.stop - wants.start)[is_sparse].sum()]
+    stop = wants.stop.copy()
+    stop[closed] += gaps[closed]
+    return Wants(wants.start, stop, wants.size)
 
 
 def _join(wants: Wants, kind: Ints) -> Wants:
@@ -176,9 +175,9 @@ def _fraction_sent(density: Floats) -> Floats:
     return np.where(density > STRIPS_FRACTION_MAX, 1, density)
 
 
-def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
+def _shared_stretches(hosts: Sequence[Wants]) -> tuple[Runs, Ints]:
     """Return the stretches worth sharing, and about how many bytes serving each of them moves."""
-    stretches, readers, demand = _overlay(wants, _fraction_sent(wants.density()))
+    stretches, readers, demand = _overlay(hosts, _fraction_sent)
     lengths = stretches.stop - stretches.start
     is_shared = readers > 1
     island = np.cumsum(run_starts(is_shared.astype(np.int64))) - 1
@@ -192,7 +191,9 @@ def _shared_stretches(wants: Wants) -> tuple[Runs, Ints]:
 def _even_cuts(shared: Runs, load: Ints, hosts: int) -> Ints:
     """Where to cut so that no lot is large in bytes or in load. Positions count along the stretches laid end to end."""
     position, loads = (np.concatenate([[0], np.cumsum(each)]) for each in (shared.stop - shared.start, load))
-    count = hosts * int(np.clip(position[-1] // (hosts * _SMALL_EXTENT_BYTES), *_LOTS_PER_HOST))
+    size, sent_to_each = int(position[-1]), int(loads[-1] - position[-1]) // hosts
+    worthwhile = min(size // SMALL_EXTENT_BYTES, sent_to_each // _REPLY_BYTES_MIN, _LOTS_WORTHWHILE) // hosts
+    count = hosts * max(int(np.clip(worthwhile, *_LOTS_PER_HOST)), -(-size // (hosts * LOT_BYTES)))
     weight = position / position[-1] + loads / loads[-1]
     cuts: Floats = np.interp(np.linspace(0, 2, count + 1), weight, position)
     return np.round(cuts / BLOCK_BYTES).astype(np.int64) * BLOCK_BYTES
@@ -204,8 +205,7 @@ def _cut_into_lots(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
     edges = np.unique(np.concatenate([cuts, gaps]))
     stretch = np.searchsorted(position, edges[:-1], "right") - 1
     start = shared.start[stretch] + edges[:-1] - position[stretch]
-    # Runs stay in one lot across a gap if they can go in one request.
-    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SECTION_BYTES)) - 1
+    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"))) - 1
     return Runs(start, start + np.diff(edges)), number
 
 
@@ -228,11 +228,21 @@ def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
     return homes
 
 
+def _schedule(home: Ints, size: Ints) -> tuple[Ints, Ints]:
+    """Spread each home's lots over the restore, one after the other and by their sizes."""
+    order, share = np.argsort(home, kind="stable"), np.bincount(home, size).astype(np.int64)
+    before = np.empty_like(size)
+    before[order] = starts_of(size[order]) - starts_of(share)[home[order]]
+    due_from, due_until = (np.round(each / share[home] * DUE_MAX).astype(np.int64) for each in (before, before + size))
+    return due_from, due_until
+
+
 def _sent_of_lots(wants: Wants, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
-    """The lots that a host reads from, and the bytes that it is sent of each: all of a lot in strips, or none."""
+    """The lots that a host reads from, and the bytes that it is sent of each, as `plan.trips` will ask for them."""
     first = np.searchsorted(runs.stop, wants.start, "right")
     want, row = expand(first, np.searchsorted(runs.start, wants.stop) - first)
     lengths = np.minimum(wants.stop[want], runs.stop[row]) - np.maximum(wants.start[want], runs.start[row])
     firsts = np.flatnonzero(run_starts(number[row]))
-    touched, wanted = np.add.reduceat(lengths, firsts), np.add.reduceat(lengths * wants.density()[want], firsts)
-    return number[row[firsts]], touched * _fraction_sent(wanted / touched)
+    density = wants.density()[want]
+    touched, wanted, sent = (np.add.reduceat(lengths * each, firsts) for each in (1, density, _fraction_sent(density)))
+    return number[row[firsts]], np.where(touched > EXTENT_BYTES, sent, touched * _fraction_sent(wanted / touched))

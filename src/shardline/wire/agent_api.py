@@ -125,19 +125,21 @@ class Contents(Message):
 class Plan(Message):
     """Comes with the window's descriptor."""
 
-    pieces: bytes
+    dimensions: int
+    pieces: list[bytes]
+    """The columns as they lie in memory. Compressing them would take longer than working them out."""
 
 
 class Placed(msgspec.Struct, array_like=True):
-    """These blocks of the segment at address `base` are in the window, checked, end to end from `offset`."""
+    """The addresses from `start` to before `stop` are in the window from `offset` on, checked."""
 
-    base: int
-    blocks: list[int]
+    start: int
+    stop: int
     offset: int
 
 
 class Fill(Message):
-    extents: list[Placed]
+    ranges: list[Placed]
 
 
 class Filled(Message):

@@ -212,7 +212,8 @@ class Locate(Message):
     """Answered by `Placements`, of the segments that have these sections, in order of address."""
 
     save: SaveId
-    sections: list[Natural]
+    sections: list[tuple[Natural, Natural]]
+    """Ranges, each from its first section to before its second number, and in order."""
 
 
 class Placement(msgspec.Struct, array_like=True):
@@ -251,14 +252,13 @@ class Want(Message):
 
 
 class Homes(Message):
-    """For the lots that the host wants some of. It reads everything else from storage itself."""
+    """For the lots that the host wants some of, or is the home of. It reads everything else from storage itself."""
 
     is_ready: bool
     lots: bytes = b""
-    candidates: list[list[int]] = []
-    """For each lot, its home and then its stand-ins, as positions in `addresses`."""
+    candidates: bytes = b""
+    """For each row of the lots, its home and then its stand-ins, as positions in `addresses`."""
     addresses: list[str] = []
-    share_bytes: int = 0
 
 
 class ListSteps(Message):

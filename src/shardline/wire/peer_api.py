@@ -1,25 +1,73 @@
 """What one agent can ask of another. A request says all that is needed, so any agent can stand in for any home."""
 
+from bisect import bisect_right
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+
+from shardline.format.parsing import require
 from shardline.format.records import SaveId
-from shardline.wire.coordinator_api import Placement
+from shardline.limits import BLOCK_BYTES, SECTION_BYTES
+from shardline.plan.trips import Run
+from shardline.wire.coordinator_api import Placement, Seconds
 from shardline.wire.messages import Message
-from shardline.wire.node_api import Extent
+
+RunList = Annotated[tuple[Run, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
+
+
+class Lot(msgspec.Struct, frozen=True, array_like=True):
+    """Blocks that a home reads once, and holds until all their readers have been served."""
+
+    runs: RunList
+    readers: int
+    due: int = 0
+    """Readers ask for a home's lots in the order of this."""
+    patience: Seconds = 0.0
+    """How long a home that is out of room waits for the lot's next reader."""
+
+
+class Segments(msgspec.Struct, array_like=True):
+    """Some segments of a save, in order of address."""
+
+    placements: list[Placement]
+    first_sections: list[int]
+
+    def around(self, runs: Sequence[Run]) -> "Segments":
+        rows = slice(self._row_of(runs[0][0]), self._row_of(runs[-1][1] - 1) + 1)
+        return Segments(self.placements[rows], self.first_sections[rows])
+
+    def placement_at(self, address: int) -> Placement:
+        return self.placements[self._row_of(address)]
+
+    def find(self, runs: Sequence[Run]) -> tuple[Placement, tuple[int, ...]]:
+        """Return the segment that has these runs of one section, and the numbers of their blocks in it."""
+        row = self._row_of(runs[0][0])
+        base, blocks = self.first_sections[row] * SECTION_BYTES, list[int]()
+        for start, stop in runs:
+            blocks += range((start - base) // BLOCK_BYTES, (stop - base) // BLOCK_BYTES)
+        require(blocks[-1] in self.placements[row].segment.blocks, "the segment has no such block")
+        return self.placements[row], tuple(blocks)
+
+    def _row_of(self, address: int) -> int:
+        row = bisect_right(self.first_sections, address // SECTION_BYTES) - 1
+        require(0 <= row < len(self.placements), "no segment has that address")
+        return row
 
 
 class GetBlocks(Message):
     """Answered by `Queued` while the home waits for storage, and then by `Served` with the bytes as its payload."""
 
     save: SaveId
-    placement: Placement
-    extent: Extent
-    """The blocks of the segment that the home reads in one go, for all who ask."""
-    readers: int
-    """How many will ask for the extent, at most. It is dropped when all have."""
-    share_bytes: int
-    """What a home must expect to hold in this restore."""
-    wanted: Extent
+    segments: Segments
+    """At least those with wanted blocks."""
+    lot: Lot
+    wanted: RunList
+    """Of the lot. They are in one section, unless there are `strips`."""
+    portion: float
+    """This request's part in all that its reader asks of the lot. A reader's portions add up to 1."""
     strips: bytes | None = None
-    """Boxes, at offsets in the segment. If given, only their bytes in the wanted blocks are sent, end to end."""
+    """If given, only their bytes in the wanted runs are sent, end to end."""
 
 
 class Served(Message):

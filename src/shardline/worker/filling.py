@@ -6,14 +6,12 @@ from typing import Any
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
-from shardline.format.segments import runs_of
-from shardline.format.tables import unpack_table
+from shardline.format.tables import load_columns
 from shardline.format.values import unpack_value
-from shardline.limits import BLOCK_BYTES
 from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, dot
-from shardline.plan.restore import PieceFinder, Pieces, boxes_within, span_of
-from shardline.wire.agent_api import Fill, Placed, Plan
+from shardline.plan.restore import PieceFinder, Pieces, boxes_within
+from shardline.wire.agent_api import Fill, Plan
 from shardline.wire.local import SharedMemory
 from shardline.worker.foreign import DeviceArray
 from shardline.worker.state import Box, Flat, Slot, State, layout_of, locate
@@ -41,7 +39,7 @@ class Filling:
 
     def begin(self, plan: Plan, window: SharedMemory) -> None:
         """A large restore has many plans, one after the other."""
-        pieces = unpack_table(Pieces, plan.pieces)
+        pieces = load_columns(Pieces, plan.pieces, plan.dimensions)
         boxes = np.array(self._box_of_row, np.int64)[pieces.box]
         for piece in np.flatnonzero(boxes >= self._first_value):
             if self._arrays[boxes[piece]].itemsize != pieces.itemsize[piece]:  # or an earlier plan has filled a part
@@ -50,7 +48,7 @@ class Filling:
         wanted = self.layout.boxes.widened(max(self.layout.boxes.dimensions, pieces.counts.shape[1]))
         pointers, strides = locate(arrays, wanted.dimensions)
         axes = slice(pieces.counts.shape[1])
-        extents, strides = (wanted.hi - wanted.lo)[pieces.box, axes], strides[pieces.box, axes]
+        extents, strides = (each[:, axes].take(pieces.box, axis=0) for each in (wanted.hi - wanted.lo, strides))
         itemsizes = np.array([array.itemsize for array in arrays], np.int64)[pieces.box]
         if (
             (pieces.offset < 0).any()
@@ -68,14 +66,12 @@ class Filling:
         self._finder = PieceFinder(pieces)
 
     def copy(self, fill: Fill) -> None:
-        for extent in fill.extents:
-            rows = self._finder.within(*span_of(extent.base, extent.blocks))
+        for placed in fill.ranges:
+            rows = self._finder.within(placed.start, placed.stop)
             if rows.stop > rows.start:
-                copies, memory = self._copies[rows], self._window.pointer + extent.offset
-                for run, position in runs_of(extent.blocks):
-                    copies.run_from(*span_of(extent.base, run), memory + position * BLOCK_BYTES)
+                self._copies[rows].run_from(placed.start, placed.stop, self._window.pointer + placed.offset)
             if self._devices:
-                self._devices.copy(extent)
+                self._devices.copy(placed.start, placed.stop, placed.offset)
 
     def finish(self) -> None:
         for slot, boxes in self._value_boxes:
@@ -123,11 +119,7 @@ class _DeviceFilling:
         self._pieces, self._arrays, self._window = pieces, arrays, window
         self._finder = PieceFinder(pieces)
 
-    def copy(self, extent: Placed) -> None:
-        for run, position in runs_of(extent.blocks):
-            self._copy_range(*span_of(extent.base, run), extent.offset + position * BLOCK_BYTES)
-
-    def _copy_range(self, start: int, stop: int, place: int) -> None:
+    def copy(self, start: int, stop: int, place: int) -> None:
         """The addresses [start, stop) are at `place` in the window."""
         columns = (column.tolist() for column in self._pieces[self._finder.within(start, stop)].columns())
         for box, offset, counts, address, strides, itemsize in zip(*columns, strict=True):

@@ -1,0 +1,145 @@
+"""What planning a restore costs one host and the leader at the real size, with the payloads left out.
+
+    python benchmarks/columns.py --size 5000GB --readers 1536 --readers 3072
+
+The manifest is that of `shardline bench`'s model, from 2,048 writers. One host runs the agent's own planning in a
+process of its own, up to the plans that its eight workers take in. The leader's part runs on the wants of all hosts.
+Prints a line of JSON for each count of readers.
+"""
+
+import json
+import multiprocessing
+import time
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import numpy as np
+import typer
+from numpy.lib.stride_tricks import as_strided
+
+from shardline import Shard
+from shardline.bench.figures import Figures
+from shardline.bench.workload import Layout, Model, Workload
+from shardline.cli.options import parse_size
+from shardline.coordinator import exchange
+from shardline.format.lookup import Lookup
+from shardline.format.manifest import Index, build_index
+from shardline.format.tables import dump_columns, pack_table, unpack_table
+from shardline.limits import MIB
+from shardline.plan.layout import combine
+from shardline.plan.overlaps import Overlaps
+from shardline.plan.save import plan_save
+from shardline.plan.sharing import Lots, no_lots
+from shardline.plan.trips import NO_LOT, plan_trips
+from shardline.wire.agent_api import Plan
+from shardline.wire.coordinator_api import Homes, LaunchId, RestoreId, Want
+from shardline.wire.local import SharedMemory
+from shardline.worker.filling import Filling
+
+WORKERS_PER_HOST = 8
+
+
+def fillings_of(workload: Workload, layout: Layout, host: int) -> list[Filling]:
+    """The arrays have their real shapes, but all items of one are the same item."""
+
+    def state_of(rank: int) -> dict[str, Shard]:
+        return {
+            each.name: Shard(
+                as_strided(np.zeros(1, f"u{each.item_bytes}"), each.shape, [0] * len(each.shape)),
+                *(each.global_shape, each.offset, each.replica, each.replicas),
+            )
+            for each in workload.pieces(layout, rank)
+        }
+
+    ranks = range(host * WORKERS_PER_HOST, (host + 1) * WORKERS_PER_HOST)
+    return [Filling(state_of(rank), rank, layout.workers, workload.writers) for rank in ranks]
+
+
+def index_of(workload: Workload) -> Index:
+    hosts = (fillings_of(workload, Layout(workload.writers), n) for n in range(workload.writers // WORKERS_PER_HOST))
+    plan = plan_save(combine(filling.layout for filling in host) for host in hosts)
+    return build_index(plan.tensors, plan.chunks)
+
+
+def look_up(index: Index, fillings: list[Filling]) -> tuple[Lookup, Overlaps]:
+    lookup = Lookup(index.root.outline(), [filling.layout for filling in fillings])
+    keys = lookup.keys({number: index.pages[number] for number in lookup.tensor_pages()})
+    overlaps = lookup.overlaps([index.pages[number] for number in index.root.pages_of_keys(keys)])
+    assert not lookup.errors, lookup.errors
+    return lookup, overlaps
+
+
+def wants_of_host(workload: Workload, layout: Layout, index: Index, host: int) -> bytes:
+    return pack_table(look_up(index, fillings_of(workload, layout, host))[1].wants)
+
+
+@contextmanager
+def timed(figures: Figures, name: str) -> Iterator[None]:
+    started = time.process_time()
+    yield
+    figures[f"{name}_cpu_seconds"] = figures.get(f"{name}_cpu_seconds", 0) + time.process_time() - started
+
+
+def peak_mib() -> float:
+    return int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0]) / 1024
+
+
+def lead(wants: list[Want]) -> tuple[Figures, dict[int, Homes]]:
+    figures: Figures = {}
+    with timed(figures, "leader"):
+        answers = exchange.answer(wants)
+    return figures | {"leader_peak_mib": peak_mib()}, answers
+
+
+def plan(workload: Workload, layout: Layout, index: Index, host: int, homes: Homes) -> Figures:
+    """Does what `Delivery` and `Source` do, short of sending and copying."""
+    fillings, window = fillings_of(workload, layout, host), SharedMemory.create("window", MIB)
+    figures: Figures = dict.fromkeys(["requests", "rounds", "fetched_bytes", "worker_pieces"], 0)
+    with timed(figures, "look_up"):
+        lookup, overlaps = look_up(index, fillings)
+    with timed(figures, "host"):
+        lots = unpack_table(Lots, homes.lots) if homes.lots else no_lots()
+        trips = plan_trips(overlaps.wants, lots, np.random.default_rng(0))
+        for fetches, pieces in overlaps.rounds(trips, lambda trip: trip.lot != NO_LOT):
+            figures["rounds"] += 1
+            figures["requests"] += len(fetches)
+            figures["fetched_bytes"] += sum(fetch.size for fetch in fetches)
+            for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):
+                figures["worker_pieces"] += len(own)
+                message = Plan(own.counts.shape[1], dump_columns(own))
+                with timed(figures, "of_which_workers"):
+                    filling.begin(message, window)
+    figures["host_cpu_seconds"] += figures["look_up_cpu_seconds"]
+    return figures | {"host_peak_mib": peak_mib(), "runs_wanted": len(overlaps.wants)}
+
+
+def main(
+    readers: Annotated[list[int], typer.Option(help="A multiple of 8. May be given several times.")],
+    size: str = "5000GB",
+    model: Model = Model.FSDP,
+    writers: int = 2048,
+    transposed: bool = True,
+    processes: Annotated[int, typer.Option(help="For working out what all hosts want.")] = 8,
+) -> None:
+    workload, spawn = Workload(model, parse_size(size), writers), multiprocessing.get_context("spawn")
+    index = index_of(workload)
+    for workers in readers:
+        layout, hosts = Layout(workers, transposed=transposed), workers // WORKERS_PER_HOST
+        restore = RestoreId(LaunchId("run", "launch"), 0, workers)
+        with ProcessPoolExecutor(processes, spawn) as pool:
+            runs = pool.map(partial(wants_of_host, workload, layout, index), range(hosts), chunksize=4)
+            wants = [Want(restore, [], host, f"host-{host}:1", each, 0) for host, each in enumerate(runs)]
+        with ProcessPoolExecutor(1, spawn, max_tasks_per_child=1) as fresh:
+            figures, answers = fresh.submit(lead, wants).result()
+            figures |= fresh.submit(plan, workload, layout, index, hosts // 3, answers[hosts // 3]).result()
+        print(
+            json.dumps({"model": model, "readers": workers} | {k: round(v, 2) for k, v in figures.items()}), flush=True
+        )
+
+
+if __name__ == "__main__":
+    typer.run(main)

@@ -1,0 +1,135 @@
+"""The lots that a home has in memory, and which of them must make room for another."""
+
+import asyncio
+import math
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Sequence
+from itertools import accumulate
+
+import numpy as np
+
+from shardline import runtime
+from shardline.format.records import SaveId
+from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
+from shardline.plan.sharing import ADDRESS_MAX, LOT_BYTES
+from shardline.plan.trips import Run, by_section, size_of
+from shardline.wire.peer_api import Lot
+from shardline.wire.tasks import Pulse
+
+HELD_BYTES_MAX = 4096 * MIB
+"""Three lots of a large restore: one is being served, the next is being read, and one is for a home that is lost."""
+KEEP_SECONDS = 30.0
+_NOBODY = 1e-6
+"""Readers are counted in fractions, whose sum is rounded."""
+
+_Key = tuple[SaveId, tuple[Run, ...]]
+
+
+class Held:
+    """A lot's runs, end to end. Each section's part of them is an extent, which is read when it is first needed."""
+
+    def __init__(self, save: SaveId, lot: Lot, unserved: float) -> None:
+        self.save, self.lot, self.unserved = save, lot, unserved
+        self.extents = {runs[0][0] // SECTION_BYTES: runs for runs in by_section(lot.runs)}
+        self.loads: dict[int, asyncio.Task[None]] = {}
+        self.data = np.zeros(size_of(lot.runs), np.uint8).data
+        self.checksums = np.zeros(len(self.data) // BLOCK_BYTES, np.uint64)
+        self.users = 0
+        self.last_used = self.last_needed = self.last_load_began = runtime.now()
+        self._places = [0, *accumulate(stop - start for start, stop in lot.runs)]
+
+    @property
+    def is_busy(self) -> bool:
+        return self.users > 0 or not all(load.done() for load in self.loads.values())
+
+    def place_of(self, address: int) -> int:
+        run = bisect_right(self.lot.runs, (address, ADDRESS_MAX)) - 1
+        return self._places[run] + address - self.lot.runs[run][0]
+
+    def parts(self, runs: Sequence[Run]) -> Iterator[tuple[int, memoryview]]:
+        for start, stop in runs:
+            yield start, self.data[self.place_of(start) :][: stop - start]
+
+    def checksums_of(self, runs: Sequence[Run]) -> bytes:
+        rows = ((self.place_of(start) // BLOCK_BYTES, (stop - start) // BLOCK_BYTES) for start, stop in runs)
+        return b"".join(self.checksums[first : first + count].tobytes() for first, count in rows)
+
+
+class Shelf:
+    """Holds at most `HELD_BYTES_MAX`. When it is full, readers that are ahead wait for those that are behind.
+
+    That costs a restore nothing, since it ends with its slowest host, while dropping a lot too soon costs reading it
+    again. Only lots that are due earlier are waited for, so readers cannot wait for each other in a circle. Readers
+    that once outlast a lot's patience are taken for gone, and as many are not waited for again.
+    """
+
+    def __init__(self) -> None:
+        self.changed = Pulse()
+        self.size = 0
+        self._held: dict[_Key, Held] = {}
+        self._dropped: dict[_Key, tuple[float, float]] = {}
+        """When each lot was dropped, and how many readers it still had."""
+        self._gone: dict[SaveId, float] = {}
+
+    def take(self, save: SaveId, lot: Lot) -> Held | None:
+        """Return the lot, empty if it is new, or None if there is no room for it yet."""
+        key = save, lot.runs
+        if key not in self._held:
+            if not self._make_room(save, lot):
+                return None
+            _, left = self._dropped.pop(key, (0, 0))
+            self._held[key] = Held(save, lot, left if left > _NOBODY else lot.readers)
+            self.size += len(self._held[key].data)
+        return self._held[key]
+
+    def has_dropped(self, save: SaveId, lot: Lot) -> bool:
+        return (save, lot.runs) in self._dropped
+
+    def has_spare_room(self, save: SaveId, lot: Lot) -> bool:
+        """For reading a lot before anybody has asked for it."""
+        room = HELD_BYTES_MAX - LOT_BYTES if self.size else math.inf
+        return (save, lot.runs) in self._held or self.size + size_of(lot.runs) <= room
+
+    def settle(self, held: Held) -> None:
+        """Call this whenever a use of the lot has ended."""
+        if self._held.get((held.save, held.lot.runs)) is held and not held.is_busy:
+            held.last_used = held.last_needed = runtime.now()
+            if held.unserved <= _NOBODY:
+                self._drop(held)
+            self.changed.fire()
+
+    def forget_idle(self, is_restoring: Callable[[SaveId], bool]) -> None:
+        """Some readers never come, since they have died or have gone elsewhere."""
+        now = runtime.now()
+        for held in list(self._held.values()):
+            if is_restoring(held.save):  # the others are as slow as this host, and may yet come
+                held.last_needed = now
+            elif not held.is_busy and now - held.last_needed > KEEP_SECONDS:
+                self._drop(held)
+        self._dropped = {
+            key: entry for key, entry in self._dropped.items() if is_restoring(key[0]) or now - entry[0] < KEEP_SECONDS
+        }
+        self._gone = {save: count for save, count in self._gone.items() if any(key[0] == save for key in self._held)}
+        self.changed.fire()
+
+    def _make_room(self, save: SaveId, lot: Lot) -> bool:
+        most = HELD_BYTES_MAX - size_of(lot.runs)
+        # Those that are due later go last, and only if no earlier one will make room by itself.
+        for held in sorted(self._held.values(), key=lambda held: (held.save == save, held.lot.due)):
+            is_earlier = held.save == save and held.lot.due < lot.due
+            if self.size <= most or (is_earlier and (held.is_busy or self._is_awaited(held))):
+                break
+            if not held.is_busy:
+                if is_earlier and held.lot.patience:
+                    self._gone[save] = max(held.unserved, self._gone.get(save, 0))
+                self._drop(held)
+        return self.size <= most
+
+    def _is_awaited(self, held: Held) -> bool:
+        has_readers = held.unserved > self._gone.get(held.save, 0) + _NOBODY
+        return has_readers and runtime.now() - held.last_used < held.lot.patience
+
+    def _drop(self, held: Held) -> None:
+        del self._held[held.save, held.lot.runs]
+        self._dropped[held.save, held.lot.runs] = runtime.now(), held.unserved
+        self.size -= len(held.data)

@@ -1,0 +1,141 @@
+"""Cuts what a host wants into trips, each of which is one request. It works on runs, and never lists their blocks."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SECTION_BYTES
+from shardline.plan.boxes import Ints
+from shardline.plan.sharing import DUE_MAX, SMALL_EXTENT_BYTES, STRIPS_FRACTION_MAX, Lots, Runs, Wants
+
+Run = tuple[int, int]
+"""The addresses from the first to before the second. They are whole blocks."""
+
+NO_LOT = -1
+FEW_READERS = 3
+"""So many hosts may each ask a keeper for the same blocks. More of them ask the lot's home."""
+_TRIPS_MIN = 100
+"""Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
+_STRIPS_BYTES = EXTENT_BYTES * 3 // 4
+"""What a trip's strips are meant to come to. It is an estimate, and a trip that does not fit is split later."""
+
+
+class Trip(NamedTuple):
+    """Runs that a host fetches in one go. They lie in one section, unless it wants only strips of them."""
+
+    runs: tuple[Run, ...]
+    lot: int
+    """The first row of its lot, or `NO_LOT`."""
+
+    @property
+    def is_wide(self) -> bool:
+        return self.runs[0][0] // SECTION_BYTES != (self.runs[-1][1] - 1) // SECTION_BYTES
+
+
+class _Wanted(NamedTuple):
+    start: int
+    stop: int
+    density: float
+
+
+def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> list[Trip]:
+    """Return the trips in the order in which to make them.
+
+    All hosts take each home's lots in the order in which they are due, so a home holds only a few at a time. Among
+    the homes the order is random, so that none is everybody's first.
+    """
+    most, total = EXTENT_BYTES, (wants.stop - wants.start).sum()
+    while most * _TRIPS_MIN > total and most > SMALL_EXTENT_BYTES:
+        most //= 2
+    readers, due_from, due_until = lots.readers.tolist(), lots.due_from.tolist(), lots.due_until.tolist()
+    timed: list[tuple[float, Trip]] = []
+    for lot, rows in _wants_by_lot(wants, lots):
+        if lot == NO_LOT:
+            parts = [part for section in by_section(_runs_of(rows)) for part in _by_size(section, most)]
+            timed += [(rng.random() * DUE_MAX, Trip(part, lot)) for part in parts]
+            continue
+        parts = _cut_lot(rows) if readers[lot] > FEW_READERS else list(by_section(_runs_of(rows)))
+        step = (due_until[lot] - due_from[lot]) / len(parts)
+        timed += [(due_from[lot] + (n + rng.random()) * step, Trip(part, lot)) for n, part in enumerate(parts)]
+    return [trip for _, trip in sorted(timed, key=lambda pair: pair[0])]
+
+
+def size_of(runs: Iterable[Run]) -> int:
+    return sum(stop - start for start, stop in runs)
+
+
+def by_section(runs: Iterable[Run]) -> Iterator[tuple[Run, ...]]:
+    parts = (
+        (max(start, section), min(stop, section + SECTION_BYTES))
+        for start, stop in runs
+        for section in range(start - start % SECTION_BYTES, stop, SECTION_BYTES)
+    )
+    return (tuple(group) for _, group in groupby(parts, lambda run: run[0] // SECTION_BYTES))
+
+
+def sections_of(runs: Iterable[Run]) -> list[tuple[int, int]]:
+    """The sections that the runs touch, as few ranges of their numbers."""
+    return _joined(sorted((start // SECTION_BYTES, -(-stop // SECTION_BYTES)) for start, stop in runs))
+
+
+def _joined(runs: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    joined: list[tuple[int, int]] = []
+    for start, stop in runs:
+        if joined and start <= joined[-1][1]:
+            joined[-1] = joined[-1][0], max(stop, joined[-1][1])
+        else:
+            joined.append((start, stop))
+    return joined
+
+
+def _runs_of(rows: Iterable[_Wanted]) -> list[Run]:
+    return _joined((row.start, row.stop) for row in rows)
+
+
+def _cut_lot(rows: list[_Wanted]) -> list[tuple[Run, ...]]:
+    """A small lot is sent all in strips or all in blocks. In a large one, each run goes the way that suits it."""
+
+    def wanted_of(rows: list[_Wanted]) -> int:
+        return int(sum((row.stop - row.start) * row.density for row in rows))
+
+    if (size := size_of(_runs_of(rows))) <= EXTENT_BYTES:
+        sparse, dense = (rows, []) if wanted_of(rows) <= STRIPS_FRACTION_MAX * size else ([], rows)
+    else:
+        sparse = [row for row in rows if row.density <= STRIPS_FRACTION_MAX]
+        dense = [row for row in rows if row.density > STRIPS_FRACTION_MAX]
+    runs, count = _runs_of(sparse), 1 + wanted_of(sparse) // _STRIPS_BYTES
+    most = -(-size_of(runs) // (count * BLOCK_BYTES)) * BLOCK_BYTES
+    return sorted([*_by_size(runs, most), *by_section(_runs_of(dense))])
+
+
+def _by_size(runs: Sequence[Run], most: int) -> Iterator[tuple[Run, ...]]:
+    part, room = list[Run](), most
+    for start, stop in runs:
+        while stop - start >= room:
+            yield (*part, (start, start + room))
+            part, room, start = [], most, start + room
+        if start < stop:
+            part.append((start, stop))
+            room -= stop - start
+    if part:
+        yield tuple(part)
+
+
+def _wants_by_lot(wants: Wants, lots: Lots) -> Iterator[tuple[int, list[_Wanted]]]:
+    """Yield each lot's first row, and what is wanted of it."""
+    edges = np.unique(np.concatenate([wants.start, wants.stop, lots.start, lots.stop]))
+    is_wanted = (want := _rows_with(wants, edges[:-1])) >= 0
+    start, stop, want = edges[:-1][is_wanted], edges[1:][is_wanted], want[is_wanted]
+    lot = np.append(np.searchsorted(lots.number, lots.number), NO_LOT)[_rows_with(lots, start)]
+    order = np.argsort(lot, kind="stable")
+    columns = (each[order].tolist() for each in (lot, start, stop, wants.density()[want]))
+    for first_row, group in groupby(zip(*columns, strict=True), lambda row: row[0]):
+        yield first_row, [_Wanted(*row[1:]) for row in group]
+
+
+def _rows_with(runs: Runs, addresses: Ints) -> Ints:
+    """For each address, the row of the run that it is in, or -1."""
+    row = np.searchsorted(runs.start, addresses, "right") - 1
+    return np.where(addresses < np.append(runs.stop, 0)[row], row, -1)
