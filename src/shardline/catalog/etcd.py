@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from shardline import runtime
-from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
+from shardline.catalog.gateway import ATTEMPT_SECONDS, SLOW_SECONDS, Gateway, encode, require_safe_version, split_url
 from shardline.catalog.interface import Entry
 from shardline.errors import InvalidInputError, UnavailableError
 
@@ -32,6 +32,8 @@ class EtcdCatalog:
         self._token = token
         self._connect = connect
         self._preferred = 0  # only a hint, so threads may race on it
+        self._timeouts: dict[str, float] = {}
+        """By method. A short one gets past a lost member soon, but alone it would never see a slow write succeed."""
 
     def get(self, key: str) -> Entry | None:
         return self._range({"key": _encode_key(key)}).get(key)
@@ -62,18 +64,26 @@ class EtcdCatalog:
     def _call(self, method: str, request: dict[str, Any], *, repeatable: bool) -> Any:
         deadline = runtime.now() + RETRY_SECONDS
         while True:
-            chosen, sent = self._preferred, False
+            chosen, sent, began = self._preferred, False, runtime.now()
+            timeout = self._timeouts.get(method, ATTEMPT_SECONDS)
             try:
-                with self._connect(self._endpoints[chosen], self._token) as gateway:
+                with self._connect(self._endpoints[chosen], self._token, timeout) as gateway:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
                     require_safe_version(gateway.get("/version")["etcdserver"])
                     sent = True
-                    return gateway.call(method, request)
+                    reply = gateway.call(method, request)
+                self._set_timeout(method, max(timeout / 2, 3 * (runtime.now() - began)))
+                return reply
             except UnavailableError:
+                if sent and runtime.now() - began > timeout / 2:  # a refusal comes at once
+                    self._set_timeout(method, 2 * timeout)
                 self._preferred = (chosen + 1) % len(self._endpoints)
                 if (sent and not repeatable) or runtime.now() > deadline:
                     raise
             runtime.sleep(RETRY_PAUSE_SECONDS)
+
+    def _set_timeout(self, method: str, seconds: float) -> None:
+        self._timeouts[method] = min(max(seconds, ATTEMPT_SECONDS), SLOW_SECONDS)
 
 
 def _comparison(key: str, revision: int) -> dict[str, Any]:

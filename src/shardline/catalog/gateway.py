@@ -18,6 +18,9 @@ from shardline.wire.tls import etcd_context, etcd_tls_folder
 ATTEMPT_SECONDS = 1.0
 """A paused member accepts connections and never answers, so every wait needs an end."""
 
+SLOW_SECONDS = 8.0
+"""The longest wait for a member whose disk is busy. By default etcd itself gives a request up after 7 s."""
+
 GRPC_INVALID_ARGUMENT = 3
 
 CHALLENGE_HEADER, PROOF_HEADER = "Shardline-Challenge", "Shardline-Proof"
