@@ -7,7 +7,7 @@ import contextlib
 import socket
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import pytest
 from harness import Cluster, eventually
@@ -38,6 +38,8 @@ class Proxy:
         """For each connection."""
         self.delay_seconds = 0.0
         """Before each reply."""
+        self.seconds_per_write: Callable[[], float] = lambda: 0.0
+        """Each of etcd's transactions takes this much longer: half on its way there, and half on its way back."""
         self._port = port
         self._lock = threading.Lock()
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -63,6 +65,8 @@ class Proxy:
                     self._wait_if_held(chunk)
                     if self.loses_reply_to and self.loses_reply_to in chunk:
                         is_doomed.set()
+                    if TRANSACTION in chunk:
+                        time.sleep(self.seconds_per_write() / 2)
                     server.sendall(chunk)
                 replies.join(_LINGER_SECONDS)
                 server.shutdown(socket.SHUT_WR)
@@ -75,6 +79,8 @@ class Proxy:
                     self.loses_reply_to = None
                     break
                 time.sleep(self.delay_seconds)
+                if b'"succeeded"' in chunk:
+                    time.sleep(self.seconds_per_write() / 2)
                 client.sendall(chunk)
         with contextlib.suppress(OSError):
             client.shutdown(socket.SHUT_RDWR)

@@ -71,8 +71,8 @@ def test_etcd_is_used_through_another_member_when_the_leader_fails(tmp_path: Pat
 
 
 @contextmanager
-def member_that_hangs_up(version: str) -> Iterator[tuple[str, list[str]]]:
-    """Yield the URL of a server that tells its version and drops every call, and the calls that it got."""
+def member_that_hangs_up(version: str, answers_reads: bool = False) -> Iterator[tuple[str, list[str]]]:
+    """Yield the URL of a server that tells its version and drops calls, and the calls that it dropped."""
     calls: list[str] = []
 
     class Handler(BaseHTTPRequestHandler):
@@ -82,7 +82,11 @@ def member_that_hangs_up(version: str) -> Iterator[tuple[str, list[str]]]:
             self.wfile.write(json.dumps({"etcdserver": version}).encode())
 
         def do_POST(self) -> None:
-            calls.append(self.path)
+            if answers_reads and self.path == "/v3/kv/range":
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.do_GET()
+            else:
+                calls.append(self.path)
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
@@ -93,11 +97,19 @@ def member_that_hangs_up(version: str) -> Iterator[tuple[str, list[str]]]:
 def test_etcd_repeats_a_read_but_not_a_write_in_doubt(etcd_url: str) -> None:
     with member_that_hangs_up("3.5.6") as (url, calls):
         assert EtcdCatalog([url, etcd_url], TOKEN).get("in doubt") is None
+    assert calls == ["/v3/kv/range"]
+    with member_that_hangs_up("3.5.6", answers_reads=True) as (url, calls):
         catalog = EtcdCatalog([url, etcd_url], TOKEN)
         with pytest.raises(UnavailableError):
             catalog.transact({}, {"in doubt": b""})
         assert catalog.get("in doubt") is None
-    assert calls == ["/v3/kv/range", "/v3/kv/txn"]
+    assert calls == ["/v3/kv/txn"]
+
+
+def test_no_write_is_sent_to_a_member_that_cannot_read(etcd_url: str) -> None:
+    with member_that_hangs_up("3.5.6") as (url, calls):
+        assert EtcdCatalog([url, etcd_url], TOKEN).transact({}, {"elsewhere": b""})
+    assert calls == ["/v3/kv/range"]
 
 
 @pytest.mark.parametrize("version", ["3.3.27", "3.4.21", "3.5.0", "3.5.5"])

@@ -81,13 +81,15 @@ class Etcd:
 
 
 class _Http:
-    """Stands in for an `HTTPConnection` and its responses."""
-
-    sock = True
+    """Stands in for an `HTTPConnection`, its socket and its responses."""
 
     def __init__(self, etcd: Etcd, machine: str, member: str, timeout: float | None) -> None:
         self._etcd, self._machine, self._member = etcd, machine, member
         self.timeout = timeout or 1e9
+        self.sock = self
+
+    def settimeout(self, seconds: float) -> None:
+        self.timeout = seconds
 
     def request(self, verb: str, path: str, body: bytes | None, headers: object) -> None:
         etcd, network, request = self._etcd, self._etcd.network, json.loads(body or "{}")

@@ -18,8 +18,6 @@ SEEDS, SEEDS_PER_TEST = 300, 10
 KNOWN_OUTAGES = {
     "two dead domains",
     "full disks",
-    #
-    "slow catalog",
 }
 
 

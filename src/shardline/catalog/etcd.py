@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from shardline import runtime
-from shardline.catalog.gateway import ATTEMPT_SECONDS, SLOW_SECONDS, Gateway, encode, require_safe_version, split_url
+from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
 from shardline.catalog.interface import Entry
 from shardline.errors import InvalidInputError, UnavailableError
 
@@ -15,6 +15,9 @@ RETRY_SECONDS = 3.0
 """Long enough for most elections."""
 
 RETRY_PAUSE_SECONDS = 0.05
+
+_PROBE_KEY = "probe"
+"""It is only ever read."""
 
 
 class EtcdCatalog:
@@ -32,8 +35,6 @@ class EtcdCatalog:
         self._token = token
         self._connect = connect
         self._preferred = 0  # only a hint, so threads may race on it
-        self._timeouts: dict[str, float] = {}
-        """By method. A short one gets past a lost member soon, but alone it would never see a slow write succeed."""
 
     def get(self, key: str) -> Entry | None:
         return self._range({"key": _encode_key(key)}).get(key)
@@ -47,6 +48,9 @@ class EtcdCatalog:
             "compare": [_comparison(key, revision) for key, revision in expect.items()],
             "success": [_operation(key, value) for key, value in write.items()],
         }
+        # A member that has yet to notice that its leader is gone would lose the write and keep us waiting for it, but
+        # answers a read as soon as there is a new one. On a slow disk, this also keeps writes from piling up.
+        self.get(_PROBE_KEY)
         # Sent again, a transaction that had succeeded would fail its own expectations and report None.
         reply = self._call("kv/txn", request, repeatable=False)
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
@@ -64,26 +68,18 @@ class EtcdCatalog:
     def _call(self, method: str, request: dict[str, Any], *, repeatable: bool) -> Any:
         deadline = runtime.now() + RETRY_SECONDS
         while True:
-            chosen, sent, began = self._preferred, False, runtime.now()
-            timeout = self._timeouts.get(method, ATTEMPT_SECONDS)
+            chosen, sent = self._preferred, False
             try:
-                with self._connect(self._endpoints[chosen], self._token, timeout) as gateway:
+                with self._connect(self._endpoints[chosen], self._token) as gateway:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
                     require_safe_version(gateway.get("/version")["etcdserver"])
                     sent = True
-                    reply = gateway.call(method, request)
-                self._set_timeout(method, max(timeout / 2, 3 * (runtime.now() - began)))
-                return reply
+                    return gateway.call(method, request)
             except UnavailableError:
-                if sent and runtime.now() - began > timeout / 2:  # a refusal comes at once
-                    self._set_timeout(method, 2 * timeout)
                 self._preferred = (chosen + 1) % len(self._endpoints)
                 if (sent and not repeatable) or runtime.now() > deadline:
                     raise
             runtime.sleep(RETRY_PAUSE_SECONDS)
-
-    def _set_timeout(self, method: str, seconds: float) -> None:
-        self._timeouts[method] = min(max(seconds, ATTEMPT_SECONDS), SLOW_SECONDS)
 
 
 def _comparison(key: str, revision: int) -> dict[str, Any]:

@@ -18,8 +18,8 @@ from shardline.wire.tls import etcd_context, etcd_tls_folder
 ATTEMPT_SECONDS = 1.0
 """A paused member accepts connections and never answers, so every wait needs an end."""
 
-SLOW_SECONDS = 8.0
-"""The longest wait for a member whose disk is busy. By default etcd itself gives a request up after 7 s."""
+CALL_SECONDS = 8.0
+"""The wait for a member that has just shown itself alive, since its disk may be busy. etcd gives up after 7 s."""
 
 GRPC_INVALID_ARGUMENT = 3
 
@@ -28,7 +28,10 @@ CHALLENGE_HEADER, PROOF_HEADER = "Shardline-Challenge", "Shardline-Proof"
 
 
 class Gateway:
-    """One connection to the member at `url`, made on first use. Nothing is ever sent twice."""
+    """One connection to the member at `url`, made on first use. Nothing is ever sent twice.
+
+    `timeout` bounds connecting and each `get`, which needs neither a disk nor a quorum. A `call` has longer.
+    """
 
     def __init__(
         self, url: str, token: str, timeout: float = ATTEMPT_SECONDS, tls: ssl.SSLContext | None = None
@@ -36,6 +39,7 @@ class Gateway:
         scheme, address = split_url(url)
         self._url = url
         self._token = token
+        self._timeout = timeout
         self._proof: dict[str, str] = {}
         if scheme == "https":
             if tls is None and (folder := etcd_tls_folder()):
@@ -51,17 +55,21 @@ class Gateway:
         self._connection.close()
 
     def get(self, path: str) -> Any:
-        return self._request("GET", path, None, {})
+        return self._request("GET", path, None, {}, self._timeout)
 
     def call(self, method: str, request: dict[str, Any], needs_leader: bool = True) -> Any:
         if self._connection.sock is None:
             self.get("/version")  # for the challenge
         # With this header a member that has no leader refuses at once, where it would have us wait.
         headers = ({"Grpc-Metadata-hasleader": "true"} if needs_leader else {}) | self._proof
-        return self._request("POST", f"/v3/{method}", json.dumps(request).encode(), headers)
+        return self._request(
+            "POST", f"/v3/{method}", json.dumps(request).encode(), headers, max(self._timeout, CALL_SECONDS)
+        )
 
-    def _request(self, verb: str, path: str, body: bytes | None, headers: dict[str, str]) -> Any:
+    def _request(self, verb: str, path: str, body: bytes | None, headers: dict[str, str], timeout: float) -> Any:
         try:
+            if self._connection.sock:
+                self._connection.sock.settimeout(timeout)
             self._connection.request(verb, path, body, headers)
             response = self._connection.getresponse()
             reply = json.loads(response.read())

@@ -28,7 +28,10 @@ log = logging.getLogger(__name__)
 _LEADER, _CHALLENGE = "leader", "leader-challenge"
 _LOOK_SECONDS = 0.5
 _CHALLENGE_SECONDS = 2.0
-_CATALOG_SILENCE_SECONDS = 10.0
+_CATALOG_SILENCE_SECONDS, _CATALOG_MISSES = 10.0, 3
+"""A leader steps down after both. A miss takes 3 to 4 s if etcd is out of reach, and 7 s if it is only slow."""
+_WRITE_SECONDS = 30.0
+"""Long enough to find out what became of a write that a slow etcd gave up waiting for."""
 
 
 class Mandate:
@@ -43,19 +46,23 @@ class Mandate:
 
     async def write(self, key: str, old_revision: int, value: bytes) -> int:
         """Return the new revision. If it cannot be known whether the write happened, the mandate ends."""
-        give_up = runtime.now() + _CATALOG_SILENCE_SECONDS
+        give_up, is_in_doubt = runtime.now() + _WRITE_SECONDS, False
         expect = {_LEADER: self.revision, key: old_revision}
         while runtime.now() < give_up and not self._ended.is_set():
             with contextlib.suppress(UnavailableError):
-                revision = await in_thread(self.catalog.transact, expect, {key: value})
-                if revision is None:  # perhaps because of an earlier try whose reply was lost
-                    entry = await in_thread(self.catalog.get, key)
-                    if entry is None or entry.value != value:
-                        break
-                    revision = entry.revision
+                # Looking is cheaper than writing again, which would slow a slow etcd further. If the new try is
+                # refused, an earlier one may have got there in between.
+                revision = (
+                    (is_in_doubt and await self._revision_of(key, value))
+                    or await in_thread(self.catalog.transact, expect, {key: value})
+                    or await self._revision_of(key, value)
+                )
+                if not revision:
+                    break
                 self.writes += 1
                 self._newest_write = max(self._newest_write, (revision, key))
                 return revision
+            is_in_doubt = True
             await asyncio.sleep(_LOOK_SECONDS / 5)
         self._ended.set()
         raise UnavailableError("this coordinator no longer leads")
@@ -77,6 +84,10 @@ class Mandate:
         finally:
             self._ended.set()
 
+    async def _revision_of(self, key: str, value: bytes) -> int | None:
+        entry = await in_thread(self.catalog.get, key)
+        return entry.revision if entry and entry.value == value else None
+
     def _confirm(self) -> None:
         revision, key = self._newest_write
         leader = self.catalog.get(_LEADER)
@@ -87,11 +98,14 @@ class Mandate:
             raise UnavailableError("this coordinator no longer leads")
 
     def _defend(self, gives_way_to: Callable[[Candidacy], bool]) -> None:
-        confirmed = runtime.now()
-        while not self._ended.is_set() and runtime.now() - confirmed < _CATALOG_SILENCE_SECONDS:
+        confirmed, misses = runtime.now(), 0
+        while not self._ended.is_set():
+            if misses >= _CATALOG_MISSES and runtime.now() - confirmed >= _CATALOG_SILENCE_SECONDS:
+                return
+            misses += 1
             with contextlib.suppress(UnavailableError):
                 self._confirm()
-                confirmed = runtime.now()
+                confirmed, misses = runtime.now(), 0
                 if (challenge := self.catalog.get(_CHALLENGE)) and not gives_way_to(_challenger(challenge)):
                     self.catalog.transact({_LEADER: self.revision}, {_CHALLENGE: None})
             runtime.sleep(_LOOK_SECONDS, unless=self._ended)
