@@ -10,7 +10,7 @@ All figures are from 32 shared cores at a load average of 70 to 180.
 | Option | Disks of 2 s: save, failover | Disks of 4 s | Save after etcd's leader is killed (`benchmarks/failover.py`) |
 |---|---|---|---|
 | One second for everything | no commit in 60 s | no commit in 60 s | 2.3 s ([earlier](failover.md)) |
-| A timeout that doubles and halves with experience (LADDER) | 4 to 12 s, 11.7 s | no commit in 60 s | not measured |
+| A timeout that doubles and halves with experience (e770836) | 4 to 12 s, 11.7 s | no commit in 60 s | not measured |
 | 8 s once the member has answered `/version` | 4 to 7 s, 8.7 s | no commit in 60 s (reads had the timeout of the row above) | 7.25 s |
 | **The same, and a read before each write** | 4 to 8 s, 8.7 to 10.8 s | see below | 1.26 s |
 
