@@ -157,3 +157,18 @@ def test_a_stripe_of_two_goes_around_a_server_that_its_host_cannot_reach() -> No
             assert await finish(job) == ["committed"]
 
     play(script, Shape(domains=3, disks=2, spares=1))
+
+
+def test_a_restart_does_not_wait_for_a_dead_host_that_has_reported_but_owes_a_new_leader_its_layout() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, Action("save"))
+        while "coordinator0" not in await next_message(cluster, "PutFragment", 10):  # the manifest
+            pass
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await next_message(cluster, "Told", 10)
+        job.kill()
+        cluster.kill("agent@host0")
+        await finish(start(cluster, history, Action("restore")))
+
+    play(script, Shape(domains=2))

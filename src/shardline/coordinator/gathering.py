@@ -165,8 +165,8 @@ class Gathering:
         return [describe(*host) for host in list(hosts.items())[:_SLOW_HOSTS_MAX]]
 
     def _reported(self) -> set[bytes]:
-        """A report counts until there is a plan that it is not of."""
-        return {digest for digest, report in self._reports.items() if self.upload in (None, report.upload)}
+        """While there is no plan, a host that has reported to an earlier leader may still owe this one its layout."""
+        return {digest for digest, report in self._reports.items() if report.upload == self.upload}
 
     def _unreported(self) -> set[int]:
         done = self._reported()
