@@ -39,3 +39,10 @@ A client with several addresses asks a coordinator which store it serves before 
   renews the key every 20 s.
 - The simulator's replaced machine found a wait that had nothing to do with twins. Notes that were on their way when a machine lost power held up all later notes to that node for 30 s, although a new process was answering.
   The leader now gives such a call up when it sees a new process.
+
+## In the simulator
+
+Four aftermaths have the slips of the table, and strangers also come and go during the storm. `python -m simulation planted` finds a leader that believes a copy's node, and a stranger that is allowed to challenge.
+
+One seed had three of six nodes emptied when a copy's node called, and the leader asked for `recover`. That is the vote's limit and no bug: the three could have been the only ones to know a real term. The check now excuses that
+case. Its first version counted every node that had ever lost its notes, and so excused the planted bug too. It now goes by what each leader was last told.

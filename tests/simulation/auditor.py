@@ -19,9 +19,11 @@ from shardline.format.manifest import unpack_manifest
 from shardline.format.records import STORE_KEY, Checkpoint, Note, Run, SaveId, Store
 from shardline.format.seals import unseal
 from shardline.format.segments import M_MAX, Segment, decode
+from shardline.wire.coordinator_api import Announce
 from shardline.wire.messages import Failure, Message
-from shardline.wire.node_api import PutFragment
+from shardline.wire.node_api import Inventory, PutFragment
 from simulation.cluster import ROOT, Cluster
+from simulation.copies import COPY
 from simulation.disk import File, Folder, Mount
 from simulation.history import History, Launch
 from simulation.loop import Process
@@ -53,6 +55,8 @@ class Auditor:
         self.asked_to_drain: set[str] = set()
         self._cluster, self._history = cluster, history
         self._term = 0
+        self._good_answers: dict[tuple[str, str], int] = {}
+        self._may_believe_copy = False
         self._records: set[bytes] = set()
         self._dead: set[SaveId] = set()
         self._first_put: dict[Segment, float] = {}
@@ -142,7 +146,24 @@ class Auditor:
         if isinstance(message, PutFragment):
             self._first_put.setdefault(message.fragment.segment, self._cluster.loop.now)
         elif isinstance(message, Failure) and message.kind == "CatalogLostError" and not self.has_lost_catalog:
-            self._cluster.violate("progress", "false catalog loss", f"{sender.name} takes an intact catalog for lost")
+            if not self._may_believe_copy:
+                detail = f"{sender.name} takes an intact catalog for lost"
+                self._cluster.violate("progress", "false catalog loss", detail)
+        elif isinstance(message, Inventory | Announce):
+            self._count_vote(sender.name, target, message)
+
+    def _count_vote(self, sender: str, leader: str, message: Inventory | Announce) -> None:
+        """The node of a copy is outvoted only by a majority that has the store's notes (docs/promises.md).
+
+        A node counts from its second good answer on, since the leader may not have got the first.
+        """
+        if isinstance(message, Inventory):
+            is_own = sender in self._cluster.nodes and sender not in self._cluster.foreign_drives
+            count = self._good_answers.get((leader, message.name), 2) + 1
+            self._good_answers[leader, message.name] = count if is_own and STORE_KEY in message.note_versions else 0
+        if sender == COPY:
+            voters = sum(self._good_answers.get((leader, name), 2) >= 2 for name in self.store.nodes)
+            self._may_believe_copy |= 2 * voters <= len(self.store.nodes)
 
     def _check_deletion(self, node: str, verb: str, path: str) -> None:
         """Invariant 7: bytes are deleted only for a save that the catalog knows to be dead."""

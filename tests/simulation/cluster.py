@@ -98,6 +98,9 @@ class Cluster:
     def nodes_on(self, *machines: str) -> list[str]:
         return [name for name, machine in self.nodes.items() if machine in machines]
 
+    def address_of(self, node: str) -> str:
+        return f"{self.nodes[node]}:{7100 + list(self.nodes).index(node)}"
+
     def leader(self) -> str:
         address, _ = self.etcd.keys.get(b"shardline/leader", (b"", 0))
         return next((name for name in self.coordinators if name.encode() in address), self.coordinators[0])
@@ -122,13 +125,21 @@ class Cluster:
         if self.is_alive(name) or machine in self.network.dark:
             return
         if name in self.nodes:
-            address = f"{machine}:{7100 + list(self.nodes).index(name)}"
-            self.start_node(name, name, address, self.foreign_drives.get(name, self.drives[name]), self.store)
+            self.start_node(
+                name, name, self.address_of(name), self.foreign_drives.get(name, self.drives[name]), self.store
+            )
         else:
             self.start_coordinator(name, self.etcd, f"{name}:7000")
 
     def start_node(
-        self, process_name: str, name: str, address: str, drive: Drive, store: str, token: str = TOKEN
+        self,
+        process_name: str,
+        name: str,
+        address: str,
+        drive: Drive,
+        store: str,
+        token: str = TOKEN,
+        advertises: str = "",
     ) -> None:
         process = self.new_process(process_name, machine := parse_address(address)[0])
 
@@ -150,7 +161,7 @@ class Cluster:
                 drive.holder = None
                 await asyncio.sleep(1)
             listener: Any = Listener(address)
-            await node.run(listener, address, store)
+            await node.run(listener, advertises or address, store)
 
         self._supervise(process, run())
 

@@ -12,7 +12,8 @@ from typing import Any
 from shardline.wire.messages import Message
 from shardline.wire.tasks import wait_for_event
 from simulation.auditor import Auditor
-from simulation.cluster import ROOT, Cluster
+from simulation.cluster import ROOT, TOKEN, Cluster
+from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder
 from simulation.etcd import MEMBERS
 from simulation.loop import Process
@@ -53,6 +54,8 @@ class Storm:
             self._empty_disk: 2,
             self._old_disk: 1.5,
             self._foreign_disk_mounted: 0.7,
+            self._stray_node: 0.7,
+            self._stray_coordinator: 0.4,
             self._rot: 2,
             self._sick_catalog: 1.5,
             self._lose_catalog: 1.5 * self._auditor.may_lose_catalog,
@@ -237,6 +240,34 @@ class Storm:
         del cluster.foreign_drives[name]
         cluster.kill(name)
         cluster.start(name)
+
+    async def _stray_node(self) -> None:
+        """One more node calls from another machine, under a new name or that of a real one."""
+        cluster, random, real = self._cluster, self._random, self._choose(list(self._cluster.nodes))
+        disks = {
+            "node of another store": self._foreign_disk.after_power_cut(),
+            COPY: rehearsed(cluster.drives[real].root, random),
+            "twin node": cluster.drives[real].root.after_power_cut(),
+        }
+        kind, drive, name = random.choice(list(disks)), Drive(), random.choice([real, "spare"])
+        if any(map(cluster.is_alive, disks)) or not (disk := disks[kind]):
+            return
+        drive.root, address = disk, "stray:7100"
+        if kind == "twin node":  # its host name has passed to the real one, so nobody can reach it
+            name, address = real, cluster.address_of(real)
+        cluster.start_node(kind, name, "stray:7100", drive, cluster.store, advertises=address)
+        await self._suffer(kind, f"{name} at {address}")
+        cluster.kill(kind)
+
+    async def _stray_coordinator(self) -> None:
+        """Another store's, on this store's etcd. Whoever comes first owns an etcd that has been emptied."""
+        cluster, token = self._cluster, self._random.choice([TOKEN, "other"])
+        if not cluster.is_alive("intruder") and not self._auditor.may_lose_catalog:
+            cluster.start_coordinator("intruder", cluster.etcd, "intruder:7000", token)
+            await self._suffer("coordinator of another store", f"with the token {token!r}")
+            if cluster.etcd.keys[b"shardline/leader"][0] == b"intruder:7000":
+                cluster.violate("progress", "stranger", "another store's coordinator has taken the lead")
+            cluster.kill("intruder")
 
     async def _rot(self) -> None:
         name = self._choose(list(self._cluster.nodes))

@@ -25,6 +25,12 @@ BUGS = {
             )
         },
     ),
+    "copy-believed": Bug(
+        "wrong deletion|false catalog loss",
+        "coordinator/admission.py",
+        {"return lineage.outside(self.lineage, origin.terms)": "return []"},
+    ),
+    "stranger-elected": Bug("stranger", "coordinator/election.py", {"if not may_challenge():": "if False:"}),
     "blend-after-rollback": Bug(
         "one step|final outcome", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
     ),

@@ -1,0 +1,36 @@
+"""Makes a node's disk look as if it had been through a rehearsal on a copy of the store."""
+
+from random import Random
+
+import msgspec
+from msgspec.msgpack import decode, encode
+
+from shardline.coordinator import lineage
+from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, Run, Term
+from shardline.format.seals import seal, unseal
+from simulation.cluster import ROOT
+from simulation.disk import Folder
+
+COPY = "node of a copy"
+"""The name of the fault, and of the process that runs on such a disk."""
+
+
+def rehearsed(disk: Folder, random: Random) -> Folder | None:
+    """The copy has had a leader of its own, which has retired every real checkpoint. None if it has no run yet."""
+    copy = disk.after_power_cut()
+    files = [file for path, file in copy.durable_files() if path.startswith(f"{ROOT}/notes/") and not file.is_rotten]
+    notes = [decode(unseal(file.data) or b"", type=Note) for file in files]
+    if len(notes) < 2 or all(note.key != STORE_KEY for note in notes):
+        return None
+    term = Term(max(note.term.number for note in notes) + random.randint(1, 3), random.getrandbits(63) | 1)
+    for file, note in zip(files, notes, strict=True):
+        new = msgspec.structs.replace(note, version=term.number << TERM_SHIFT, term_id=term.id)
+        if note.key == STORE_KEY:
+            new = msgspec.structs.replace(new, lineage=lineage.extend(note.lineage, term))
+        else:
+            run = decode(note.body, type=Run)
+            run = Run(run.name, next_epoch=run.next_epoch + 100, next_serial=run.next_serial + 100)
+            new = Note(note.store_id, note.key, new.version, encode(run), run.next_serial, term_id=term.id)
+            new = msgspec.structs.replace(new, commit_term=term, is_term_known=True)
+        file.data = seal(encode(new))
+    return copy
