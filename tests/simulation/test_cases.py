@@ -2,7 +2,9 @@
 
 import asyncio
 
-from simulation.cluster import ROOT, Cluster, Shape
+from shardline.wire.client import Client
+from shardline.wire.node_api import GetNotes, Notes
+from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.faults import next_message
 from simulation.history import History
 from simulation.programs import Action, Job, Model, Program
@@ -170,5 +172,23 @@ def test_a_restart_does_not_wait_for_a_dead_host_that_has_reported_but_owes_a_ne
         job.kill()
         cluster.kill("agent@host0")
         await finish(start(cluster, history, Action("restore")))
+
+    play(script, Shape(domains=2))
+
+
+def test_one_reset_is_enough_to_give_up_all_connections_to_a_machine_that_has_rebooted() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def ask() -> list[Notes | BaseException]:
+            client, address = Client(TOKEN), cluster.address_of("node0")
+            await asyncio.sleep(1)
+            await asyncio.gather(*(client.call(address, GetNotes(), Notes) for _ in range(3)))
+            cluster.power_off("server0")
+            cluster.power_on("server0")
+            await asyncio.sleep(1)
+            await asyncio.gather(client.call(address, GetNotes(), Notes), return_exceptions=True)
+            return list(await asyncio.gather(client.call(address, GetNotes(), Notes), return_exceptions=True))
+
+        (second,) = await cluster.new_process("reader", "host0").spawn(ask())
+        assert isinstance(second, Notes)
 
     play(script, Shape(domains=2))

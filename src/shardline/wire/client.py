@@ -98,6 +98,8 @@ class Client:
         except ShardlineError:  # some of ours are OSErrors too
             raise
         except OSError as error:
+            if isinstance(error, ConnectionError):  # after a reboot each idle connection would fail one more call
+                self.hang_up(address)
             raise UnavailableError(f"{address}: {error.strerror or str(error) or 'no answer'}") from error
         idle = self._idle.setdefault(address, [])
         if connection.unread or len(idle) >= _IDLE_CONNECTIONS_MAX:
