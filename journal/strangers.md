@@ -46,3 +46,6 @@ Four aftermaths have the slips of the table, and strangers also come and go duri
 
 One seed had three of six nodes emptied when a copy's node called, and the leader asked for `recover`. That is the vote's limit and no bug: the three could have been the only ones to know a real term. The check now excuses that
 case. Its first version counted every node that had ever lost its notes, and so excused the planted bug too. It now goes by what each leader was last told.
+
+In another seed three of four nodes had foreign disks, and `recover --force` offered to follow the copy and delete two real steps. The simulated operator agreed to every list, and the steps were lost. In that case it now stops the copy's node
+and agrees to nothing, as the command advises. Consent is all that protects a store whose real disks are mostly away.

@@ -56,7 +56,7 @@ class Auditor:
         self._cluster, self._history = cluster, history
         self._term = 0
         self._good_answers: dict[tuple[str, str], int] = {}
-        self._may_believe_copy = False
+        self.may_believe_copy = False
         self._records: set[bytes] = set()
         self._dead: set[SaveId] = set()
         self._first_put: dict[Segment, float] = {}
@@ -146,7 +146,7 @@ class Auditor:
         if isinstance(message, PutFragment):
             self._first_put.setdefault(message.fragment.segment, self._cluster.loop.now)
         elif isinstance(message, Failure) and message.kind == "CatalogLostError" and not self.has_lost_catalog:
-            if not self._may_believe_copy:
+            if not self.may_believe_copy:
                 detail = f"{sender.name} takes an intact catalog for lost"
                 self._cluster.violate("progress", "false catalog loss", detail)
         elif isinstance(message, Inventory | Announce):
@@ -163,7 +163,7 @@ class Auditor:
             self._good_answers[leader, message.name] = count if is_own and STORE_KEY in message.note_versions else 0
         if sender == COPY:
             voters = sum(self._good_answers.get((leader, name), 2) >= 2 for name in self.store.nodes)
-            self._may_believe_copy |= 2 * voters <= len(self.store.nodes)
+            self.may_believe_copy |= 2 * voters <= len(self.store.nodes)
 
     def _check_deletion(self, node: str, verb: str, path: str) -> None:
         """Invariant 7: bytes are deleted only for a save that the catalog knows to be dead."""

@@ -33,6 +33,7 @@ from shardline.wire.messages import Done
 from shardline.worker.state import Flat
 from simulation.auditor import Auditor
 from simulation.cluster import TOKEN, Cluster
+from simulation.copies import COPY
 from simulation.history import History, Launch, Listing, Rewind, SaveCall
 from simulation.programs import Model
 
@@ -185,5 +186,8 @@ class Operator:
         force = not self._auditor.may_lose_catalog and self._random.random() < 0.3
         self._cluster.note(f"asks to recover{' with --force' * force}")
         plan = await self._leader.call(api.Recover(force, is_dry_run=True), api.Recovered)
+        if self._auditor.may_believe_copy:  # the plan may be the copy's, so the operator does as `recover` advises
+            self._cluster.kill(COPY)
+            force, plan.deletions = False, []
         result = await self._leader.call(api.Recover(force, consent=plan.deletions), api.Recovered)
         self._cluster.note(f"is told {result}")
