@@ -6,6 +6,7 @@ import itertools
 import resource
 import socket
 import threading
+import time
 import tracemalloc
 import zlib
 from collections.abc import Callable, Iterator
@@ -35,7 +36,7 @@ from shardline.format.strips import Cutter, unpack_strips
 from shardline.format.tables import pack_layout, pack_table, unpack_layout, unpack_table
 from shardline.format.timeline import Account, Span
 from shardline.format.values import pack_value, unpack_value
-from shardline.limits import BLOCK_BYTES, JOB_REQUEST_BYTES_MAX, MIB
+from shardline.limits import BLOCK_BYTES, JOB_REQUEST_BYTES_MAX, MIB, WORLD_SIZE_MAX
 from shardline.plan.layout import sizes_of
 from shardline.plan.sharing import Wants
 from shardline.plan.strips import Strips
@@ -375,6 +376,14 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         send("coordinator", encode(hostile_tell("sound", pack_layout(LAYOUT))))
         eventually(lambda: "'sound' aborted step 1: Storage" in cluster.log("coordinator-0"))
         cluster.assert_restores("victim", 1)
+
+
+def test_a_launch_that_claims_a_million_ranks_costs_the_leader_little_memory(cluster: Cluster) -> None:
+    with under_attack(cluster) as ports:
+        tell = hostile_tell("vast", pack_layout(LAYOUT))
+        tell.members[0].world_size = WORLD_SIZE_MAX
+        call(ports["coordinator"], job_token(cluster.token), tell, api.Told)
+        time.sleep(tell.saves[0].seconds_left + 2)
 
 
 def _telling(layout: bytes) -> bytes:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping, Set
 
 from shardline.coordinator.chronicle import Chronicle
 from shardline.format.records import Attempt, Verdict
-from shardline.plan.ranks import name_ranks
+from shardline.plan.ranks import name_absent, name_ranks
 from shardline.wire.coordinator_api import HostSave, Report, SlowHost, Upload
 
 _LATE_SECONDS = 10.0
@@ -125,15 +125,15 @@ class Gathering:
         if restores > self.attempt.restores and not self._was_opened and len(self._staged) < self._world_size:
             self._restored_until = self._restored_until or now + _RESTORED_SECONDS
             if now >= self._restored_until:
-                lacking = name_ranks(set(range(self._world_size)) - self._staged)
+                lacking = name_absent(self._staged, self._world_size)
                 reason = (
                     f"Step {step} lacked {lacking} when the launch restored. All ranks must save and restore alike."
                 )
                 return Verdict(self.attempt, "failed", reason)
         if now < min(self.deadline, self._late_until or self.deadline):
             return None
-        if absent := set(range(self._world_size)) - self._staged:
-            reason = f"Step {step} passed its deadline without a word from {name_ranks(absent)}."
+        if absent := name_absent(self._staged, self._world_size):
+            reason = f"Step {step} passed its deadline without a word from {absent}."
             return Verdict(self.attempt, "failed", reason, overdue=True)
         slow = self._unreported() if self.upload else self._staged - self._host_of.keys()
         waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""

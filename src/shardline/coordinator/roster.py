@@ -5,7 +5,7 @@ import sys
 
 from shardline.coordinator.rules import Retention
 from shardline.format.records import Launch
-from shardline.plan.ranks import name_ranks
+from shardline.plan.ranks import name_absent
 from shardline.wire.coordinator_api import Member
 
 
@@ -48,8 +48,7 @@ class Roster:
         return self.broken
 
     def absent(self, launch: Launch) -> str:
-        ranks = set(range(launch.world_size)) - self.members.keys()
-        return name_ranks(ranks) if ranks else ""
+        return name_absent(self.members, launch.world_size)
 
     def have_finished_restore(self, number: int, launch: Launch) -> bool:
         everyone = self.members.values()
