@@ -1,9 +1,11 @@
 """With one etcd member down, the others may restart. A directory that is not intact still gets no vote."""
 
 import itertools
+import os
 import shutil
 import signal
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -203,3 +205,21 @@ def test_whoever_hears_whom_no_two_that_start_lack_a_committed_write() -> None:
             if decide(name, states[name], others, GRACE_SECONDS) is Verdict.RESUME:
                 may_run.add(name)
         assert sum(logs[name] < 3 for name in may_run) < 2, (logs, copied, running)
+
+
+@pytest.mark.parametrize("folder", ["member", "learner"])
+def test_a_member_exits_on_a_folder_that_is_somebody_else_s(tmp_path: Path, folder: str) -> None:
+    (theirs := tmp_path / folder / "notes.txt").parent.mkdir()
+    theirs.write_text("irreplaceable")
+    words = [
+        "etcd-member",
+        "--dir",
+        str(tmp_path),
+        "--name",
+        "a",
+        "--member",
+        "a,http://127.0.0.1:1,http://127.0.0.1:2",
+    ]
+    environment = os.environ | {"SHARDLINE_TOKEN": TOKEN}
+    done = subprocess.run([sys.executable, "-m", "shardline", *words], env=environment, capture_output=True, timeout=60)
+    assert (done.returncode, b"Choose another --dir" in done.stderr, theirs.exists()) == (2, True, True)

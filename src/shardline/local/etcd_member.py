@@ -19,7 +19,7 @@ from shardline.errors import InvalidInputError, UnavailableError
 from shardline.files import sync_directory
 from shardline.local.etcd_beacon import run_beacon
 from shardline.local.etcd_gate import ETCD_SOCKET, INTACT_PATH, start_gate
-from shardline.local.etcd_origin import is_intact, mark_intact, unmark, unmark_if_copied
+from shardline.local.etcd_origin import is_intact, mark_intact, require_ours, unmark, unmark_if_copied
 from shardline.local.etcd_peers import PeerTls
 from shardline.local.etcd_rules import Running, Sighting, Verdict, Waiting, decide
 from shardline.local.etcd_wal import Position, read_member_id, read_position
@@ -116,6 +116,7 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Mem
         raise InvalidInputError(f"The members must have distinct names, and {name!r} must be one of them.")
     me = next(member for member in members if member.name == name)
 
+    require_ours(data_dir)
     await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
     unmark_if_copied(data_dir)
     workdir = start_gate(me.client_url, token, data_dir)

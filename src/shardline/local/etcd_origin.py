@@ -8,10 +8,18 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from shardline.errors import InvalidInputError
 from shardline.files import sync_directory
 
 _ANCHOR, _MARK = "member/shardline-anchor", "member/shardline-intact"
 """The mark holds the anchor's inode number and change time."""
+
+
+def require_ours(data_dir: Path) -> None:
+    """A member that rejoins deletes these two folders, so a mistyped --dir must not lead to somebody else's."""
+    for path in (*data_dir.glob("member/*"), *data_dir.glob("learner/*")):
+        if not path.name.startswith(("snap", "wal", "member", "shardline-")):
+            raise InvalidInputError(f"{data_dir} is not an etcd member's, since it has {path}. Choose another --dir.")
 
 
 def mark_intact(data_dir: Path) -> None:
