@@ -26,7 +26,7 @@ from shardline.coordinator.repair import examine
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import SECTION_BYTES
-from shardline.storage.holding import Holding, pack_holding
+from shardline.storage.holding import pack_holding
 from shardline.wire.client import Client
 from shardline.wire.tasks import Background, run_all
 
@@ -45,7 +45,7 @@ def fleet_holding(segments: list[Segment], nodes: int, disks: int, is_crowded: b
             listings[number].append((segment.id, index, True))
     fleet = Fleet(Client(""), Background())
     for number, listing in enumerate(listings):
-        holdings = {SAVE: Holding("", pack_holding(listing))}
+        holdings = {SAVE: pack_holding(listing)}
         name, address, domain = str(number), f"10.0.0.{number}:7100", f"server{number // disks}"
         fleet.nodes[name] = NodeState(name, address, up=True, holdings=holdings, domain=domain)
     return fleet

@@ -13,7 +13,7 @@ from shardline.coordinator.repair import assign
 from shardline.coordinator.witnesses import domains_to_record, is_commit_witnessed, meets_every_witness
 from shardline.format.records import STORE_KEY, Note, SaveId, Store
 from shardline.format.segments import Segment
-from shardline.storage.holding import Holding, pack_holding
+from shardline.storage.holding import pack_holding
 from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
 
 NOTE = Note("store", "run.a", 1, b"")
@@ -63,7 +63,7 @@ def test_repair_lists_only_its_most_urgent_jobs_and_still_counts_all(monkeypatch
     save, segments = SaveId("run", 1), [Segment(number, 1, 2, 2) for number in range(1, 21)]
     nodes = [NodeState(name, name, up=True) for name in "abcd"]
     for index, held in enumerate([segments, segments, segments[:-1]]):  # only the last segment has no margin left
-        nodes[index].holdings[save] = Holding("", pack_holding((each.id, index, True) for each in held))
+        nodes[index].holdings[save] = pack_holding((each.id, index, True) for each in held)
     needs, health = repair.examine(save, nodes, nodes, Census.take(nodes, save, segments))
     assert [(job.margin, job.fragment.segment.id) for _, job in needs] == [(0, 20), (0, 20), (1, 1), (1, 2), (1, 3)]
     assert health == repair.Health(tolerates=0, lacking=21, homeless=0)

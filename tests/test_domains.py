@@ -25,7 +25,7 @@ def kill(cluster: Cluster, names: list[str]) -> None:
         cluster.local.kill(name)
 
 
-def tolerates(cluster: Cluster) -> list[int]:
+def tolerates(cluster: Cluster) -> list[int | None]:
     return [each.tolerates for each in cluster.listing("run")]
 
 

@@ -18,7 +18,7 @@ from shardline.coordinator.node_state import NodeState
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.node.server import Node
-from shardline.storage.holding import Holding, pack_holding
+from shardline.storage.holding import pack_holding
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet
@@ -108,7 +108,7 @@ def test_a_census_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[
     plain = []
     for node, (_, held, _) in zip(nodes, listings, strict=True):
         if held:
-            node.holdings[SAVE] = Holding("", pack_holding((*key, is_intact) for key, is_intact in held.items()))
+            node.holdings[SAVE] = pack_holding((*key, is_intact) for key, is_intact in held.items())
         plain += [(id_, not node.up, not is_intact, index, node.address) for (id_, index), is_intact in held.items()]
 
     census = Census.take(nodes, SAVE, SEGMENTS)
@@ -125,5 +125,9 @@ def test_a_census_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[
     assert census.damaged() == [dict(sorted(row[2:] for row in rows if row[1])) for rows in ranked]
     assert census.has_damage().tolist() == [any(row[1] for row in rows) for rows in ranked]
     assert census.lacking().tolist() == [each.width - len(held) for each, held in zip(SEGMENTS, intact, strict=True)]
+    writable = nodes[::2]
+    for segment, rows, short in zip(SEGMENTS, ranked, census.unplaceable(writable), strict=True):
+        with_room = Counter(each.domain for each in {*writable, *(nodes[int(row[3])] for row in rows if not row[1])})
+        assert short == max(segment.width - sum(min(n, census.limits[segment.width]) for n in with_room.values()), 0)
     assert census.tolerance() == min(census.tolerances())
     assert census.among(nodes[1:]).copies() == Census.take(nodes[1:], SAVE, SEGMENTS).copies()

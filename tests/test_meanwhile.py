@@ -4,13 +4,14 @@ import asyncio
 from collections.abc import Callable
 from unittest import mock
 
+from shardline.coordinator.census import Census
 from shardline.coordinator.drain import Drain
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.node_state import NodeState
 from shardline.coordinator.repair import Health, Repair
 from shardline.format.records import SaveId, Store
 from shardline.format.segments import Segment
-from shardline.storage.holding import Holding, pack_holding
+from shardline.storage.holding import pack_holding
 
 SEGMENT = Segment(7, 1, 2, 1)
 
@@ -29,14 +30,14 @@ class Shelves:
     def commit(self) -> None:
         self.saves.append(save := SaveId("run", len(self.saves) + 1))
         for index, name in enumerate("abc"):
-            self.fleet.nodes[name].holdings[save] = Holding(str(save), pack_holding([(SEGMENT.id, index, True)]))
+            self.fleet.set_holding(self.fleet.nodes[name], save, pack_holding([(SEGMENT.id, index, True)]))
 
     def checkpoints(self) -> list[tuple[SaveId, None]]:
         return [(save, None) for save in self.saves]
 
-    async def segments(self, _: SaveId) -> list[Segment]:
+    async def census(self, save: SaveId) -> Census:
         self._meanwhile()
-        return [SEGMENT]
+        return Census.take(self.fleet.nodes.values(), save, [SEGMENT])
 
 
 def test_a_node_that_returns_while_repair_looks_at_another_checkpoint_is_counted() -> None:
@@ -75,7 +76,7 @@ def test_a_drain_waits_if_a_checkpoint_that_it_has_checked_loses_a_fragment() ->
     def lose_a_fragment_of_the_first() -> None:
         checks.append(None)
         if len(checks) == 2:
-            del shelves.fleet.nodes["a"].holdings[shelves.saves[0]]
+            shelves.fleet.set_holding(shelves.fleet.nodes["a"], shelves.saves[0], None)
 
     checks: list[None] = []
     shelves = Shelves(2, lose_a_fragment_of_the_first)

@@ -5,7 +5,6 @@ import random
 import socket
 from pathlib import Path
 
-import numpy as np
 import pytest
 from harness import PATIENCE, Cluster
 
@@ -16,7 +15,7 @@ from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.node.disk import Disk, Draft
 from shardline.storage.buffers import Buffers
-from shardline.storage.holding import DAMAGED, Holding
+from shardline.storage.holding import DAMAGED, unpack_holdings
 from shardline.storage.reader import SegmentReader
 from shardline.wire import handshake, operator
 from shardline.wire.client import Client
@@ -41,8 +40,7 @@ def put(disk: Disk, fragment: Fragment, records: memoryview) -> None:
 
 def held(disk: Disk) -> set[int]:
     """The serials of the saves of which some fragment is listed as intact."""
-    ids = np.array(sorted(fragment.segment.id for fragment in disk.all_fragments()), np.int64)
-    bits = {shelf.save.serial: Holding("", shelf.holding or b"").of(ids) for shelf in disk.shelves([])}
+    bits = {shelf.save.serial: unpack_holdings([shelf.holding or b""])[2] for shelf in disk.page(None).shelves}
     return {serial for serial, each in bits.items() if (each % (1 << DAMAGED)).any()}
 
 

@@ -160,7 +160,7 @@ class Clients:
 def inflict(cluster: Cluster, fault: str, node: str, is_over: threading.Event) -> None:
     name = cluster.leader_and_standby()[0] if "leader" in fault else node
     if "empty" in fault:  # the only fault that destroys anything, so there must be a margin for it
-        eventually(lambda: is_over.is_set() or all(each.tolerates >= 1 for each in cluster.listing("run")))
+        eventually(lambda: is_over.is_set() or all((each.tolerates or 0) >= 1 for each in cluster.listing("run")))
     if is_over.is_set():
         return
     print(f"{time.monotonic():.1f} {fault}: {name}")

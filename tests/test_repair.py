@@ -19,7 +19,7 @@ from shardline.format.segments import Segment
 WHOLE = tensor_of(1, (2048, 5000))  # two hosts of one segment each
 
 
-def tolerates(cluster: Cluster) -> list[int]:
+def tolerates(cluster: Cluster) -> list[int | None]:
     return [each.tolerates for each in cluster.listing("run")]
 
 

@@ -13,6 +13,7 @@ from shardline.coordinator.reign import Settings
 from shardline.coordinator.server import Coordinator
 from shardline.errors import InvalidInputError
 from shardline.node.identity import IDENTITY_FILE
+from shardline.node.index import PAGE_SAVES
 from shardline.node.server import Node
 from shardline.wire.config import parse_address
 from shardline.wire.messages import Message
@@ -50,6 +51,8 @@ class Shape:
     sync_seconds: float = 0
     is_warm: bool = False
     pin_seconds: float = 600
+    page_saves: int = PAGE_SAVES
+    """With a few, the nodes of a small store tell of their saves in pages, as those of a large one do."""
 
 
 class Cluster:
@@ -144,7 +147,9 @@ class Cluster:
         process = self.new_process(process_name, machine := parse_address(address)[0])
 
         def open_disk() -> Node:
-            return Node(name, Path(ROOT), token, domain=machine, files=Mount(drive, process))
+            return Node(
+                name, Path(ROOT), token, domain=machine, files=Mount(drive, process), page_saves=self.shape.page_saves
+            )
 
         async def run() -> None:
             while True:

@@ -109,7 +109,7 @@ class Mount(FileSystem):
     def size(self, path: Path | str) -> int:
         return len(self._file(path).data)
 
-    def changed_at(self, folder: Path) -> int:
+    def changed_at(self, folder: Path | str) -> int:
         return self._folder(folder).changed_at
 
     def read(self, path: Path) -> bytes:

@@ -122,7 +122,7 @@ class Progress:
                 margins[save] = min(margin, margins.get(save, margin))
             if (listed := await self._operator.ls()) is None:
                 return "`ls` fails"
-            said, true = sorted(each.tolerates for each in listed), sorted(margins.values())
+            said, true = Counter(each.tolerates for each in listed), Counter(margins.values())
             return "" if said == true else f"`ls` says that the checkpoints tolerate {said}, and they tolerate {true}"
 
         await self._within("redundancy", REDUNDANCY_SECONDS, why_not)

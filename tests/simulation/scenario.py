@@ -11,6 +11,7 @@ from functools import cache, partial
 from random import Random
 from typing import TypeVar
 
+from shardline.node.index import PAGE_SAVES
 from shardline.wire.tasks import cancel_all
 from simulation.auditor import Auditor
 from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_trace
@@ -50,7 +51,7 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     loop = Loop(seed)
     drawn = loop.random.choices(list(AFTERMATHS), [each.weight for each in AFTERMATHS.values()])[0]
     aftermath, history = aftermath or drawn, History()
-    cluster = Cluster(loop, _draw_shape(loop.random, AFTERMATHS[aftermath]))
+    cluster = Cluster(loop, _draw_shape(loop.random, AFTERMATHS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2]))
     if traces_messages:
         cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
     with _traced(cluster):
@@ -97,7 +98,7 @@ async def _storm_and_check(
     )
 
 
-def _draw_shape(random: Random, needs: Aftermath) -> Shape:
+def _draw_shape(random: Random, needs: Aftermath, page_saves: int) -> Shape:
     layout = random.choice([each for each in _LAYOUTS if each[0] >= needs.domains and each[2] >= needs.spares])
     return Shape(
         *layout,
@@ -107,6 +108,7 @@ def _draw_shape(random: Random, needs: Aftermath) -> Shape:
         sync_seconds=random.choice([0, 0.002, 0.02]),
         is_warm=random.random() < 0.4,
         pin_seconds=random.choice([600, 600, 600, 4]),
+        page_saves=page_saves,
     )
 
 

@@ -14,8 +14,14 @@ def ls(store: Store, json: Json = False, timeout: Timeout = 10) -> None:
     found = checkpoints(store, token_from_environment(), timeout)
     table = Table("run", "step", "size", "workers", "tolerates", "", box=None)
     for each in found:
-        tolerates = str(each.tolerates) if each.tolerates >= 0 else "unreadable now"
+        tolerates = _describe(each.tolerates)
         table.add_row(
             each.run, str(each.step), decimal(each.bytes), str(each.world_size), tolerates, "kept" * each.kept
         )
     say(json, found, table if found else "No checkpoints.")
+
+
+def _describe(tolerates: int | None) -> str:
+    if tolerates is None:
+        return "not yet counted"
+    return str(tolerates) if tolerates >= 0 else "unreadable now"

@@ -93,6 +93,8 @@ def _describe(status: Status) -> Iterator[RenderableType]:
 
 
 def _describe_repair(repair: RepairInfo) -> str:
+    if repair.unchecked and (repair.tolerates is None or (repair.tolerates >= 0 and not repair.lacking)):
+        return f"{repair.unchecked} checkpoints have yet to be checked."
     if repair.tolerates is None:
         return "nothing to do."
     work = f"{repair.lacking} fragments are lacking" if repair.lacking else "nothing to do"
@@ -100,4 +102,6 @@ def _describe_repair(repair: RepairInfo) -> str:
         work += f", and {repair.homeless} of them wait for a node to go to"
     if repair.tolerates < 0:
         return f"{work}. SOME CHECKPOINTS CANNOT BE READ NOW: see `shardline ls`."
+    if repair.unchecked:
+        return f"{work}, and {repair.unchecked} checkpoints have yet to be checked."
     return f"{work}. Every checkpoint can lose {repair.tolerates} more of the failure domains."

@@ -102,8 +102,8 @@ class Desk:
             case api.Locate(sections=sections):
                 numbers = manifest.segments_with(sections)
                 keepers.begin_asking(save, manifest.keepers)
-                segments, kept_by = _pick(manifest.segments, numbers), await keepers.of(save, numbers)
-                placements = await self._fleet.placements(save, segments)
+                kept_by = await keepers.of(save, numbers)
+                placements = await self._library.locate(save, numbers)
                 for placement, keeper in zip(placements, kept_by, strict=True):
                     placement.keeper = keeper
                 return api.Placements(placements, manifest.first_sections[numbers].tolist())
@@ -120,9 +120,7 @@ class Desk:
             case api.Find(run, step):
                 return api.Found(rules.require_step(self._ledger.run(run), step))
             case api.ListCheckpoints():
-                await self._fleet.refresh()
-                kept = [(name, each) for name, run in sorted(self._ledger.runs.items()) for each in run.checkpoints]
-                return api.Checkpoints([await self._library.describe(name, each) for name, each in kept])
+                return api.Checkpoints(await self._services.tolerances.describe_all())
 
     async def _obey(self, request: _OfOperator) -> Message:
         match request:

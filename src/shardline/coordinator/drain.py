@@ -12,7 +12,7 @@ from functools import partial
 
 from shardline.coordinator import rules
 from shardline.coordinator.census import Census
-from shardline.coordinator.fleet import Fleet, consult
+from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import NodeState
@@ -54,17 +54,17 @@ class Drain:
     async def release(self) -> None:
         """Checking everything can take longer than a job leaves between commits, so each try builds on the last."""
         saves = [save for save, _ in self._library.checkpoints()]
-        self._whole = {save: self._whole[save] for save in saves if self._is_whole(save)}
+        self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
         for save in (each for each in saves if each not in self._whole):
-            segments = await self._library.segments(save)
-            looks = self._looks(save)
-            if await consult(self._fleet.nodes.values(), save, segments, partial(_is_all_on, self._fleet.staying())):
+            looks, staying = (self._fleet.version_of(save), self._fleet.nodes_version()), self._fleet.staying()
+            if await ask(await self._library.census(save), partial(_is_all_on, staying)):
                 self._whole[save] = looks
         await self._ledger.update_store(self._let_go)
 
     def _let_go(self, store: Store) -> None:
         # Nothing is awaited from the check until the node has left the fleet, so no commit can count on it between.
-        if all(self._is_whole(save) for save, _ in self._library.checkpoints()) and _are_witnessed(self._fleet):
+        saves = [save for save, _ in self._library.checkpoints()]
+        if self._still_whole(saves) == saves and _are_witnessed(self._fleet):
             for name in [name for name in store.draining if not self._holds_open_save(self._fleet.nodes[name])]:
                 self._fleet.dismiss(name)
                 del store.nodes[name]
@@ -73,11 +73,9 @@ class Drain:
                 store.drained.append(name)
                 log.info("%s is drained", name)
 
-    def _is_whole(self, save: SaveId) -> bool:
-        return self._whole.get(save) == self._looks(save)
-
-    def _looks(self, save: SaveId) -> object:
-        return [node.looks(save) for node in self._fleet.staying()]
+    def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
+        nodes_version = self._fleet.nodes_version()
+        return [save for save in saves if self._whole.get(save) == (self._fleet.version_of(save), nodes_version)]
 
     def _holds_open_save(self, node: NodeState) -> bool:
         return any(save.serial in rules.open_serials(self._ledger.run(save.run)) for save in node.holdings)

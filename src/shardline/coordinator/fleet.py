@@ -1,13 +1,17 @@
 """The storage nodes, and what each holds.
 
-Where fragments are is never recorded. The nodes are asked, twice a second, so an emptied disk or a
+Where fragments are is never recorded. The nodes are asked what has changed, twice a second, so an emptied disk or a
 repair needs no bookkeeping, and the answer cannot disagree with the disks for long.
+
+After a restart the nodes tell of their saves in pages, and the store serves meanwhile. A save that `is_listed` is
+known. Any other is neither lost nor safe, and whoever cannot wait for its turn calls `learn`.
 """
 
 import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterable, Sequence
+from itertools import count
 from typing import TypeVar
 
 from shardline import runtime
@@ -23,14 +27,13 @@ from shardline.errors import (
     UnavailableError,
     VersionError,
 )
-from shardline.format.records import STORE_KEY, Note, SaveId
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
-from shardline.storage.holding import Holding
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Announce, NodeSet, Placement
 from shardline.wire.messages import Done
-from shardline.wire.node_api import DiskFault, DropNotes, Inventory, KeepNotes, Survey
+from shardline.wire.node_api import DiskFault, DropNotes, Inventory, KeepNotes, Page, Survey
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
 T = TypeVar("T")
@@ -38,7 +41,10 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _STRAGGLER_SECONDS = 0.1
-_SEGMENTS_ON_THE_LOOP_MAX = 512
+_LEARN_SECONDS = 1.0
+_SEGMENTS_ON_THE_LOOP_MAX = 8192
+_PAGES_AT_ONCE = 4
+"""So many nodes that have more to tell are asked again at once. The leader has other work too."""
 
 
 class Fleet:
@@ -52,9 +58,12 @@ class Fleet:
         self._dismissed: set[str] = set()
         self._is_uploading: dict[SaveId, bool] = {}
         """For each open save, until it comes to be confirmed."""
-        self._locating = asyncio.Lock()
-        self._looks: object = None
-        self._copies: dict[Segment, list[tuple[int, str]]] = {}
+        self._paging = asyncio.Semaphore(_PAGES_AT_ONCE)
+        self._learning: dict[SaveId, asyncio.Task[None]] = {}
+        self._versions: dict[SaveId, int] = {}
+        self._next_version = count(1)
+        self._node_looks: object = None
+        self._nodes_version = 0
 
     def add(self, name: str, address: str) -> None:
         if name in self.nodes:
@@ -142,18 +151,68 @@ class Fleet:
 
         await self.changed.until(is_nobody_worth_waiting_for, seconds)
 
+    def version_of(self, save: SaveId) -> int:
+        """While this and `nodes_version` stay equal, so does all that can be concluded about the save."""
+        return self._versions.get(save, 0)
+
+    def nodes_version(self) -> int:
+        """This looks at every node, so a loop over the checkpoints calls it only after it has waited for something."""
+        looks = [
+            (node, node.address, node.domain, node.up, node.is_writable, node.is_draining, node.listed_so_far is None)
+            for node in self.nodes.values()
+        ]
+        if looks != self._node_looks:
+            self._node_looks, self._nodes_version = looks, next(self._next_version)
+        return self._nodes_version
+
+    def yet_to_list(self, save: SaveId) -> list[NodeState]:
+        """The nodes that are up, and have not said what they hold of the save."""
+        paging = [node for node in self.nodes.values() if node.listed_so_far is not None]
+        return [node for node in paging if node.up and not node.has_listed(save)]
+
+    def is_listed(self, save: SaveId) -> bool:
+        return not self.yet_to_list(save)
+
+    def is_complete(self, save: SaveId) -> bool:
+        """Whether no node can hold more of the save than is known."""
+        return all(node.up for node in self.nodes.values()) and self.is_listed(save)
+
+    def is_dead(self, save: SaveId) -> bool:
+        """The nodes are told of that, and delete the save, a moment before the ledger shows it."""
+        note = self.notes.get(RUN_KEY_PREFIX + save.run)
+        return note is not None and note.declares_dead(save.serial)
+
+    async def learn(self, save: SaveId) -> None:
+        """Have the nodes list this save out of turn, without waiting long for any. Many may call this at once."""
+        if save not in self._learning and not self.is_listed(save):
+            self._learning[save] = self._background.spawn(self._learn(save))
+        if save in self._learning:
+            await asyncio.wait([self._learning[save]])
+
+    async def _learn(self, save: SaveId) -> None:
+        try:
+            lacking = [node for node in self.yet_to_list(save) if not node.is_hesitant]
+            if surveys := [self._background.spawn(self.survey(node, [save])) for node in lacking]:
+                await asyncio.wait(surveys, timeout=_LEARN_SECONDS)
+        finally:
+            del self._learning[save]
+
     async def placements(self, save: SaveId, segments: Sequence[Segment]) -> list[Placement]:
-        """Thousands of segments are wanted by a hundred hosts each, so answers are kept until a node has news."""
-        async with self._locating:
-            if len(segments) > _SEGMENTS_ON_THE_LOOP_MAX:
-                await asyncio.sleep(0)  # one such request for each turn of the loop, however many come at once
-            nodes = list(self.nodes.values())
-            if (looks := (save, [node.looks(save) for node in nodes])) != self._looks:
-                self._looks, self._copies = looks, {}
-            is_complete = all(node.up for node in nodes)
-            if unknown := [segment for segment in segments if segment not in self._copies]:
-                self._copies.update(zip(unknown, await consult(nodes, save, unknown, Census.copies), strict=True))
-            return [Placement(segment, self._copies[segment], "", is_complete) for segment in segments]
+        await self.learn(save)
+        is_complete = self.is_complete(save)
+        copies = await consult(self.nodes.values(), save, segments, Census.copies)
+        return [Placement(segment, each, "", is_complete) for segment, each in zip(segments, copies, strict=True)]
+
+    def set_holding(self, node: NodeState, save: SaveId, holding: bytes | None) -> None:
+        if holding == node.holdings.get(save):
+            return
+        self._versions[save] = next(self._next_version)
+        if holding is not None:
+            node.holdings[save] = holding
+            return
+        del node.holdings[save]
+        if self.is_dead(save):
+            del self._versions[save]
 
     async def refresh(self) -> None:
         """Ask the nodes now, without waiting long for any."""
@@ -167,7 +226,7 @@ class Fleet:
         Nodes that are down are not waited for. A machine that is off refuses nothing, so each survey would time out.
         """
         self._is_uploading[save] = False
-        surveys = {self._background.spawn(self.survey(node)): node for node in self.up()}
+        surveys = {self._background.spawn(self.survey(node, [save])): node for node in self.up()}
         pending = set(surveys)
         while any(surveys[job].up for job in pending):
             _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
@@ -176,10 +235,11 @@ class Fleet:
                 return True
         return False
 
-    async def survey(self, node: NodeState) -> None:
+    async def survey(self, node: NodeState, wanted: Sequence[SaveId] = ()) -> None:
         async with node.surveying:
-            uploading = [save for save, is_uploading in self._is_uploading.items() if is_uploading]
-            request = Survey([holding.stamp for holding in node.holdings.values()], uploading)
+            uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
+            confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
+            request = Survey(node.cursor, uploading, [*wanted, *confirming])
             try:
                 inventory = await self._client.call(node.address, request, Inventory)
                 if inventory.name != node.name:
@@ -197,6 +257,7 @@ class Fleet:
                 node.up, node.why_down = False, reason
             else:
                 self._take_in(node, inventory)
+                self._take_page(node, inventory.page, request.wanted)
         self.changed.fire()
 
     async def _vet(self, node: NodeState, inventory: Inventory) -> None:
@@ -224,16 +285,30 @@ class Fleet:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
         node.up, node.last_seen, node.inventory, node.disk_fault = True, runtime.now(), inventory, fault
         node.takes_notes &= not node.has_hung  # the call that is stuck there would say so only when it times out
-        node.holdings = {
-            shelf.save: node.holdings[shelf.save] if shelf.holding is None else Holding(shelf.stamp, shelf.holding)
-            for shelf in inventory.shelves
-        }
         node.note_versions, node.domain = dict(inventory.note_versions), inventory.domain
         node.has_news.set()
+
+    def _take_page(self, node: NodeState, page: Page, wanted: Sequence[SaveId]) -> None:
+        holdings = {shelf.save: shelf.holding for shelf in page.shelves}
+        if page.is_first:  # the disk may be another than before
+            node.listed_so_far, holdings = set(), dict.fromkeys(node.holdings) | holdings
+        for save, holding in holdings.items():
+            self.set_holding(node, save, holding)
+        if page.is_last:
+            node.listed_so_far = None
+        elif node.listed_so_far is not None:
+            # A save that was being uploaded when the node first saw it is told of as empty, until it has been listed.
+            for save in (*wanted, *(save for save, holding in holdings.items() if holding)):
+                node.listed_so_far.add(save)
+                self._versions[save] = next(self._next_version)
+        node.cursor, page.shelves = page.cursor, []
 
     async def _keep_surveying(self, node: NodeState) -> None:
         while True:
             await self.survey(node)
+            while _has_more(node) and not self._paging.locked():
+                async with self._paging:
+                    await self.survey(node)
             await asyncio.sleep(SURVEY_SECONDS)
 
     async def _keep_informed(self, node: NodeState) -> None:
@@ -259,13 +334,21 @@ class Fleet:
 async def consult(
     nodes: Iterable[NodeState], save: SaveId, segments: Sequence[Segment], question: Callable[[Census], T]
 ) -> T:
-    """A large checkpoint takes a good part of a second, in which the leader must go on answering its standby."""
     listed = list(nodes)
+    return await _work_on(segments, lambda: question(Census.take(listed, save, segments)))
 
-    def answer() -> T:
-        return question(Census.take(listed, save, segments))
 
-    return answer() if len(segments) <= _SEGMENTS_ON_THE_LOOP_MAX else await in_thread(answer)
+async def ask(census: Census, question: Callable[[Census], T]) -> T:
+    return await _work_on(census.segments, lambda: question(census))
+
+
+async def _work_on(segments: Sequence[Segment], work: Callable[[], T]) -> T:
+    """A checkpoint of format 1 can take most of a second, in which the leader must go on answering its standby."""
+    return work() if len(segments) <= _SEGMENTS_ON_THE_LOOP_MAX else await in_thread(work)
+
+
+def _has_more(node: NodeState) -> bool:
+    return node.up and node.inventory is not None and not node.inventory.page.is_last
 
 
 def _is_store_note(note: Note) -> bool:

@@ -1,26 +1,54 @@
-"""Manifests: written last, stored as safely as the data, and read from the nodes once for all readers."""
+"""Manifests: written last, stored as safely as the data, and read from the nodes once for all readers.
+
+Of every checkpoint the leader keeps the segments and their census, about 0.4 MB at 5 TB. It keeps the rest of a
+manifest only for the few checkpoints that were last saved or read.
+"""
 
 import asyncio
-from collections import OrderedDict, defaultdict
-from collections.abc import Iterator
+from collections import OrderedDict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 
+from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.census import Census
 from shardline.coordinator.fleet import Fleet, consult
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.node_state import domain_sizes
-from shardline.errors import PinExpiredError, ShardlineError
-from shardline.format.manifest import Manifest, pack_manifest, unpack_manifest
+from shardline.errors import PinExpiredError
+from shardline.format.manifest import Manifest, pack_manifest, unpack_head, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment, spans_of
-from shardline.limits import SECTION_BYTES
+from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.storage.placement import stripe_width
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.client import Client
-from shardline.wire.coordinator_api import CheckpointInfo, NodeSet
+from shardline.wire.coordinator_api import NodeSet, Placement
 
 _MANIFESTS_CACHED = 16
+_LOCATING_RATIO = 10
+"""A repair changes the holders all the time. Readers get the same list for this many times as long as it took."""
+
+
+@dataclass
+class _Summary:
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    segments: list[Segment] | None = None
+    census: Census | None = None
+    version: int = 0
+
+
+@dataclass
+class _Opened:
+    """A checkpoint that is being read."""
+
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    manifest: Manifest | None = None
+    holders: list[list[tuple[int, str]]] = field(default_factory=list)
+    is_complete: bool = False
+    versions: tuple[int, int] | None = None
+    good_until: float = 0
 
 
 class Library:
@@ -31,9 +59,8 @@ class Library:
         self._fleet = fleet
         self._nodes_planned = nodes_planned
         self._buffers = coding_buffers()
-        self._manifests: OrderedDict[SaveId, Manifest] = OrderedDict()
-        self._segments: dict[SaveId, list[Segment]] = {}
-        self._loading: defaultdict[SaveId, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._summaries: dict[SaveId, _Summary] = {}
+        self._opened: OrderedDict[SaveId, _Opened] = OrderedDict()
 
     def nodes(self) -> NodeSet:
         return self._fleet.node_set(stripe_width(domain_sizes(self._fleet.in_service()), self._nodes_planned))
@@ -41,7 +68,8 @@ class Library:
     def checkpoints(self) -> Iterator[tuple[SaveId, Checkpoint]]:
         for run in list(self._ledger.runs.values()):
             for serial, checkpoint in rules.readable(run).items():
-                yield SaveId(run.name, serial), checkpoint
+                if not self._fleet.is_dead(save := SaveId(run.name, serial)):
+                    yield save, checkpoint
 
     async def store(self, save: SaveId, manifest: Manifest) -> tuple[Segment, ...]:
         data = memoryview(pack_manifest(manifest))
@@ -49,35 +77,62 @@ class Library:
         writer.avoid(node.address for node in self._fleet.up() if node.is_hesitant)
         parts = [data[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
         stored = tuple([(await writer.write(spans_of(part), number)).segment for number, part in enumerate(parts)])
-        self._remember(save, manifest)
+        self._forget_dead(save.run)
+        self._summaries[save] = _Summary(segments=[*stored, *manifest.segments])
+        self._open(save).manifest = manifest
         return stored
 
     async def manifest(self, save: SaveId) -> Manifest:
         checkpoint = self._find(save)
-        async with self._loading[save]:
-            if save not in self._manifests:
-                data = bytearray(sum(segment.size for segment in checkpoint.manifest))
-                for number, placement in enumerate(await self._fleet.placements(save, checkpoint.manifest)):
-                    out = memoryview(data)[number * SECTION_BYTES :]
-                    await self._reader.read(save, placement, placement.segment.blocks, out)
-                self._remember(save, unpack_manifest(data))
-            self._manifests.move_to_end(save)
-            return self._manifests[save]
+        async with (opened := self._open(save)).lock:
+            if opened.manifest is None:
+                size = sum(segment.size for segment in checkpoint.manifest)
+                opened.manifest = unpack_manifest(await self._read(save, checkpoint, size))
+            return opened.manifest
 
     async def segments(self, save: SaveId) -> list[Segment]:
         """Those of the manifest, and those of the data."""
-        first = self._find(save).manifest
-        return [*first, *(self._segments[save] if save in self._segments else (await self.manifest(save)).segments)]
+        checkpoint = self._find(save)
+        async with (summary := self._summary(save)).lock:
+            if summary.segments is None:
+                if save in self._opened or not checkpoint.head_size:
+                    segments = (await self.manifest(save)).segments
+                else:
+                    segments = unpack_head(await self._read(save, checkpoint, checkpoint.head_size))
+                summary.segments = [*checkpoint.manifest, *segments]
+            return summary.segments
 
-    async def describe(self, run: str, checkpoint: Checkpoint) -> CheckpointInfo:
-        save = SaveId(run, checkpoint.serial)
-        try:
-            segments = await self.segments(save)
-            tolerates = await consult(self._fleet.up(), save, segments, Census.tolerance)
-        except ShardlineError:
-            tolerates = -1
-        is_kept = checkpoint.step in self._ledger.run(run).kept_steps
-        return CheckpointInfo(run, checkpoint.step, checkpoint.size, checkpoint.world_size, tolerates, is_kept)
+    async def census(self, save: SaveId) -> Census:
+        """Of all its `segments`, on all nodes. Unless the save `is_listed`, the nodes may hold more."""
+        segments, nodes = await self.segments(save), self._fleet.nodes.values()
+        async with (summary := self._summary(save)).lock:
+            version = self._fleet.version_of(save)
+            if summary.census is None or summary.version != version or summary.census.is_outdated(nodes):
+                summary.census, summary.version = await consult(nodes, save, segments, lambda each: each), version
+            return summary.census
+
+    async def locate(self, save: SaveId, numbers: Sequence[int]) -> list[Placement]:
+        """Hundreds of hosts ask for some of the data's segments each, so all are looked up at once."""
+        fleet, segments = self._fleet, (await self.manifest(save)).segments
+        await fleet.learn(save)
+        async with (opened := self._open(save)).lock:
+            began, versions = runtime.now(), (fleet.version_of(save), fleet.nodes_version())
+            if versions != opened.versions and began >= opened.good_until:
+                is_complete = fleet.is_complete(save)
+                opened.holders = await consult(fleet.nodes.values(), save, segments, Census.copies)
+                opened.is_complete, opened.versions = is_complete, versions
+                opened.good_until = began + _LOCATING_RATIO * (runtime.now() - began)
+        return [Placement(segments[each], opened.holders[each], "", opened.is_complete) for each in numbers]
+
+    async def _read(self, save: SaveId, checkpoint: Checkpoint, size: int) -> bytearray:
+        """The manifest's first bytes."""
+        data = bytearray(size + BLOCK_BYTES)
+        parts = checkpoint.manifest[: -(-size // SECTION_BYTES)]
+        for number, placement in enumerate(await self._fleet.placements(save, parts)):
+            start = number * SECTION_BYTES
+            blocks = placement.segment.blocks[: -(-(size - start) // BLOCK_BYTES)]
+            await self._reader.read(save, placement, blocks, memoryview(data)[start:])
+        return data[:size]
 
     def _find(self, save: SaveId) -> Checkpoint:
         checkpoint = rules.readable(self._ledger.run(save.run)).get(save.serial)
@@ -88,11 +143,17 @@ class Library:
             )
         return checkpoint
 
-    def _remember(self, save: SaveId, manifest: Manifest) -> None:
-        self._manifests[save], self._segments[save] = manifest, manifest.segments
-        live = {SaveId(run.name, serial) for run in self._ledger.runs.values() for serial in rules.live_serials(run)}
-        for cache in (self._manifests, self._segments, self._loading):
-            for dead in cache.keys() - live - {save}:
+    def _summary(self, save: SaveId) -> _Summary:
+        return self._summaries.get(save) or self._summaries.setdefault(save, _Summary())
+
+    def _open(self, save: SaveId) -> _Opened:
+        self._opened[save] = opened = self._opened.pop(save, None) or _Opened()
+        if len(self._opened) > _MANIFESTS_CACHED:
+            self._opened.popitem(last=False)
+        return opened
+
+    def _forget_dead(self, run: str) -> None:
+        live = set(rules.live_serials(self._ledger.run(run)))
+        for cache in (self._summaries, self._opened):
+            for dead in [save for save in cache if save.run == run and save.serial not in live]:
                 del cache[dead]
-        while len(self._manifests) > _MANIFESTS_CACHED:
-            self._manifests.popitem(last=False)

@@ -7,8 +7,7 @@ from dataclasses import dataclass, field
 
 from shardline import runtime
 from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, SaveId, Term
-from shardline.storage.holding import Holding
-from shardline.wire.node_api import DiskFault, Inventory
+from shardline.wire.node_api import Cursor, DiskFault, Inventory
 
 SURVEY_SECONDS = 0.5
 _HESITANT_SECONDS = 3 * SURVEY_SECONDS
@@ -23,7 +22,11 @@ class NodeState:
     is_draining: bool = False
     last_seen: float = field(default_factory=runtime.now)
     inventory: Inventory | None = None
-    holdings: dict[SaveId, Holding] = field(default_factory=dict)
+    holdings: dict[SaveId, bytes] = field(default_factory=dict)
+    """As `storage.holding` packs them. A save that is not here is not on the node, if the node `has_listed` it."""
+    cursor: Cursor | None = None
+    listed_so_far: set[SaveId] | None = None
+    """None once the node has told of all its saves. After a restart of either side, that takes several surveys."""
     note_versions: dict[str, int] = field(default_factory=dict)
     takes_notes: bool = True
     surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -56,10 +59,8 @@ class NodeState:
             return self.inventory.address == self.address  # or else this same node has a new --advertise
         return not self.why_down  # it has yet to be asked
 
-    def looks(self, save: SaveId) -> object:
-        """While this stays equal, so does all that can be concluded about the save on this node."""
-        stamp = save in self.holdings and self.holdings[save].stamp
-        return self.address, self.domain, self.up, self.is_writable, self.is_draining, stamp
+    def has_listed(self, save: SaveId) -> bool:
+        return self.listed_so_far is None or save in self.listed_so_far
 
     def knows(self, term: Term) -> bool:
         return self.note_versions.get(STORE_KEY, 0) >> TERM_SHIFT >= term.number

@@ -13,10 +13,10 @@ from shardline.format import records
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.wire.coordinator_api import LaunchId
 from shardline.wire.metrics import Metric
-from shardline.wire.node_api import DiskFaultKind, Inventory, Origin, Traffic
+from shardline.wire.node_api import DiskFaultKind, Inventory, Origin, Page, Traffic
 from shardline.wire.operator_api import NodeInfo, PinInfo, Problem, RepairInfo, SaveInfo, Status
 
-_UNHEARD = Inventory("", Origin(), {}, [], Traffic(), 0, 0)
+_UNHEARD = Inventory("", Origin(), {}, Page(), Traffic(), 0, 0)
 
 
 class Overview:
@@ -127,4 +127,5 @@ class Overview:
         health = self._repair.health.values()
         tolerates = min((each.tolerates for each in health), default=None)
         lacking, homeless = sum(each.lacking for each in health), sum(each.homeless for each in health)
-        return RepairInfo(lacking, homeless, self._repair.rebuilt, tolerates)
+        unchecked = sum(save not in self._repair.health for save, _ in self._services.library.checkpoints())
+        return RepairInfo(lacking, homeless, self._repair.rebuilt, tolerates, unchecked)

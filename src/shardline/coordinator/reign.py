@@ -56,6 +56,7 @@ class Reign:
         self._background = Background()
         services = Services(mandate, client, self._background, settings.nodes)
         self._fleet, self._ledger = services.fleet, services.ledger
+        self._tolerances = services.tolerances
         self._admission = services.fleet.admission
         self._repair = Repair(client, services.ledger, services.fleet, services.library)
         self._desk = desk.Desk(services, self._repair, settings.address, settings.pin_seconds)
@@ -173,6 +174,7 @@ class Reign:
         await self._ledger.begin_term()
         self._desk.resume_launches()
         self._spawn_vital(self._repair.run())
+        self._spawn_vital(self._tolerances.run())
         self._is_serving = True
         log.info("Leading, with %d of %d nodes up", len(self._fleet.up()), len(self._fleet.nodes))
 

@@ -19,7 +19,7 @@ from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.census import Census
 from shardline.coordinator.drain import Drain
-from shardline.coordinator.fleet import Fleet, consult
+from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import NodeState
@@ -133,19 +133,24 @@ class Repair:
         self._avoid_until = {node: when for node, when in self._avoid_until.items() if when > runtime.now()}
         avoided = {*self._avoid_until, *(node.address for node in self._fleet.up() if node.disk_fault)}
         jobs: dict[str, list[Job]] = defaultdict(list)
-        settled = {}
+        settled, fleet = {}, self._fleet
+        nodes_look = self._nodes_look()
         for save, checkpoint in reversed(list(self._library.checkpoints())):
-            # Anew for each, or what was true of the nodes before the last one would be settled under how they look now.
-            up, down = self._fleet.up(), [each for each in self._fleet.nodes.values() if not each.up]
-            expected = [*up, *filter(_may_return, down)]
-            looks = [node.looks(save) for node in expected]
             # A checkpoint is left alone for one round, while the surveys catch up with its commit.
-            if save not in self._settled or self._settled[save] == looks:
+            is_settled = save not in self._settled or self._settled[save] == (fleet.version_of(save), nodes_look)
+            if is_settled or not fleet.is_listed(save):
                 settled[save] = self._settled.get(save)
                 continue
-            segments, is_all = await self._segments_of(save, checkpoint)
-            question = partial(examine, save, up, expected, avoided=avoided)
-            needs, health = await consult([*up, *down], save, segments, question)
+            await asyncio.sleep(0)
+            # Anew for each, or what was true of the nodes before the last one would be settled under how they look now.
+            looks = fleet.version_of(save), (nodes_look := self._nodes_look())
+            up = fleet.up()
+            expected = [*up, *(node for node in fleet.nodes.values() if not node.up and _may_return(node))]
+            census, is_all = await self._census_of(save, checkpoint)
+            needs, health = await ask(census, partial(examine, save, up, expected, avoided=avoided))
+            if fleet.is_dead(save) or not fleet.is_listed(save):
+                settled[save] = None
+                continue
             self.health[save] = health if is_all else Health(-1, 1, 1)
             settled[save] = looks if is_all and not needs else None
             for node, job in needs:
@@ -154,11 +159,16 @@ class Repair:
         self._settled, self.health = settled, {save: each for save, each in self.health.items() if save in settled}
         return jobs
 
-    async def _segments_of(self, save: SaveId, checkpoint: Checkpoint) -> tuple[list[Segment], bool]:
+    def _nodes_look(self) -> object:
+        return self._fleet.nodes_version(), [
+            node for node in self._fleet.nodes.values() if not node.up and _may_return(node)
+        ]
+
+    async def _census_of(self, save: SaveId, checkpoint: Checkpoint) -> tuple[Census, bool]:
         try:
-            return await self._library.segments(save), True
+            return await self._library.census(save), True
         except ShardlineError:
-            return list(checkpoint.manifest), False
+            return Census.take(self._fleet.nodes.values(), save, checkpoint.manifest), False
 
     async def _work(self, node: str, jobs: list[Job]) -> None:
         """Do the most urgent jobs, until it is time to look again."""

@@ -14,7 +14,7 @@ from shardline.coordinator.gathering import Gathering
 from shardline.coordinator.roster import Roster
 from shardline.coordinator.services import Services
 from shardline.errors import DataLossError, InvalidInputError, NotSavedError, RefusedError, UnavailableError
-from shardline.format.manifest import Index, Manifest, build_index
+from shardline.format.manifest import Index, Manifest, build_index, head_size
 from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdict
 from shardline.format.segments import Segment
 from shardline.format.tables import unpack_layout
@@ -191,6 +191,7 @@ class Saves:
             sum(sizes),
             manifest,
             runtime.calendar_time(),
+            head_size(segments),
         )
         retention = self._roster.retention(gathering.has_restored)
         await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, retention))

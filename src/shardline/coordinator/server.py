@@ -26,6 +26,7 @@ from shardline.wire.coordinator_api import (
     Heard,
     Heartbeat,
     IsLeading,
+    Recount,
     Relay,
     ThisStore,
     WhichStore,
@@ -38,6 +39,12 @@ from shardline.wire.server import serve
 log = logging.getLogger(__name__)
 
 Request = reign.Request | Diagnose | GetProfile | WhichStore | Heartbeat | Relay
+
+
+def _require_waiting(request: Request, connection: Connection) -> None:
+    """A client that has timed out hangs up and asks again. Serving both would make a busy leader ever busier."""
+    if connection.is_stale() and not isinstance(request, Recount):  # which is never sent again
+        raise ConnectionResetError("the client has hung up")
 
 
 class Coordinator:
@@ -86,7 +93,10 @@ class Coordinator:
             return await self._stand_by(request, connection.is_operator)
         if isinstance(request, Relay):
             return await relay.answer(request, connection.is_operator, lambda each: self._handle(each, connection))
-        return await self._reign.handle(request)
+        _require_waiting(request, connection)
+        reply = await self._reign.handle(request)
+        _require_waiting(request, connection)
+        return reply
 
     async def _stand_by(self, request: Request, is_operator: bool) -> Message:
         leader, standing_by = self._leader, f"{self._settings.address} is standing by"

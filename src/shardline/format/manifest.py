@@ -110,6 +110,9 @@ class Manifest(msgspec.Struct, array_like=True, dict=True):
 
 
 _MANIFEST = msgspec.msgpack.Decoder(Manifest)
+_SEGMENTS = msgspec.msgpack.Decoder(list[Segment])
+_SEGMENTS_OFFSET = 2
+"""After the format's version, and the byte with which msgpack begins a short array."""
 
 
 def build_index(tensors: list[Tensor], chunks: Chunks) -> Index:
@@ -142,7 +145,21 @@ def pack_manifest(manifest: Manifest) -> bytes:
     return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(manifest)
 
 
+def head_size(segments: list[Segment]) -> int:
+    """A packed manifest begins with its segments, which is all that repair and `ls` need of it."""
+    return _SEGMENTS_OFFSET + len(msgspec.msgpack.encode(segments))
+
+
 def unpack_manifest(data: bytes | bytearray) -> Manifest:
+    _require_readable(data)
+    return parse(_MANIFEST, memoryview(data)[1:])
+
+
+def unpack_head(head: bytes | bytearray) -> list[Segment]:
+    _require_readable(head)
+    return parse(_SEGMENTS, memoryview(head)[_SEGMENTS_OFFSET:])
+
+
+def _require_readable(data: bytes | bytearray) -> None:
     if data and data[0] not in READABLE_FORMATS:
         raise VersionError(f"This checkpoint has format {data[0]}, and this release reads up to {FORMAT_VERSION}.")
-    return parse(_MANIFEST, memoryview(data)[1:])

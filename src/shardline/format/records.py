@@ -79,6 +79,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     manifest: tuple[Segment, ...]
     committed_at: float = 0
     """In seconds since 1970. Only for people: no decision rests on it."""
+    head_size: int = 0
+    """How many of the manifest's first bytes list the segments. It is 0 in records from before it was noted."""
 
 
 class Pin(msgspec.Struct, frozen=True):

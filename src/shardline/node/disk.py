@@ -34,13 +34,17 @@ from shardline.limits import RESERVED_BYTES, SECTION_BLOCKS
 from shardline.node.direct import round_up
 from shardline.node.filesystem import FileSystem, NewFile, Usage
 from shardline.node.identity import TEMPORARY_NAME, IdentityFile
+from shardline.node.index import PAGE_SAVES, SaveIndex, newest_first, saves_of
 from shardline.storage.holding import pack_holding
-from shardline.wire.node_api import Fragment, Origin, Shelf
+from shardline.wire.node_api import Cursor, Fragment, Origin, Page
 
 log = logging.getLogger(__name__)
 
 _FILE_NAME = re.compile(r"([0-7][0-9a-f]{15})-(\d+)-([1-8])\+([12])\.(\d)")
 _PROBE_BYTES = 4096
+_SAVES_SYNCED_AT_START = 32
+_RUNS_PER_SWEEP = 4
+"""A note deletes its dead saves as it arrives. Sweeps take the runs in turn, for the little that is left."""
 
 
 @dataclass(eq=False)
@@ -64,7 +68,7 @@ class Draft:
 
 
 class Disk:
-    def __init__(self, root: Path, files: FileSystem | None = None) -> None:
+    def __init__(self, root: Path, files: FileSystem | None = None, page_saves: int = PAGE_SAVES) -> None:
         self._root = root
         self._files = files or FileSystem()
         self._unsynced_folders: set[Path] = set()
@@ -78,7 +82,7 @@ class Disk:
             with contextlib.suppress(OSError):
                 self._files.remove_file(root / "incoming" / name)
         # What a killed node had renamed but not yet synced is about to be listed as held.
-        for folder in self._files.folders_under(root):
+        for folder in self._folders_last_written():
             self._files.sync_folder(folder)
         with contextlib.suppress(PermissionError):  # then somebody else has made the node's folder
             self._files.sync_folder(root.parent)
@@ -88,8 +92,8 @@ class Disk:
         self._damaged: set[Fragment] = set()
         self._unsynced: set[Fragment] = set()
         self._drafts: dict[Draft, Path] = {}
-        self._changes: dict[SaveId, str] = {}
-        self._boot = runtime.new_name(4)
+        self._index = SaveIndex(root / "saves", self._files, self._list, page_saves)
+        self._to_sweep: list[str] = []
         self._refused_bytes = 0
         """The size of the last fragment for which there was no room."""
         self._check_identity()
@@ -160,7 +164,7 @@ class Disk:
                 raise
             finally:
                 self._unsynced.discard(fragment)
-                self._mark_changed(fragment.save)
+                self._index.mark_changed(fragment.save)
         del self._drafts[draft]
 
     def probe(self) -> None:
@@ -201,18 +205,9 @@ class Disk:
     def all_fragments(self) -> list[Fragment]:
         return [fragment for save in self._saves() for fragment in self._fragments(save)]
 
-    def shelves(self, known_stamps: Collection[str], uploading: Collection[SaveId] = ()) -> list[Shelf]:
+    def page(self, cursor: Cursor | None, uploading: Collection[SaveId] = (), wanted: Collection[SaveId] = ()) -> Page:
         """List what is really on the disk, which need not be what was put there."""
-        shelves = []
-        for save in self._saves():
-            if save in uploading:
-                shelves.append(Shelf(save, "", b""))
-                continue
-            with contextlib.suppress(FileNotFoundError):
-                changed = self._files.changed_at(self._folder(save))
-                stamp = f"{save.run}/{save.serial}/{self._changes.get(save, self._boot)}/{changed}"
-                shelves.append(Shelf(save, stamp, None if stamp in known_stamps else pack_holding(self._list(save))))
-        return shelves
+        return self._index.page(cursor, uploading, wanted)
 
     def keep(self, note: Note) -> None:
         with self._notes_lock, _disk_errors():
@@ -252,7 +247,9 @@ class Disk:
                 del self._drafts[draft]
         with self._notes_lock:
             self._check_identity()
-            for note in list(self.notes.values()):
+            keys = self._to_sweep or list(self.notes)
+            self._to_sweep = keys[_RUNS_PER_SWEEP:]
+            for note in filter(None, map(self.notes.get, keys[:_RUNS_PER_SWEEP])):
                 self._discard_dead(note)
         self.empty_trash()
 
@@ -298,11 +295,22 @@ class Disk:
             self._refused_bytes = size
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
+    def _folders_last_written(self) -> list[Path]:
+        """Each rename is synced at once, so only these can have a name that a killed node has left unsynced.
+
+        A job writes to its run's newest save. Repair writes to any, so those that have changed last are taken too.
+        """
+        saves = list(self._saves())
+        runs = [self._root / "saves" / run for run in self._files.entries(self._root / "saves")]
+        newest = newest_first(saves)[: len(runs)]
+        changed = sorted(saves, key=lambda save: self._files.changed_at(self._folder(save)))[-_SAVES_SYNCED_AT_START:]
+        tops = [self._root / name for name in ("saves", "notes", "incoming", "trash")]
+        folders = *map(self._folder, dict.fromkeys(newest + changed)), *runs, *tops, self._root
+        return list(filter(self._files.is_folder, folders))
+
     def _saves(self) -> Iterator[SaveId]:
         for run in self._files.entries(self._root / "saves"):
-            for serial in self._files.entries(self._root / "saves" / run):
-                with contextlib.suppress(ValueError):
-                    yield SaveId(run, int(serial))
+            yield from saves_of(self._files, self._root / "saves", run)
 
     def _fragments(self, save: SaveId) -> Iterator[Fragment]:
         for name in self._files.entries(self._folder(save)):
@@ -310,12 +318,14 @@ class Disk:
                 size, k, m, index = map(int, match.groups()[1:])
                 yield Fragment(save, Segment(int(match[1], 16), size, k, m), index)
 
-    def _list(self, save: SaveId) -> Iterator[tuple[int, int, bool]]:
-        folder = str(self._folder(save))  # making a `Path` for each of 20,000 files takes longer than the `stat`
+    def _list(self, save: SaveId) -> bytes:
+        folder, found = str(self._folder(save)), []  # making a `Path` for each file takes longer than the `stat`
         for fragment in self._fragments(save):
             if fragment not in self._unsynced:
-                is_whole = self._files.size(f"{folder}/{_name_of(fragment)}") == fragment.segment.fragment_size
-                yield fragment.segment.id, fragment.index, is_whole and fragment not in self._damaged
+                with contextlib.suppress(FileNotFoundError):  # somebody is deleting the save
+                    is_whole = self._files.size(f"{folder}/{_name_of(fragment)}") == fragment.segment.fragment_size
+                    found.append((fragment.segment.id, fragment.index, is_whole and fragment not in self._damaged))
+        return pack_holding(found)
 
     def _discard_dead(self, note: Note) -> None:
         run = note.key.removeprefix(RUN_KEY_PREFIX)
@@ -327,17 +337,14 @@ class Disk:
                     self._files.rename(self._folder(save), self._root / "trash" / runtime.new_name(8))
                 except OSError:  # even a rename can need space
                     self._files.remove_tree(self._folder(save))
-                self._changes.pop(save, None)
+                self._index.mark_changed(save)
                 self._damaged -= {fragment for fragment in set(self._damaged) if fragment.save == save}
 
     def _mark_damaged(self, fragment: Fragment) -> None:
         if fragment not in self._damaged:
             log.warning("%s is damaged", self._path(fragment))
             self._damaged.add(fragment)
-            self._mark_changed(fragment.save)
-
-    def _mark_changed(self, save: SaveId) -> None:
-        self._changes[save] = runtime.new_name(4)
+            self._index.mark_changed(fragment.save)
 
     def _read_notes(self) -> list[Note]:
         found = [self._read_note(name) for name in self._files.entries(self._root / "notes")]

@@ -76,9 +76,9 @@ class FileSystem:
     def size(self, path: Path | str) -> int:
         return os.stat(path).st_size
 
-    def changed_at(self, folder: Path) -> int:
+    def changed_at(self, folder: Path | str) -> int:
         """A number that changes when a name in the folder comes or goes."""
-        return folder.stat().st_mtime_ns
+        return os.stat(folder).st_mtime_ns
 
     def read(self, path: Path) -> bytes:
         return path.read_bytes()

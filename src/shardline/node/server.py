@@ -10,12 +10,12 @@ from pathlib import Path
 
 from shardline import runtime
 from shardline.errors import DiskError, InvalidInputError, ShardlineError, UnavailableError
-from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, encode, spans_of
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.node.direct import ALIGNMENT, round_up
 from shardline.node.disk import Disk, Draft
 from shardline.node.filesystem import FileSystem
+from shardline.node.index import PAGE_SAVES
 from shardline.node.monitor import DiskMonitor
 from shardline.node.turnstile import Turnstile
 from shardline.storage.buffers import Buffers, carve
@@ -49,7 +49,14 @@ _SCRUB_PAUSE_SECONDS = 10.0
 
 class Node:
     def __init__(
-        self, name: str, folder: Path, token: str, *, domain: str = "", files: FileSystem | None = None
+        self,
+        name: str,
+        folder: Path,
+        token: str,
+        *,
+        domain: str = "",
+        files: FileSystem | None = None,
+        page_saves: int = PAGE_SAVES,
     ) -> None:
         self._name = name
         self._domain = domain or name
@@ -59,7 +66,7 @@ class Node:
         self._client = Client(token)
         self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
         self._rebuild_buffers = Buffers(1, SECTION_BYTES + (1 + M_MAX) * RECORDS_BYTES_MAX, _REBUILD_IDLE_SECONDS)
-        self._disk = Disk(folder, files)
+        self._disk = Disk(folder, files, page_saves)
         self._monitor = DiskMonitor()
         self._usage = self._disk.usage()
         """As last measured. Asking the disk from the event loop could hang the whole node."""
@@ -110,8 +117,8 @@ class Node:
                 await self._monitor.call("write", self._disk.drop_notes, terms)
             case api.GetNotes():
                 return api.Notes(list(self._disk.notes.values()))
-            case api.Survey(known_stamps, uploading):
-                return await self._survey(set(known_stamps), set(uploading))
+            case api.Survey():
+                return await self._survey(request)
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
@@ -209,26 +216,26 @@ class Node:
             with contextlib.suppress(ShardlineError):
                 await self._monitor.probe(self._disk.probe)
 
-    async def _survey(self, known_stamps: set[str], uploading: set[SaveId]) -> api.Inventory:
+    async def _survey(self, survey: api.Survey) -> api.Inventory:
         """Raise `DiskError` if the disk is unreadable, so that the leader counts on none of its fragments."""
         if (fault := self._monitor.fault()) and fault.kind == "unreadable":
             raise DiskError(fault.detail)
         try:
-            inventory = await self._monitor.call("listing", self._inventory, known_stamps, uploading)
+            inventory = await self._monitor.call("listing", self._inventory, survey)
         except OSError as error:
             raise DiskError(f"cannot be listed ({error.strerror})") from error
         inventory.disk_fault = self._monitor.fault()
         return inventory
 
-    def _inventory(self, known_stamps: set[str], uploading: set[SaveId]) -> api.Inventory:
+    def _inventory(self, survey: api.Survey) -> api.Inventory:
         disk = self._disk
-        versions, shelves, usage = disk.note_versions(), disk.shelves(known_stamps, uploading), disk.usage()
-        self._usage = usage
+        versions, page = disk.note_versions(), disk.page(survey.cursor, survey.uploading, survey.wanted)
+        self._usage = usage = disk.usage()
         return api.Inventory(
             self._name,
             disk.origin(),
             versions,
-            shelves,
+            page,
             self._traffic,
             usage.free,
             usage.total,

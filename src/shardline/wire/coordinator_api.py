@@ -423,7 +423,8 @@ class CheckpointInfo(msgspec.Struct, omit_defaults=True):
     step: int
     bytes: int
     world_size: int
-    tolerates: int
+    tolerates: int | None
+    """None while a leader that has just begun has yet to count it."""
     kept: bool = False
 
 

@@ -77,21 +77,43 @@ class Ping(Message):
     """Answered by `Done`, without a look at the disk."""
 
 
+class Cursor(msgspec.Struct, frozen=True, array_like=True):
+    """How much of a node's index a leader has heard. The leader only hands it back."""
+
+    index_id: int
+    began: int
+    """The number of the last change when the first page was made. Saves that had gone by then were never told of."""
+    heard: int
+
+
 class Survey(Message):
-    known_stamps: list[str]
-    """Of the shelves whose contents the caller has already."""
+    """Answered by `Inventory`."""
+
+    cursor: Cursor | None = None
+    """From the last page that the caller has taken in."""
     uploading: list[SaveId] = []
-    """These are reported as empty shelves. Listing a save each time it has grown would cost its size squared."""
+    """These are in the page, but are not listed anew. Doing so each time one has grown would cost its size squared."""
+    wanted: list[SaveId] = []
+    """These are in the page, as they are on the disk now, whether or not it is their turn."""
 
 
-class Shelf(msgspec.Struct, array_like=True):
+class Shelf(msgspec.Struct, array_like=True, gc=False):
     """What a node holds of one save."""
 
     save: SaveId
-    stamp: str
-    """Changes whenever the contents do."""
     holding: bytes | None
-    """As `storage.holding` packs it. None if the stamp is known."""
+    """As `storage.holding` packs it. None if the node has no folder for the save."""
+
+
+class Page(msgspec.Struct):
+    """Some of the changes to a node's saves."""
+
+    shelves: list[Shelf] = []
+    cursor: Cursor | None = None
+    is_first: bool = True
+    """The caller must forget what it has heard before."""
+    is_last: bool = True
+    """The caller has now heard of every save."""
 
 
 class Traffic(msgspec.Struct):
@@ -125,7 +147,7 @@ class Inventory(Message):
     name: str
     origin: Origin
     note_versions: dict[str, int]
-    shelves: list[Shelf]
+    page: Page
     traffic: Traffic
     free_bytes: int
     total_bytes: int

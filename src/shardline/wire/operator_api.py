@@ -93,6 +93,8 @@ class RepairInfo(msgspec.Struct):
     rebuilt: int
     tolerates: int | None
     """How many failure domains the least safe checkpoint can lose."""
+    unchecked: int = 0
+    """Checkpoints that the figures above leave out, since this leader has yet to look at them."""
 
 
 class RefusedInfo(msgspec.Struct):
