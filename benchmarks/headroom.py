@@ -13,8 +13,9 @@ import os
 import statistics
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from multiprocessing.connection import Connection
 from typing import Annotated, Any, cast
 
@@ -45,12 +46,15 @@ from shardline.wire.local import Arena
 from shardline.wire.messages import Done, Message
 
 TENSORS, WORKERS_PER_HOST, PATIENCE = 300, 8, 600.0
+PROCESSES = max(1, (os.cpu_count() or 1) * 3 // 4)
 
 
-def layout_of(rank: int, world_size: int, writers: int) -> bytes:
+def layout_of(rank: int, world_size: int, writers: int, columns: int) -> bytes:
     rows, one = 3 * writers, np.ones(TENSORS, np.int64)
-    lo, hi = (np.c_[one * (rows * edge // world_size), one * column] for column, edge in enumerate((rank, rank + 1)))
-    tensors = [Tensor(f"model.layers.{number:03}.weight", "uint8", (rows, 1)) for number in range(TENSORS)]
+    lo, hi = (
+        np.c_[one * (rows * edge // world_size), one * column] for column, edge in ((0, rank), (columns, rank + 1))
+    )
+    tensors = [Tensor(f"model.layers.{number:03}.weight", "uint8", (rows, columns)) for number in range(TENSORS)]
     return pack_layout(Layout(tensors, Holdings(np.arange(TENSORS), lo, hi, one, one * rank, one * 0, one, one * 0)))
 
 
@@ -71,9 +75,12 @@ class Mailbox:
 
 
 class Host:
+    columns = 1
+    """Of each tensor. A writer has three rows of it."""
+
     def __init__(self, store: str, launch: LaunchId, number: int, world_size: int, writers: int) -> None:
         self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
-        self.layouts = [layout_of(rank, world_size, writers) for rank in self.ranks]
+        self.layouts = [layout_of(rank, world_size, writers, self.columns) for rank in self.ranks]
         self.world_size = world_size
         self.services = Services(
             store, token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}"
@@ -81,7 +88,8 @@ class Host:
         self.launch = HostLaunch(launch, self.services)
         self.mailbox = Mailbox()
         self.link = cast(Link, self.mailbox)
-        self.arena = Arena.create("arena", 64 * TENSORS)
+        self.arena = Arena.create("arena", (64 + 3 * self.columns) * TENSORS)
+        self.restores = 0
 
     async def join(self) -> None:
         members = [Member(rank + 1, rank, self.world_size, False, 3) for rank in self.ranks]
@@ -102,13 +110,15 @@ class Host:
             assert verdict.status == "committed", verdict
 
     async def plan_restore(self) -> None:
-        await calls.resolve(self.launch, self.workers[0], Call(self.link, 1), api.Resolve(1, 0, None))
+        await calls.resolve(self.launch, self.workers[0], Call(self.link, 1), api.Resolve(1, self.restores, None))
         while not isinstance(resolved := (await self._next(api.Answer)).content, api.Resolved):
             pass
         assert resolved.pin.checkpoint
         self.saved = SaveId(self.launch.id.run, resolved.pin.checkpoint.serial)
+        restore = RestoreId(self.launch.id, self.restores, self.world_size)
+        self.restores += 1
         source = Source(self.services, self.saved, await self.look_up(), PATIENCE)
-        assert len(await source.plan(RestoreId(self.launch.id, 0, self.world_size), self.ranks, lambda: None))
+        assert len(await source.plan(restore, self.ranks, lambda: None))
 
     async def look_up(self) -> Wants:
         """The lookup itself checks that the pieces fill every box."""
@@ -128,9 +138,9 @@ class Host:
         return message
 
 
-def play(pipe: Connection, store: str, launch: LaunchId, numbers: range, world_size: int, writers: int) -> None:
+def play(pipe: Connection, make_host: Callable[[int], Host], numbers: range) -> None:
     async def main() -> None:
-        hosts = [Host(store, launch, number, world_size, writers) for number in numbers]
+        hosts = list(map(make_host, numbers))
         pipe.send(0)
         while order := await asyncio.to_thread(pipe.recv):
             name, *arguments = order
@@ -149,12 +159,18 @@ def play(pipe: Connection, store: str, launch: LaunchId, numbers: range, world_s
 
 
 @contextmanager
-def launched(store: str, name: str, world_size: int, writers: int) -> Iterator[list[Connection]]:
-    hosts, count = world_size // WORKERS_PER_HOST, max(1, (os.cpu_count() or 1) * 3 // 4)
+def launched(
+    store: str, launch: LaunchId, world_size: int, writers: int, count: int, host: type[Host] = Host
+) -> Iterator[list[Connection]]:
+    """Start `count` processes, which play the hosts."""
+    hosts, make_host = (
+        world_size // WORKERS_PER_HOST,
+        partial(host, store, launch, world_size=world_size, writers=writers),
+    )
     pipes, processes = [], []
     for first in range(min(count, hosts)):
         ours, theirs = multiprocessing.Pipe()
-        arguments = theirs, store, LaunchId("run", name), range(first, hosts, count), world_size, writers
+        arguments = theirs, make_host, range(first, hosts, count)
         processes.append(multiprocessing.get_context("spawn").Process(target=play, args=arguments, daemon=True))
         processes[-1].start()
         theirs.close()
@@ -224,12 +240,12 @@ def measure(writers: int) -> Figures:
                 order(pipes, *words)
             figures[f"{name}_seconds"] = time.monotonic() - started
 
-        with launched(store.store, "writers", writers, writers) as pipes:
+        with launched(store.store, LaunchId("run", "writers"), writers, writers, PROCESSES) as pipes:
             phase("join", pipes, "join")
             phase("first_save", pipes, "save", 1)
             phase("later_save", pipes, "save", 2)
             order(pipes, "leave")
-        with launched(store.store, "readers", writers * 3 // 2, writers) as pipes:
+        with launched(store.store, LaunchId("run", "readers"), writers * 3 // 2, writers, PROCESSES) as pipes:
             order(pipes, "join")
             phase("restore_plan", pipes, "plan_restore")
             figures["host_planning_cpu_seconds"] = order(pipes[:1], "time_planning")
