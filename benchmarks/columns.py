@@ -103,7 +103,7 @@ def plan(workload: Workload, layout: Layout, index: Index, host: int, homes: Hom
         lookup, overlaps = look_up(index, fillings)
     with timed(figures, "host"):
         lots = unpack_table(Lots, homes.lots) if homes.lots else no_lots()
-        trips = plan_trips(overlaps.wants, lots, np.random.default_rng(0))
+        trips = plan_trips(overlaps.wants, lots, np.random.default_rng(0), layout.workers)
         for fetches, pieces in overlaps.rounds(trips, lambda trip: trip.lot != NO_LOT):
             figures["rounds"] += 1
             figures["requests"] += len(fetches)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from bisect import bisect_right
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -92,13 +93,18 @@ class Home:
                 parts, size = [part for _, part in held.parts(request.wanted)], size_of(request.wanted)
                 await maybe_in_thread(size, np.concatenate, parts, 0, np.asarray(out[:size]))
 
-    async def read_ahead(self, save: SaveId, lots: Iterable[Lot], segments: Callable[[], Segments]) -> None:
-        """Read this home's own lots before they are asked for, so that storage is busy while readers are served."""
+    async def read_ahead(
+        self, save: SaveId, lots: Iterable[Lot], segments: Callable[[], Segments], since: float
+    ) -> None:
+        """Read this home's own lots before they are asked for, so that storage is busy while readers are served.
+
+        Those that have been read and dropped `since` the restore began are left out.
+        """
 
         async def load(lot: Lot, section: int) -> None:
-            shelf = self._shelf
-            await shelf.changed.until(lambda: shelf.has_dropped(save, lot) or shelf.has_spare_room(save, lot), None)
-            if not shelf.has_dropped(save, lot) and (held := shelf.take(save, lot)):
+            shelf, is_done = self._shelf, partial(self._shelf.has_dropped, save, lot, since)
+            await shelf.changed.until(lambda: is_done() or shelf.has_spare_room(save, lot), None)
+            if not is_done() and (held := shelf.take(save, lot)):
                 await asyncio.wait([self._start_loading(held, section, segments())])
 
         extents = ((lot, runs[0][0] // SECTION_BYTES) for lot in lots for runs in by_section(lot.runs))

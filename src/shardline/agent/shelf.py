@@ -1,7 +1,8 @@
 """The lots that a home has in memory, and which of them must make room for another."""
 
 import asyncio
-import math
+import contextlib
+import mmap
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
@@ -19,6 +20,8 @@ from shardline.wire.tasks import Pulse
 HELD_BYTES_MAX = 4096 * MIB
 """Three lots of a large restore: one is being served, the next is being read, and one is for a home that is lost."""
 KEEP_SECONDS = 30.0
+_AHEAD_BYTES_MIN, _AHEAD_LOTS = 256 * MIB, 3
+"""Enough to keep storage busy. Reading further ahead would take fresh memory, where a dropped lot's will do."""
 _NOBODY = 1e-6
 """Readers are counted in fractions, whose sum is rounded."""
 
@@ -28,11 +31,11 @@ _Key = tuple[SaveId, tuple[Run, ...]]
 class Held:
     """A lot's runs, end to end. Each section's part of them is an extent, which is read when it is first needed."""
 
-    def __init__(self, save: SaveId, lot: Lot, unserved: float) -> None:
-        self.save, self.lot, self.unserved = save, lot, unserved
+    def __init__(self, save: SaveId, lot: Lot, unserved: float, memory: mmap.mmap) -> None:
+        self.save, self.lot, self.unserved, self.memory = save, lot, unserved, memory
         self.extents = {runs[0][0] // SECTION_BYTES: runs for runs in by_section(lot.runs)}
         self.loads: dict[int, asyncio.Task[None]] = {}
-        self.data = np.zeros(size_of(lot.runs), np.uint8).data
+        self.data = memoryview(memory)
         self.checksums = np.zeros(len(self.data) // BLOCK_BYTES, np.uint64)
         self.users = 0
         self.last_used = self.last_needed = self.last_load_began = runtime.now()
@@ -67,6 +70,7 @@ class Shelf:
         self.changed = Pulse()
         self.size = 0
         self._held: dict[_Key, Held] = {}
+        self._unused: list[mmap.mmap] = []
         self._dropped: dict[_Key, tuple[float, float]] = {}
         """When each lot was dropped, and how many readers it still had."""
         self._gone: dict[SaveId, float] = {}
@@ -78,17 +82,20 @@ class Shelf:
             if not self._make_room(save, lot):
                 return None
             _, left = self._dropped.pop(key, (0, 0))
-            self._held[key] = Held(save, lot, left if left > _NOBODY else lot.readers)
+            self._held[key] = Held(
+                save, lot, left if left > _NOBODY else lot.readers, self._allocate(size_of(lot.runs))
+            )
             self.size += len(self._held[key].data)
         return self._held[key]
 
-    def has_dropped(self, save: SaveId, lot: Lot) -> bool:
-        return (save, lot.runs) in self._dropped
+    def has_dropped(self, save: SaveId, lot: Lot, since: float) -> bool:
+        return (dropped := self._dropped.get((save, lot.runs))) is not None and dropped[0] >= since
 
     def has_spare_room(self, save: SaveId, lot: Lot) -> bool:
         """For reading a lot before anybody has asked for it."""
-        room = HELD_BYTES_MAX - LOT_BYTES if self.size else math.inf
-        return (save, lot.runs) in self._held or self.size + size_of(lot.runs) <= room
+        size = size_of(lot.runs)
+        room = min(max(_AHEAD_BYTES_MIN, _AHEAD_LOTS * size), HELD_BYTES_MAX - LOT_BYTES)
+        return (save, lot.runs) in self._held or not self.size or self.size + size <= room
 
     def settle(self, held: Held) -> None:
         """Call this whenever a use of the lot has ended."""
@@ -100,7 +107,7 @@ class Shelf:
 
     def forget_idle(self, is_restoring: Callable[[SaveId], bool]) -> None:
         """Some readers never come, since they have died or have gone elsewhere."""
-        now = runtime.now()
+        now, self._unused = runtime.now(), []
         for held in list(self._held.values()):
             if is_restoring(held.save):  # the others are as slow as this host, and may yet come
                 held.last_needed = now
@@ -129,7 +136,22 @@ class Shelf:
         has_readers = held.unserved > self._gone.get(held.save, 0) + _NOBODY
         return has_readers and runtime.now() - held.last_used < held.lot.patience
 
+    def _allocate(self, size: int) -> mmap.mmap:
+        """Take a dropped lot's memory if there is some. Fresh pages cost more than moving their bytes does."""
+        while self._unused:
+            memory = self._unused.pop()
+            if self.size + size + sum(map(len, self._unused)) <= HELD_BYTES_MAX:
+                with contextlib.suppress(BufferError):  # something still has a view of it
+                    memory.resize(size)
+                    return memory
+        memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):
+            memory.madvise(mmap.MADV_HUGEPAGE)
+        return memory
+
     def _drop(self, held: Held) -> None:
         del self._held[held.save, held.lot.runs]
         self._dropped[held.save, held.lot.runs] = runtime.now(), held.unserved
         self.size -= len(held.data)
+        held.data = memoryview(b"")
+        self._unused.append(held.memory)

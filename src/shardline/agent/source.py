@@ -70,7 +70,7 @@ class Source:
         self._peers = Peers(services, timeout)
         # A home must have given up on a slow reader well before the others give up on the home.
         self._patience = min(KEEP_SECONDS, timeout / 8)
-        self._nonce = runtime.new_id()
+        self._nonce, self._began = runtime.new_id(), runtime.now()
         self._homes = api.Homes(is_ready=False)
         self._lots: dict[int, Lot] = {}
         self._homes_of: dict[int, list[str]] = {}
@@ -88,7 +88,7 @@ class Source:
             on_waiting()
         lots = unpack_table(Lots, self._homes.lots) if self._homes.lots else no_lots()
         self._learn(lots)
-        trips = plan_trips(self._wants, lots, np.random.default_rng(runtime.new_id()))
+        trips = plan_trips(self._wants, lots, np.random.default_rng(runtime.new_id()), restore.world_size)
         self._wanted_of.clear()
         for trip in trips:
             self._wanted_of[trip.lot] += size_of(trip.runs)
@@ -99,7 +99,7 @@ class Source:
 
     async def read_ahead(self) -> None:
         lots = sorted((lot for lot in self._own_lots() if not self._is_kept(lot)), key=lambda lot: lot.due)
-        await self._services.home.read_ahead(self._save, map(self._awaited, lots), lambda: self._segments)
+        await self._services.home.read_ahead(self._save, map(self._awaited, lots), lambda: self._segments, self._began)
 
     def is_from_peer(self, trip: Trip) -> bool:
         return trip.lot != NO_LOT or self._keeper_of(trip) not in ("", self._services.peer_address)

@@ -53,14 +53,15 @@ def unpack_table(kind: type[T], data: bytes, most_bytes: int = TABLE_BYTES_MAX) 
     return kind(*(part.T.copy() if width else part[0] for part, width in zip(columns, packed.widths, strict=True)))
 
 
-def dump_columns(table: Table) -> list[bytes]:
-    """For another process on the same host."""
-    return [column.tobytes() for column in table.columns()]
+def dump_columns(table: Table) -> list[tuple[int, bytes]]:
+    """For another process on the same host: each column's item size, and its items. Nothing may be negative."""
+    return [(column.itemsize, column.tobytes()) for column in table.narrowed().columns()]
 
 
-def load_columns(kind: type[T], columns: list[bytes], dimensions: int) -> T:
+def load_columns(kind: type[T], columns: list[tuple[int, bytes]], dimensions: int) -> T:
     shapes = ((-1, dimensions) if each.name in kind.BY_AXIS else (-1,) for each in fields(kind))
-    return kind(*(np.frombuffer(data, np.int64).reshape(shape) for data, shape in zip(columns, shapes, strict=True)))
+    arrays = (np.frombuffer(data, f"i{itemsize}") for itemsize, data in columns)
+    return kind(*(array.reshape(shape) for array, shape in zip(arrays, shapes, strict=True))).as_int64()
 
 
 def pack_with_tensors(tensors: list[Tensor], table: Table) -> bytes:

@@ -16,8 +16,10 @@ Run = tuple[int, int]
 NO_LOT = -1
 FEW_READERS = 3
 """So many hosts may each ask a keeper for the same blocks. More of them ask the lot's home."""
-_TRIPS_MIN = 100
+_TRIPS_MIN, _TRIPS_MIN_IN_A_CROWD = 100, 32
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
+_CROWD_RANKS = 256
+"""Their hosts outnumber the nodes, so it is the nodes' work for each request that limits the restore."""
 _STRIPS_BYTES = EXTENT_BYTES * 3 // 4
 """What a trip's strips are meant to come to. It is an estimate, and a trip that does not fit is split later."""
 
@@ -40,14 +42,15 @@ class _Wanted(NamedTuple):
     density: float
 
 
-def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator) -> list[Trip]:
+def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator, world_size: int = 1) -> list[Trip]:
     """Return the trips in the order in which to make them.
 
     All hosts take each home's lots in the order in which they are due, so a home holds only a few at a time. Among
     the homes the order is random, so that none is everybody's first.
     """
     most, total = EXTENT_BYTES, (wants.stop - wants.start).sum()
-    while most * _TRIPS_MIN > total and most > SMALL_EXTENT_BYTES:
+    fewest = _TRIPS_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _TRIPS_MIN
+    while most * fewest > total and most > SMALL_EXTENT_BYTES:
         most //= 2
     readers, due_from, due_until = lots.readers.tolist(), lots.due_from.tolist(), lots.due_until.tolist()
     timed: list[tuple[float, Trip]] = []

@@ -126,7 +126,7 @@ class Plan(Message):
     """Comes with the window's descriptor."""
 
     dimensions: int
-    pieces: list[bytes]
+    pieces: list[tuple[int, bytes]]
     """The columns as they lie in memory. Compressing them would take longer than working them out."""
 
 
