@@ -34,3 +34,4 @@ down already holds with other contents.
 **The price** is availability: a commit may have only two witnesses, so a *new* leader must hear from all nodes but one.
 With two nodes down and a change of leader, the store waits for one of them or for `shardline recover --force`.
 Requiring a majority of witnesses would lift that, but would forbid saves on the two or three nodes left in an outage.
+That price proved too high, and [witnesses.md](witnesses.md) has what replaced this rule.

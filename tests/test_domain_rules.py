@@ -10,13 +10,13 @@ from shardline.coordinator import repair
 from shardline.coordinator.census import Census
 from shardline.coordinator.node_state import NodeState
 from shardline.coordinator.repair import assign
-from shardline.coordinator.witnesses import domains_to_record, is_commit_witnessed, meets_every_witness
+from shardline.coordinator.witnesses import is_commit_witnessed, meets_every_witness, next_quorums
 from shardline.format.records import STORE_KEY, Note, SaveId, Store
 from shardline.format.segments import Segment
 from shardline.storage.holding import pack_holding
 from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
 
-NOTE = Note("store", "run.a", 1, b"")
+NOTE, STORE_NOTE = Note("store", "run.a", 1, b""), Note("store", STORE_KEY, 1, b"")
 
 
 def disks(sizes: list[int]) -> dict[str, str]:
@@ -85,17 +85,20 @@ def test_witnesses_must_differ_both_by_the_record_and_by_what_they_say() -> None
     assert not is_commit_witnessed(NOTE, store_of(a="x", b="y", c="z"), together)
 
 
+def recorded(store: Store, nodes: list[NodeState]) -> Store:
+    store.quorum, store.former_quorum = next_quorums(store, {NOTE.key: NOTE, STORE_KEY: STORE_NOTE}, nodes)
+    return store
+
+
 @pytest.mark.parametrize("before", [{}, {"a": "x", "b": "y", "c": "z"}], ids=["older release", "moved"])
 def test_two_witnesses_are_not_recorded_as_one_domain_until_another_has_their_note(before: dict[str, str]) -> None:
     witnesses, third = [node("a", "x", True), node("b", "x", True)], node("c", "z", False)
-    assert not meets_every_witness(
-        store_of(**domains_to_record(store_of(**before), [NOTE], [*witnesses, third])), [third]
-    )
+    assert not meets_every_witness(recorded(store_of(**before), [*witnesses, third]), [third])
     third = node("c", "z", True)
-    assert meets_every_witness(store_of(**domains_to_record(store_of(**before), [NOTE], [*witnesses, third])), [third])
+    assert meets_every_witness(recorded(store_of(**before), [*witnesses, third]), [third])
 
 
 def test_a_leader_of_a_store_of_one_domain_still_has_to_hear_from_its_nodes() -> None:
     nodes = [node(name, "x", True) for name in "abc"]
-    store = store_of(**domains_to_record(store_of(), [], nodes))
+    store = recorded(store_of(), nodes)
     assert meets_every_witness(store, nodes[1:]) and not meets_every_witness(store, nodes[2:])

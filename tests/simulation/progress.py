@@ -213,6 +213,15 @@ class Progress:
         self._restart_leader()
         await self._probe()
 
+    async def two_domains_die_with_the_leader(self) -> None:
+        await self._probe()  # so that the store has noticed which nodes are back after the storm
+        if min(segment.m for _, segment, _ in self._auditor.margins(self._nodes())) == 2:
+            await self._until_redundant()
+            self._lose_domain()
+            self._lose_domain()
+            self._restart_leader()
+            await self._probe()
+
     async def drained_node(self) -> None:
         """It may be down. Only an open save may hold the drain up, until its deadline."""
         name, auditor = self._random.choice(self._nodes()), self._auditor
@@ -368,6 +377,7 @@ AFTERMATHS = {
     "all healed": Aftermath(Progress.all_healed, 8),
     "dead domain": Aftermath(Progress.dead_domain, 2, domains=3),
     "two dead domains": Aftermath(Progress.two_dead_domains, 0.5, domains=7, spares=2),
+    "two domains die with the leader": Aftermath(Progress.two_domains_die_with_the_leader, 0.5, domains=7),
     "drained node": Aftermath(Progress.drained_node, 0.5, domains=6, spares=1),
     "full disks": Aftermath(Progress.full_disks, 1),
     "hung disk": Aftermath(Progress.hung_disk, 0.5, domains=5),

@@ -67,8 +67,18 @@ def test_a_leader_that_can_still_commit_stays_if_its_standby_could_not_begin() -
     async def script(cluster: Cluster, history: History) -> None:
         (leader, standby), servers = await settle(cluster)
         cut(cluster, [leader, standby], servers[:2])
-        cut(cluster, [leader], servers[2:3])
+        cut(cluster, [leader], servers[2:4])  # too many for the leader to drop them as witnesses
         assert await commit_in_time_and_watch(cluster, history) == [leader]
+
+    play(script, Shape(domains=6, coordinators=2))
+
+
+def test_a_standby_that_reaches_more_nodes_takes_over_once_the_others_are_no_longer_witnesses() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        (leader, standby), servers = await settle(cluster)
+        cut(cluster, [leader, standby], servers[:2])
+        cut(cluster, [leader], servers[2:3])
+        assert await commit_in_time_and_watch(cluster, history) == [leader, standby]
 
     play(script, Shape(domains=6, coordinators=2))
 

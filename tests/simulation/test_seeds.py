@@ -13,18 +13,11 @@ from simulation.scenario import simulate
 
 SEEDS, SEEDS_PER_TEST = 300, 10
 
-# Temporary: the aftermaths that the store is known not to get through yet. The commit that ends an outage removes its
-# line, and the last one removes the list. `python -m simulation run 30 --aftermath NAME` shows whether one is over.
-KNOWN_OUTAGES = {
-    "two dead domains",
-    "full disks",
-}
-
 
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
 def test_promises_hold_and_the_store_makes_progress(first: int) -> None:
     for result in map(simulate, range(first, first + SEEDS_PER_TEST)):
-        if any(each.name.partition(":")[0] not in KNOWN_OUTAGES for each in result.violations):
+        if result.violations:
             pytest.fail(describe(result, lines=100), pytrace=False)
 
 

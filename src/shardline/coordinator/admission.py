@@ -41,7 +41,7 @@ class Admission:
         self.store_id: str | None = None
         self.lineage: tuple[Term, ...] = ()
         self.members: Collection[str] = ()
-        """The names of the nodes that the catalog lists."""
+        """The names of the nodes that vote: the witnesses, as the catalog lists them."""
         self._votes: dict[str, _Vote] = {}
         self._refusals: dict[tuple[str, str], _Refusal] = {}
 

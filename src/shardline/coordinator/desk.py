@@ -132,11 +132,14 @@ class Desk:
                 rules.remove_checkpoints(copy_of(self._ledger.run(run)), serials)
             case operator_api.Remove(run, serials):
                 await self._ledger.update(run, lambda record: rules.remove_checkpoints(record, serials))
+                await self._ledger.require_witnessed(run, frees_space=True)
                 log.warning("An operator removed saves %s of run %r", serials, run)
             case operator_api.Keep(run, step, is_kept):
                 await self._ledger.update(run, lambda record: rules.set_kept(record, step, is_kept))
+                await self._ledger.require_witnessed(run)
             case operator_api.Rewind(run, step, overwrite):
                 await self._ledger.update(run, lambda record: rules.rewind(record, step, overwrite))
+                await self._ledger.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
             case operator_api.Drain(node, is_draining):
                 if is_draining and (reason := self._fleet.why_saves_are_refused()):

@@ -16,7 +16,7 @@ from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.witnesses import WITNESSES_MIN, are_on_two_domains
+from shardline.coordinator.witnesses import WITNESSES_MIN
 from shardline.errors import NotFoundError, RefusedError
 from shardline.format.records import SaveId, Store
 from shardline.storage.placement import choose_code
@@ -64,8 +64,9 @@ class Drain:
     def _let_go(self, store: Store) -> None:
         # Nothing is awaited from the check until the node has left the fleet, so no commit can count on it between.
         saves = [save for save, _ in self._library.checkpoints()]
-        if self._still_whole(saves) == saves and _are_witnessed(self._fleet):
-            for name in [name for name in store.draining if not self._holds_open_save(self._fleet.nodes[name])]:
+        if self._still_whole(saves) == saves:
+            idle = [node for name in store.draining if not self._holds_open_save(node := self._fleet.nodes[name])]
+            for name in [node.name for node in idle if self._ledger.release_witness(node)]:
                 self._fleet.dismiss(name)
                 del store.nodes[name]
                 store.domains.pop(name, None)
@@ -83,7 +84,3 @@ class Drain:
 
 def _is_all_on(nodes: Collection[NodeState], census: Census) -> bool:
     return not (census.among(nodes).lacking() > 0).any()
-
-
-def _are_witnessed(fleet: Fleet) -> bool:
-    return are_on_two_domains(fleet.notes.values(), fleet.staying())

@@ -317,17 +317,20 @@ class Fleet:
             node.has_news.clear()
             # The store's note goes last: holding it says that an emptied node has caught up.
             lacking = sorted((note for note in self.notes.values() if not node.holds(note)), key=_is_store_note)
+            if not lacking:
+                node.takes_notes, node.refused_versions = True, {}
             if not lacking or not node.up:
                 continue
+            versions = {note.key: note.version for note in lacking}
             try:
                 await self._client.call(node.address, KeepNotes(lacking), Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 if node.takes_notes:
                     log.warning("%s did not take a note: %s", node.name, error)
-                node.takes_notes = False
+                node.takes_notes, node.refused_versions = False, versions if isinstance(error, DiskError) else {}
             else:
-                node.takes_notes = True
-                node.note_versions.update({note.key: note.version for note in lacking})
+                node.takes_notes, node.refused_versions = True, {}
+                node.note_versions.update(versions)
             self.changed.fire()
 
 

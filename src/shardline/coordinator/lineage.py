@@ -5,8 +5,8 @@ until a leader has begun a term in it, and each term has a random id. Every note
 store's note lists the terms so far: that list is the store's lineage.
 
 A note from a term outside the catalog's lineage has two explanations: the node comes from a copy, or the catalog was
-rolled back to before that term. The other nodes decide which. No term commits until half of the nodes hold its note of
-the store, so a term that more than half of them have never heard of has committed nothing in this store.
+rolled back to before that term. The other nodes decide which. No term commits until half of the witnesses hold its note
+of the store, so a term that more than half of them have never heard of has committed nothing in this store.
 """
 
 from collections.abc import Iterable, Sequence

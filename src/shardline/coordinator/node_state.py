@@ -20,6 +20,8 @@ class NodeState:
     up: bool = False
     why_down: str = ""
     is_draining: bool = False
+    is_leaving: bool = False
+    """Its drain is over but for the notes: it is to be a witness no longer."""
     last_seen: float = field(default_factory=runtime.now)
     inventory: Inventory | None = None
     holdings: dict[SaveId, bytes] = field(default_factory=dict)
@@ -29,6 +31,8 @@ class NodeState:
     """None once the node has told of all its saves. After a restart of either side, that takes several surveys."""
     note_versions: dict[str, int] = field(default_factory=dict)
     takes_notes: bool = True
+    refused_versions: dict[str, int] = field(default_factory=dict)
+    """Of the notes that its disk would not take at the last try."""
     surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
     tasks: list[asyncio.Task[None]] = field(default_factory=list)
@@ -53,6 +57,15 @@ class NodeState:
         return self.disk_fault is not None and self.disk_fault.kind == "hung"
 
     @property
+    def can_witness(self) -> bool:
+        return self.up and self.takes_notes and not self.has_hung
+
+    @property
+    def has_failed(self) -> bool:
+        """As a witness: it has not taken a note, or has been down for longer than a quick restart takes."""
+        return not self.can_witness if self.up else self.is_hesitant
+
+    @property
     def keeps_its_name(self) -> bool:
         """Against a process at another address. Otherwise two live nodes of one name would take turns for ever."""
         if self.up and self.inventory:
@@ -67,6 +80,9 @@ class NodeState:
 
     def holds(self, note: Note) -> bool:
         return self.note_versions.get(note.key, 0) >= note.version
+
+    def has_refused(self, note: Note) -> bool:
+        return self.refused_versions.get(note.key, 0) >= note.version
 
 
 def domain_sizes(nodes: Iterable[NodeState]) -> tuple[int, ...]:

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from typing import get_args
 
 from shardline import runtime
-from shardline.coordinator import problems
+from shardline.coordinator import problems, witnesses
 from shardline.coordinator.node_state import NodeState, count_domains
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
@@ -89,6 +89,8 @@ class Overview:
             yield problems.disks_full(full)
         elif count_domains(node for node in staying if node.is_writable) < 2:
             yield problems.too_few_disks_take_writes([node for node in staying if not node.is_writable])
+        elif problem := self._ledger.why_no_commit(soon=True):
+            yield problem
         elif latest and not is_saving:  # a save in flight has taken some of its room already
             checkpoint, run = max(latest, key=lambda each: each[0].committed_at)
             if (room := sum(max(size, 0) for size in free.values())) < checkpoint.size:
@@ -101,17 +103,22 @@ class Overview:
     def _describe(self, node: NodeState) -> NodeInfo:
         inventory = node.inventory or _UNHEARD
         space, traffic = (inventory.free_bytes, inventory.total_bytes), inventory.traffic
-        state = node.up and self._ledger.store.nodes.get(node.name) == node.address, node.is_draining
+        store = self._ledger.store
+        # Whoever restarts nodes waits for "up" before the next step, so the catalog must know all about it by then.
+        is_recorded = store.nodes.get(node.name) == node.address
+        is_up = node.up and is_recorded and not witnesses.is_about_to_join(store, node, self._fleet.nodes.values())
         return NodeInfo(
             node.name,
             node.address,
-            *state,
+            is_up,
+            node.is_draining,
             *space,
             traffic.data_requests,
             traffic.bytes_in,
             traffic.bytes_out,
             node.domain,
             node.disk_fault,
+            store.is_witness(node.name),
         )
 
     def _pins(self) -> list[PinInfo]:

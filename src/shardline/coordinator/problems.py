@@ -10,6 +10,9 @@ from shardline.wire.operator_api import Problem, RefusedInfo
 _NAMES_SHOWN = 8
 _SEE_THE_LOG = "If it lasts, see that coordinator's log."
 _START_THE_NODES = "Start the nodes that are down, or mend the network between them and the leader."
+_MEND_THE_WITNESSES = (
+    "Start these nodes, or mend or free their disks. If they are gone for good, run `shardline recover --force`."
+)
 _MAKE_ROOM = "Remove old steps with `shardline rm`, release kept ones with `shardline keep --undo`, or add nodes."
 
 
@@ -73,18 +76,39 @@ def waiting_for_first_nodes(heard: int, expected: int, refused: Sequence[Refused
     )
 
 
-def waiting_for_nodes(nodes: Sequence[NodeState], refused: Sequence[RefusedInfo]) -> Problem:
+def waiting_for_nodes(
+    nodes: Sequence[NodeState], refused: Sequence[RefusedInfo], unheard: Sequence[str] = ()
+) -> Problem:
+    why = f" These are silent or emptied, and may be all that know of a commit: {_some(unheard, ', ')}." * bool(unheard)
     return Problem(
         "waiting_for_nodes",
-        f"The leader reaches too few storage nodes to serve.{_list_down(nodes)}{_list_refused(refused)}",
-        f"{_START_THE_NODES} If they are gone for good, `shardline recover --force` goes on without them.",
+        f"The leader reaches too few storage nodes to serve.{why}{_list_down(nodes)}{_list_refused(refused)}",
+        f"{_START_THE_NODES} If they are gone for good, `shardline recover --force` goes on without them. "
+        "That loses no commit, unless the catalog has lost it too.",
     )
 
 
-def notes_not_taken(nodes: Sequence[NodeState]) -> Problem:
-    names = _some([node.name for node in nodes], ", ")
-    cause = f"The leader cannot begin, because these nodes do not store its notes: {names}."
-    return Problem("disks_full", cause, "Their disks are full, read-only or broken. Their logs say which. Mend them.")
+def commit_not_witnessed(unable: Sequence[NodeState]) -> Problem:
+    cause = f"The leader cannot begin, because the last commit has yet to be witnessed.{_list_unable(unable)}"
+    return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
+
+
+def too_few_witnesses(needed: int, unable: Sequence[NodeState]) -> Problem:
+    cause = f"A commit needs a note on witnesses in {needed} failure domains, so saves fail.{_list_unable(unable)}"
+    return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
+
+
+def term_unknown(unaware: Sequence[str]) -> Problem:
+    cause = (
+        "A new leader commits nothing until half of the witnesses have a note of it, and these have none: "
+        f"{_some(unaware, ', ')}."
+    )
+    return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
+
+
+def no_failover(unable: Sequence[NodeState]) -> Problem:
+    cause = f"So many witnesses were lost at once that no other leader could begin.{_list_unable(unable)}"
+    return Problem("no_failover", cause, _MEND_THE_WITNESSES)
 
 
 def one_domain(domain: str) -> Problem:
@@ -146,6 +170,11 @@ def unreadable(runs: Sequence[str], nodes: Sequence[NodeState]) -> Problem:
 def _list_down(nodes: Sequence[NodeState]) -> str:
     down = [f"{node.name} ({node.why_down or 'not asked yet'})" for node in nodes if not node.up]
     return f" {len(down)} of {len(nodes)} nodes are down: {_some(sorted(down), ', ')}." if down else ""
+
+
+def _list_unable(nodes: Sequence[NodeState]) -> str:
+    said = sorted(f"{node.name} ({'cannot write' if node.up else 'down'})" for node in nodes)
+    return f" These can take no note: {_some(said, ', ')}." if said else ""
 
 
 def _list_refused(refused: Sequence[RefusedInfo]) -> str:

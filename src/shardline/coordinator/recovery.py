@@ -95,8 +95,8 @@ def _undecidable(voters: Sequence[Holder]) -> RefusedError:
 
 
 def _is_outvoted(store_note: Note, voters: Sequence[Holder], force: bool) -> bool:
-    """Whether most of the store's nodes have never heard of the note's term. With `force`, most of those heard."""
-    electorate = {each.name for each in voters} if force else _store_of(store_note).nodes.keys()
+    """Whether most of the witnesses have never heard of the note's term. With `force`, most of those heard."""
+    electorate = {each.name for each in voters} if force else _store_of(store_note).quorum.witnesses.keys()
     against = {each.name for each in voters if not _is_of(each.notes[STORE_KEY], store_note)}
     return lineage.is_majority(len(electorate & against), len(electorate))
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from shardline import runtime
-from shardline.coordinator import desk, problems, recovery
+from shardline.coordinator import desk, problems, recovery, witnesses
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.node_state import count_domains
 from shardline.coordinator.reach import NODE_SILENCE_SECONDS, Reach
@@ -112,14 +112,20 @@ class Reign:
         nodes, refused, address = list(self._fleet.nodes.values()), self._admission.refused(), self._settings.address
         if not self._is_loaded:
             return [problems.starting(address, "elected, and reads the catalog")]
-        if self._is_lost or (self._is_serving and self._reaches_a_node()):
+        store = self._ledger.store
+        if self._is_lost:
             return []
+        if self._is_serving and self._reaches_a_node():
+            is_stuck = witnesses.prevents_failover(store, nodes)
+            return [problems.no_failover(witnesses.unable(store, nodes))] if is_stuck else []
         if self._ledger.is_blank and not self._ledger.has_heard_enough(self._settings.nodes):
             return [problems.waiting_for_first_nodes(len(self._fleet.up()), self._settings.nodes, refused)]
-        if not self._reaches_a_node() or not self._ledger.has_heard_enough(self._settings.nodes):
+        if not self._ledger.has_heard_enough(self._settings.nodes):
+            return [problems.waiting_for_nodes(nodes, refused, witnesses.unheard(store, nodes))]
+        if not self._reaches_a_node():
             return [problems.waiting_for_nodes(nodes, refused)]
-        if unwritable := [node for node in self._fleet.up() if not node.takes_notes]:
-            return [problems.notes_not_taken(unwritable)]
+        if self._ledger.unsettled_commits():
+            return [problems.commit_not_witnessed(witnesses.unable(store, nodes))]
         return [problems.starting(address, "elected, and tells the catalog and the storage nodes so")]
 
     @property
@@ -162,11 +168,11 @@ class Reign:
                     return
                 if self._is_lost and not was_lost:
                     log.error("The catalog is behind the storage nodes. Run `shardline recover`.")
-                if not self._is_lost and self._may_begin():
+                if not self._is_lost and self._may_begin() and await ledger.witness_inherited_commits(_LOOK_SECONDS):
                     await self._begin()
         while not self._is_behind():
             newcomers = [node for node in fleet.up() if ledger.store.nodes.get(node.name) != node.address]
-            if newcomers or ledger.has_outdated_domains():
+            if newcomers or ledger.is_store_outdated():
                 await ledger.enrol(newcomers)
             await asyncio.sleep(_LOOK_SECONDS)
 
@@ -183,6 +189,8 @@ class Reign:
         async with self._starting:
             await self._mandate.confirm()
             if self._is_serving:
+                if request.force and not request.is_dry_run:
+                    await self._ledger.force_quorum()
                 return operator_api.Recovered([])
             plan = self._ledger.plan_recovery(await self._collect_notes(), request.force)
             left_out = [f"{node.name} at {node.address}" for node in plan.left_out]

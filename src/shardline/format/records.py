@@ -137,6 +137,17 @@ class Run(msgspec.Struct):
     """For the last steps that the run was rewound to, its `next_serial` at that time."""
 
 
+class Quorum(msgspec.Struct, frozen=True):
+    """The nodes whose notes show whether the catalog is behind (coordinator/witnesses.py)."""
+
+    witnesses: dict[str, str] = {}
+    """Failure domains by node name."""
+    needed: int = 2
+    """A commit has a note in this many of those domains."""
+    silent_max: int = 1
+    """A new leader may do without this many."""
+
+
 class Store(msgspec.Struct):
     nodes: dict[str, str] = {}
     """Addresses by name."""
@@ -146,6 +157,22 @@ class Store(msgspec.Struct):
     """Names that have left for good."""
     domains: dict[str, str] = {}
     """Failure domains by node name. A node that is not listed counts as a domain of its own."""
+    quorum: Quorum = Quorum()
+    former_quorum: Quorum | None = None
+    """Until it has witnessed that it was replaced."""
+
+    def __post_init__(self) -> None:
+        if not self.quorum.witnesses:  # the record is from before quorums, when any two domains would do
+            witnesses = {name: self.domain_of(name) for name in self.nodes}
+            needed = min(2, len(set(witnesses.values())))
+            self.quorum = Quorum(witnesses, needed, max(needed - 1, 0))
+
+    @property
+    def quorums(self) -> list[Quorum]:
+        return [self.quorum, self.former_quorum] if self.former_quorum else [self.quorum]
+
+    def is_witness(self, name: str) -> bool:
+        return any(name in quorum.witnesses for quorum in self.quorums)
 
     def domain_of(self, name: str) -> str:
         return self.domains.get(name, name)
@@ -174,11 +201,13 @@ class Note(msgspec.Struct, frozen=True):
     format: int = FORMAT_VERSION
     term_id: int = 0
     commit_term: Term = Term(0, 0)
-    """In a run's note, the term that last changed its checkpoints."""
+    """In a run's note, the term that last changed its latest checkpoint."""
     is_term_known: bool = False
     """Whether most nodes already had a note of the term when it wrote this."""
     lineage: tuple[Term, ...] = ()
     """In the store's note, the terms that have led to this one, which is the last."""
+    is_settled: bool = False
+    """In a run's note, whether its last commit was known to have its witnesses. If not, it deletes nothing yet."""
 
     def __post_init__(self) -> None:
         if self.key != STORE_KEY:

@@ -209,17 +209,19 @@ class Disk:
         """List what is really on the disk, which need not be what was put there."""
         return self._index.page(cursor, uploading, wanted)
 
-    def keep(self, note: Note) -> None:
+    def keep(self, note: Note, batch: Collection[Note] = ()) -> None:
+        """On a full disk deleting has to come first, and it may be a later note of the `batch` that makes room."""
         with self._notes_lock, _disk_errors():
             if self.store_id not in (None, note.store_id):
                 raise InvalidInputError("This node belongs to another store.")
-            if note.key in self.notes and self.notes[note.key].version >= note.version:
+            if not self._is_news(note):
                 return
             path, data = self._root / "notes" / note.key, memoryview(seal(msgspec.msgpack.encode(note)))
             try:
                 self._write_durably(path, data)
-            except OSError:  # on a full disk, deleting has to come first
-                self._discard_dead(note)
+            except OSError:
+                for each in filter(self._is_news, (note, *batch)):
+                    self._discard_dead(each)
                 self.empty_trash()
                 self._write_durably(path, data)
             self.notes[note.key] = note
@@ -260,6 +262,10 @@ class Disk:
     def empty_trash(self) -> None:
         for name in filter(TEMPORARY_NAME.fullmatch, self._files.entries(self._root / "trash")):
             self._files.remove_tree(self._root / "trash" / name)
+
+    def _is_news(self, note: Note) -> bool:
+        is_newer = note.key not in self.notes or self.notes[note.key].version < note.version
+        return is_newer and self.store_id in (None, note.store_id)
 
     def _check_identity(self) -> None:
         found = self._identity.check()

@@ -111,7 +111,7 @@ class Node:
                     await self._rebuild(fragment, Placement(fragment.segment, holders))
             case api.KeepNotes(notes):
                 for note in notes:
-                    await self._monitor.call("write", self._disk.keep, note)
+                    await self._monitor.call("write", self._disk.keep, note, notes)
                 self._has_trash.set()
             case api.DropNotes(terms):
                 await self._monitor.call("write", self._disk.drop_notes, terms)

@@ -16,7 +16,13 @@ _SILENCE_SECONDS = 2.0
 _AGAIN_SECONDS = 0.25
 _FINAL: set[ProblemCode] = {"wrong_token", "wrong_version", "catalog_lost"}
 """Waiting does not help with these."""
-_WARNINGS: set[ProblemCode] = {"catalog_unavailable", "catalog_refuses_writes", "catalog_slow", "leader_silent"}
+_WARNINGS: set[ProblemCode] = {
+    "catalog_unavailable",
+    "catalog_refuses_writes",
+    "catalog_slow",
+    "leader_silent",
+    "no_failover",
+}
 """What a coordinator can suffer from while the store serves. Its other problems are out of date by then."""
 _CATALOG_LOST = Problem(
     "catalog_lost",

@@ -17,12 +17,14 @@ ProblemCode = Literal[
     "waiting_for_nodes",
     "too_few_domains",
     "disks_full",
+    "too_few_witnesses",
     "unreadable",
     "standby_only",
     "wrong_token",
     "wrong_version",
     "catalog_slow",
     "leader_silent",
+    "no_failover",
     "starting",
     "coordinator_silent",
     "coordinator_refused",
@@ -69,6 +71,8 @@ class NodeInfo(msgspec.Struct):
     bytes_out: int
     domain: str
     disk_fault: DiskFault | None = None
+    is_witness: bool = False
+    """Whether commits and a new leader count on its notes."""
 
 
 class SaveInfo(msgspec.Struct):

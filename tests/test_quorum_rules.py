@@ -1,0 +1,134 @@
+"""The rules of coordinator/witnesses.py, under random lives of a store, against a rollback to every moment of each."""
+
+import random
+from unittest import mock
+
+import msgspec
+import pytest
+
+from shardline.coordinator import witnesses
+from shardline.coordinator.node_state import NodeState
+from shardline.format.records import STORE_KEY, Note, Store
+
+RUN_KEY = "run.a"
+
+
+class Life:
+    """A leader that does what the ledger does, while nodes come and go and miss notes."""
+
+    def __init__(self, domains: int, disks: int) -> None:
+        self.nodes = [
+            NodeState(f"{domain}-{disk}", "", True, inventory=mock.Mock(), domain=str(domain), last_seen=-1e9)
+            for domain in range(domains)
+            for disk in range(disks)
+        ]
+        self.store = Store({node.name: "" for node in self.nodes}, quorum=witnesses.quorum_of(self.nodes))
+        self.notes: dict[str, Note] = {}
+        self.catalogs: list[tuple[Store, dict[str, int]]] = []
+        """Every state that the catalog has had: the store's record, and the version of each note."""
+        self.acknowledged = 0
+        self.write(STORE_KEY)
+        self.write(RUN_KEY)
+        self.deliver(self.nodes)
+
+    def write(self, key: str) -> None:
+        self.notes[key] = Note("store", key, len(self.catalogs) + 1, b"")
+        self.catalogs.append((self.store, {key: note.version for key, note in self.notes.items()}))
+
+    def deliver(self, nodes: list[NodeState]) -> None:
+        for node in nodes:
+            if node.up and node.takes_notes:
+                node.note_versions = {key: note.version for key, note in self.notes.items()}
+        if witnesses.is_commit_witnessed(self.notes[RUN_KEY], self.store, self.nodes):
+            self.acknowledged = self.notes[RUN_KEY].version
+
+    def follow_nodes(self) -> None:
+        quorum, former = witnesses.next_quorums(self.store, self.notes, self.nodes)
+        if (store := msgspec.structs.replace(self.store, quorum=quorum, former_quorum=former)) != self.store:
+            self.store = store
+            self.write(STORE_KEY)
+
+    def settle(self) -> None:
+        for _ in range(3):
+            self.follow_nodes()
+            self.deliver(self.nodes)
+
+    def could_begin(self) -> bool:
+        return witnesses.meets_every_witness(self.store, [node for node in self.nodes if node.up])
+
+    def assert_every_rollback_shows(self) -> None:
+        """At worst, all nodes that are ahead of the old catalog are silent, and all others answer."""
+        for store, versions in self.catalogs:
+            if versions.get(RUN_KEY, 0) < self.acknowledged:
+                unaware = [
+                    node for node in self.nodes if all(v <= versions.get(k, 0) for k, v in node.note_versions.items())
+                ]
+                assert not witnesses.meets_every_witness(store, unaware)
+
+
+@pytest.mark.parametrize(("domains", "disks"), [(2, 2), (3, 2), (4, 1), (6, 1), (8, 1), (7, 2), (26, 1)])
+def test_no_rollback_hides_an_acknowledged_commit(domains: int, disks: int) -> None:
+    commits = quorums = 0
+    for seed in range(60):
+        draw, life = random.Random(seed), Life(domains, disks)
+        for _ in range(100):
+            some = draw.sample(life.nodes, draw.randint(1, draw.choice([2, len(life.nodes)])))
+            match draw.choice(["fail", "return", "commit", "follow", "follow", "deliver", "deliver", "deliver"]):
+                case "fail":
+                    for node in some:
+                        setattr(node, draw.choice(["up", "takes_notes"]), False)
+                case "return":
+                    for node in some:
+                        node.up = node.takes_notes = True
+                case "commit" if life.acknowledged == life.notes[RUN_KEY].version:
+                    life.write(RUN_KEY)
+                    commits += 1
+                case "follow":
+                    life.follow_nodes()
+                case "deliver":
+                    life.deliver(draw.choice([some, life.nodes]))
+                    life.assert_every_rollback_shows()
+        quorums += sum(store.quorum != life.store.quorum for store, _ in life.catalogs)
+    assert commits > 100 and quorums > 0
+
+
+@pytest.mark.parametrize(("domains", "disks"), [(64, 1), (12, 4), (3, 2)])
+def test_nodes_may_die_one_by_one_until_two_domains_are_left(domains: int, disks: int) -> None:
+    life = Life(domains, disks)
+    doomed = life.nodes[1:-1]
+    random.Random(0).shuffle(doomed)
+    for node in doomed:
+        node.up = False
+        assert life.could_begin() or len(life.store.quorum.witnesses) <= 3 * disks
+        life.settle()
+        assert life.could_begin() and witnesses.can_witness(life.store, life.nodes)
+    for node in doomed:
+        node.up = True
+    life.deliver(life.nodes)
+    life.settle()
+    assert life.store.quorums == [witnesses.quorum_of(life.nodes)]
+
+
+@pytest.mark.parametrize(("domains", "at_once"), [(2, 1), (6, 1), (7, 2), (23, 2), (64, 8)])
+def test_how_many_domains_may_die_together_with_the_leader(domains: int, at_once: int) -> None:
+    life = Life(domains, 2)
+    for node in life.nodes[: 2 * at_once]:
+        node.up = False
+    assert life.could_begin()
+    life.nodes[-1].up = False
+    assert not life.could_begin()
+
+
+def test_the_record_of_an_older_release_needs_all_nodes_but_one() -> None:
+    """Its commits may have had only two witnesses, however large the store."""
+    nodes = Life(12, 1).nodes
+    store = msgspec.msgpack.decode(msgspec.msgpack.encode({"nodes": {node.name: "" for node in nodes}}), type=Store)
+    assert witnesses.meets_every_witness(store, nodes[1:]) and not witnesses.meets_every_witness(store, nodes[2:])
+
+
+def test_a_store_that_was_forced_down_to_one_node_takes_the_others_back() -> None:
+    life = Life(3, 1)
+    life.store = Store({life.nodes[0].name: ""})
+    life.store.nodes |= {node.name: "" for node in life.nodes}
+    life.settle()
+    assert life.store.quorums == [witnesses.quorum_of(life.nodes)]
