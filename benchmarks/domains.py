@@ -30,8 +30,8 @@ LAYOUTS = {
 
 def count(sizes: list[int], segments: int) -> dict[str, object]:
     domains = {f"{server}/{disk}": str(server) for server, size in enumerate(sizes) for disk in range(size)}
-    k, m, per_domain = choose_stripe(stripe_width(tuple(sizes), len(domains)), sizes)
-    orders = (placement_order(domains, number) for number in range(segments))
+    k, m, per_domain = code = choose_stripe(stripe_width(tuple(sizes), len(domains)), sizes)
+    orders = (placement_order(domains, {}, code, "", number) for number in range(segments))
     stripes = [first_with_room(order, domains, per_domain)[: k + m] for order in orders]
     load = Counter(node for stripe in stripes for node in stripe)
     pairs = {pair for stripe in stripes for pair in combinations(sorted(stripe), 2)} if m == 1 else set()

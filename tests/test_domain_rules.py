@@ -40,7 +40,8 @@ def test_no_disk_takes_much_more_than_its_share(sizes: list[int], code: tuple[in
     stripe = choose_stripe(stripe_width(tuple(sizes), len(domains)), sizes)
     assert stripe == code
     for number in range(4096):
-        nodes = first_with_room(placement_order(domains, number), domains, stripe.per_domain)[: stripe.k + stripe.m]
+        nodes = first_with_room(placement_order(domains, {}, stripe, "", number), domains, stripe.per_domain)
+        nodes = nodes[: stripe.k + stripe.m]
         assert max(Counter(map(domains.get, nodes)).values()) == stripe.per_domain
         load.update(nodes)
     assert max(load.values()) <= 1.04 * load.total() / len(domains)

@@ -131,7 +131,11 @@ class Fleet:
         """A disk that refuses writes says so at once, and may have room for a smaller save, so it is still offered."""
         nodes = [node for node in self.staying() if not node.has_hung]
         sick = {node.address: node.disk_fault.describe(node.name) for node in self.in_service() if node.disk_fault}
-        return NodeSet(tuple(node.address for node in nodes), total, tuple(node.domain for node in nodes), sick)
+        sizes = {node.address: max(node.inventory.total_bytes, 1) for node in nodes if node.inventory}
+        largest = max(sizes.values(), default=1)
+        weights = {address: max(1, round(100 * size / largest)) for address, size in sizes.items()}
+        addresses, domains = tuple(node.address for node in nodes), tuple(node.domain for node in nodes)
+        return NodeSet(addresses, total, domains, sick, weights)
 
     def why_saves_are_refused(self) -> str:
         """Nodes that are down count, since a save waits a little for them, and then fails with its own reason."""

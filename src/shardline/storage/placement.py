@@ -5,15 +5,20 @@ goes to another domain, so it is the number of domains, and not of nodes, that b
 where domains are too few for a second parity fragment does each take two.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from fractions import Fraction
 from functools import lru_cache
+from heapq import heappop, heappush
+from random import Random
 from typing import NamedTuple
 
 from shardline.format.segments import K_MAX, M_MAX
 
-_GOLDEN_RATIO = (1 + 5**0.5) / 2
+_STRIPES_IN_A_DEAL = 1024
+"""A host must deal all the stripes that come before its own, so the deal starts afresh after this many."""
+_Due = tuple[float, int, str, str, int]
+"""When a node is next due, and in which of its periods; then the node, its domain and its weight."""
 
 
 class Stripe(NamedTuple):
@@ -74,12 +79,20 @@ def stripe_width(domain_sizes: tuple[int, ...], nodes_planned: int) -> int:
     return min((width for width in range(widest, 1, -1) if choose_code(width, width)[1] == m), key=load_of_fullest_disk)
 
 
-def placement_order(domains: Mapping[str, str], number: int) -> list[str]:
-    """The order in which the segment of that number tries the nodes, which are given with their domains."""
-    ring = _ring(tuple(domains.items()))
-    # Steps of the golden ratio spread both all segments and any few in a row evenly, on any number of nodes.
-    first = int(number * _GOLDEN_RATIO % 1 * len(ring))
-    return [*ring[first:], *ring[:first]]
+def placement_order(
+    domains: Mapping[str, str], weights: Mapping[str, int], stripe: Stripe, seed: str, number: int
+) -> list[str]:
+    """The order in which the segment of that number tries the nodes, which are given with their domains.
+
+    Its stripe comes first, and then the others as stand-ins. Hosts that have the same nodes and seed work out the same
+    deal, so together they load each node by its weight, without asking anyone.
+    """
+    deal, turn = divmod(number, _STRIPES_IN_A_DEAL)
+    nodes = tuple((node, domain, weights.get(node, 1)) for node, domain in domains.items())
+    dealt = _deal(nodes, stripe, f"{seed} {deal}", 1 << turn.bit_length())[turn]
+    draw = Random(f"{seed} {deal} {turn}")
+    waits = {node: draw.expovariate(weight) for node, _, weight in nodes if node not in dealt}
+    return [*dealt, *sorted(waits, key=waits.__getitem__)]
 
 
 def first_with_room(
@@ -95,14 +108,28 @@ def first_with_room(
 
 
 @lru_cache(8)
-def _ring(domains: tuple[tuple[str, str], ...]) -> tuple[str, ...]:
-    """Each domain's nodes lie at equal distances, so that neighbours are in different domains wherever they can be."""
-    members = defaultdict(list)
-    for node, domain in domains:
-        members[domain].append(node)
-    positions = {
-        node: (number + rank / len(members)) / len(nodes)
-        for rank, nodes in enumerate(members.values())
-        for number, node in enumerate(nodes)
-    }
-    return tuple(sorted(positions, key=positions.__getitem__))
+def _deal(nodes: tuple[tuple[str, str, int], ...], stripe: Stripe, seed: str, count: int) -> list[list[str]]:
+    """The first `count` stripes, by stride scheduling with jitter.
+
+    A node is due once in each period of 1 / weight, which keeps its load within a fragment or two of its share. It is
+    due at a random moment of the period, so its partners vary, and the repair of a lost node reads from all the others.
+    """
+    draw, stripes, parities = Random(seed), [], dict.fromkeys((node for node, _, _ in nodes), 0.0)
+    queue = sorted((draw.random() / weight, 0, node, domain, weight) for node, domain, weight in nodes)
+    for _ in range(count):
+        chosen, passed_over, taken = list[_Due](), list[_Due](), list[str]()
+        while queue and len(chosen) < stripe.k + stripe.m:
+            _, period, node, domain, weight = due = heappop(queue)
+            if taken.count(domain) < stripe.per_domain:
+                taken.append(domain)
+                chosen.append(((period + 1 + draw.random()) / weight, period + 1, node, domain, weight))
+            else:
+                passed_over.append(due)
+        for due in chosen + passed_over:
+            heappush(queue, due)
+        # Restores read no parity, so that is shared out too. It comes last, and goes to those that have had least.
+        chosen.sort(key=lambda due: -parities[due[2]])
+        for _, _, node, _, weight in chosen[stripe.k :]:
+            parities[node] += 1 / weight
+        stripes.append([node for _, _, node, _, _ in chosen])
+    return stripes

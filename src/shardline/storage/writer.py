@@ -75,7 +75,7 @@ class SegmentWriter:
     async def write(self, spans: Ints, number: int) -> Written:
         """Return once a segment with these bytes, or with their first sections, would survive the loss of any domain.
 
-        `number` rotates its placement.
+        `number` is its place among the segments of the save, and decides which nodes it goes to.
         """
         give_up = None
         while True:
@@ -147,7 +147,8 @@ class SegmentWriter:
     ) -> None:
         """Add a stream for each fragment, by sending a node the first section. Another is tried for each that fails."""
         started, domains, taken = runtime.now(), self._candidates(), list[str]()
-        untried = placement_order(domains, number + self._save.serial) if domains else []
+        seed = f"{self._save.run} {self._save.serial}"
+        untried = placement_order(domains, self._nodes().weights, stripe, seed, number)
         while True:
             missing = sorted(set(range(segment.width)) - {each.index for each in streams})
             if not (nodes := first_with_room(untried, domains, stripe.per_domain, taken)[: len(missing)]):

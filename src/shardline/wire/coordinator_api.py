@@ -140,6 +140,8 @@ class NodeSet(msgspec.Struct, frozen=True):
     """One for each node that is `up`. Without them, each node is its own."""
     sick: dict[str, str] = {}
     """By address, a sentence on each node whose disk is sick. Those that are worth a last try are also `up`."""
+    weights: dict[str, int] = {}
+    """By address, the size of each disk in percent of the largest. Without them, all take the same share."""
 
     def domains_by_node(self) -> dict[str, str]:
         return dict(zip(self.up, self.domains or self.up, strict=True))
