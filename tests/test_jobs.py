@@ -70,6 +70,15 @@ def test_a_restore_that_raised_or_found_nothing_does_not_count(healthy: Cluster)
         assert "without having restored" in job.save_tensor(1).reason
 
 
+def test_a_restore_that_raised_on_one_rank_does_not_count(healthy: Cluster) -> None:
+    commit_all(healthy, "half-refused", 5)
+    with healthy.launch("half-refused", 2) as job:
+        failing = in_background(lambda: job.ranks[1].restore({"of another model": np.zeros(1)}))
+        assert job.ranks[0].restore({}) == 5
+        assert isinstance(failing.exception(PATIENCE), NotFoundError)
+        assert "without having restored" in job.save_tensor(1).reason
+
+
 def test_a_job_that_saves_higher_without_restoring_makes_what_it_found_kept(healthy: Cluster) -> None:
     commit_all(healthy, "found", 1, 2)
     with healthy.launch("found", 1, keep_last=1) as stray:

@@ -69,6 +69,18 @@ def test_reordered_parameters_are_refused_by_their_param_names(healthy: Cluster,
         dcp.load({"optimizer": optimizer}, storage_reader=reader_of(healthy, ckpt))
 
 
+def test_a_restore_that_is_refused_after_it_has_read_everything_does_not_count(
+    healthy: Cluster, ckpt: Checkpointer
+) -> None:
+    """A script that falls back to a fresh start when its restore raises must not retire the run."""
+    commit(ckpt, trained("ab", "c"), step=100)
+    with Checkpointer(healthy.store, ckpt.run, host=healthy.host("host-0"), timeout=PATIENCE, keep_last=1) as restart:
+        with pytest.raises(InvalidInputError, match="was parameter"):
+            restart.restore(state := trained("ba", "c"))
+        assert "without having restored" in restart.save(1, state).wait(PATIENCE).reason
+    assert healthy.steps(ckpt.run) == [100]
+
+
 def test_state_that_goes_by_name_allows_any_order(ckpt: Checkpointer) -> None:
     old, new = trained("abc", named=True), trained("cba", named=True)
     commit(ckpt, {"optimizer": get_optimizer_state_dict(*old.values())})

@@ -28,7 +28,9 @@ class Gathering:
         self.deadline = now + seconds_left
         self.upload: Upload | None = None
         self.refusal: Verdict | None = None
-        self.has_latecomers = self.has_restored = False
+        self.has_latecomers = False
+        self.has_restored = True
+        """On every rank so far. A job whose restore raised on one rank may well have started afresh on all."""
         self.chronicle = Chronicle("save", attempt.step, world_size, now)
         self._world_size = world_size
         self._names = names
@@ -48,7 +50,7 @@ class Gathering:
             self.chronicle.add(save.account, now)
         self._staged.update(save.ranks)
         self.has_latecomers |= save.latecomers > 0
-        self.has_restored |= save.has_restored
+        self.has_restored &= save.has_restored
         if save.latecomers < len(save.ranks):
             self._late_until = None
         digest = save.layout_digest

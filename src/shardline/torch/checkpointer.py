@@ -1,7 +1,7 @@
 """The front door for a PyTorch training loop."""
 
 import logging
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from typing import Any
 
 import torch
@@ -74,17 +74,19 @@ class Checkpointer(worker.Checkpointer):
 
         With `broadcast`, the replicas of a DTensor each read a part of it, and exchange those over its mesh.
         """
-        with failing_together(self._group) if broadcast else nullcontext(), self._pinning(step, rewind) as pinned:
+        with ExitStack() as restoring:  # the restore counts only once the objects have taken their state
+            with failing_together(self._group) if broadcast else nullcontext():
+                if pinned := restoring.enter_context(self._pinning(step, rewind)):
+                    template = Template(state, self._sharder, pinned.tensors)
+                    relay = Relay(template, self._sharder) if broadcast else None
+                    self._fill(pinned, template.flat)
             if pinned:
-                template = Template(state, self._sharder, pinned.tensors)
-                relay = Relay(template, self._sharder) if broadcast else None
-                self._fill(pinned, template.flat)
+                if relay:
+                    relay.complete()
+                template.settle()
         if not pinned:
             self._prepare_if_possible(Outline(state, self._sharder).flat)
             return None
-        if relay:
-            relay.complete()
-        template.settle()
         self._job.has_restored = True
         if self.rank == 0 and (names := template.passed_over):
             log.warning(

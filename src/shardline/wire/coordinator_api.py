@@ -71,7 +71,7 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     latecomers: int
     """How many of them missed the attempt before. They may be alone in this one."""
     has_restored: bool
-    """Whether their job has restored one of the run's checkpoints."""
+    """Whether each of them has restored one of the run's checkpoints."""
     layout_digest: bytes | None = None
     """Given once every worker on the host has staged."""
     report: Report | None = None
