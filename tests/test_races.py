@@ -87,6 +87,17 @@ def test_an_old_launch_whose_last_rank_joins_after_the_new_has_started_cannot_ta
         assert new.ranks[0].steps() == [1, 2]
 
 
+def test_an_old_launch_that_joins_last_and_saves_first_cannot_take_the_run(cluster: Cluster) -> None:
+    first = in_background(lambda: cluster.join("run", 0, 2, "launch-old", "old-0"))
+    eventually(lambda: any(b"launch-old" in note.read_bytes() for note in cluster.folder("node-0").glob("notes/run.*")))
+    with cluster.launch("run", 2) as new:
+        with Job([cluster.join("run", 1, 2, "launch-old", "old-1"), first.result()][::-1]) as old:
+            old.commit(1)
+            new.commit(2)
+            old.assert_is_fenced()
+        new.commit(3)
+
+
 def test_commits_and_retention_between_two_ranks_restore_calls_do_not_split_them(healthy: Cluster) -> None:
     early, late = np.zeros_like(tensor_of(1)), np.zeros_like(tensor_of(1))
     with healthy.launch("between", 1, keep_last=1) as writer, healthy.launch("between", 2, read_only=True) as readers:
@@ -193,7 +204,9 @@ def test_a_late_rank_s_state_is_not_mixed_with_one_that_the_others_reached_after
         assert "rank 1" in outcome_of(job.begin(2, tensor_of(666), ranks=[0])).reason
         assert job.ranks[1].steps() == [1]  # this answer comes behind the news of the abort
         assert job.ranks[0].restore({}) == 1
-        assert outcome_of(job.begin(2, ranks=[0]) + job.begin(2, tensor_of(666), ranks=[1])).status == "failed"
+        retrained, late = job.begin(2, ranks=[0]), job.begin(2, tensor_of(666), ranks=[1])
+        assert "lacked rank 0 when the launch restored" in outcome_of(late).reason
+        assert "without a word from rank 1" in outcome_of(retrained).reason
         assert job.ranks[1].restore({}) == 1
         job.commit(2)
     healthy.assert_restores("rolled-back", 2)

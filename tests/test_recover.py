@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from commands import shardline
-from harness import PATIENCE, Cluster, eventually, outcome_of
+from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 
 from shardline import CatalogLostError, UnavailableError
 from shardline.wire import operator
@@ -65,19 +65,26 @@ def test_recovery_finds_every_commit_that_was_not_retired(tmp_path: Path, etcd: 
         cluster.assert_restores("other", 7)
 
 
-def test_a_rollback_does_not_unfence_an_old_launch(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("fenced_by", ["a commit", "a save that failed", "a rewind"])
+def test_a_rollback_does_not_unfence_an_old_launch(cluster: Cluster, tmp_path: Path, fenced_by: str) -> None:
+    """The last two add no checkpoint, so the nodes must have been told of the fence for its own sake."""
     with cluster.launch("run", 1, site="old") as old:
         old.commit(1)
         copy_catalog(cluster, tmp_path / "copy")
         with cluster.frozen(cluster.agent("old-0")):  # so that only the recovered catalog can tell it
-            with cluster.launch("run", 1) as new:
-                new.commit(2)
+            with cluster.launch("run", 2) as new:
+                if fenced_by == "a commit":
+                    new.commit(2)
+                elif fenced_by == "a rewind":
+                    assert new.each(lambda ckpt: ckpt.restore({}, rewind=True)) == [1, 1]
+                else:
+                    assert "differs" in new.save(2, lambda rank: {"w": tensor_of(rank)}).reason
             replace_catalog(cluster, tmp_path / "copy")
             assert_stopped(cluster)
             shardline(cluster, "recover")
             stale = old.begin(3)
         assert "fenced" in outcome_of(stale).reason
-    assert cluster.steps("run") == [1, 2]
+    assert cluster.steps("run") == ([1, 2] if fenced_by == "a commit" else [1])
 
 
 def test_a_commit_that_only_two_nodes_witnessed_is_not_forgotten(cluster: Cluster, tmp_path: Path) -> None:

@@ -1,6 +1,9 @@
 """Bugs that seeds have found, each cut down to the few faults that it takes."""
 
 import asyncio
+from typing import Literal
+
+import pytest
 
 from shardline.wire.client import Client
 from shardline.wire.node_api import GetNotes, Notes
@@ -190,5 +193,20 @@ def test_one_reset_is_enough_to_give_up_all_connections_to_a_machine_that_has_re
 
         (second,) = await cluster.new_process("reader", "host0").spawn(ask())
         assert isinstance(second, Notes)
+
+    play(script, Shape(domains=2))
+
+
+@pytest.mark.parametrize("verb", ["save", "rewind"])
+def test_a_launch_that_is_not_saving_knows_within_two_seconds_that_it_is_fenced(
+    verb: Literal["save", "rewind"],
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        old = start(cluster, history, Action("save"), Action("save", after_seconds=100))
+        await asyncio.sleep(20)
+        await finish(start(cluster, history, Action("restore"), Action(verb)))
+        began = max(call.began for version in history.versions.values() for call in version.calls)
+        await asyncio.sleep(2)
+        assert old.launch.fenced <= max([began, *(each.began for each in history.rewinds)]) + 2
 
     play(script, Shape(domains=2))
