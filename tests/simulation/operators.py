@@ -185,8 +185,11 @@ class Operator:
         """With `--force` the operator gives up commits, so it is used only where the catalog has lost none."""
         force = not self._auditor.may_lose_catalog and self._random.random() < 0.3
         self._cluster.note(f"asks to recover{' with --force' * force}")
+        is_copy_about = self._cluster.is_alive(COPY)
         plan = await self._leader.call(api.Recover(force, is_dry_run=True), api.Recovered)
-        if self._auditor.may_believe_copy:  # the plan may be the copy's, so the operator does as `recover` advises
+        is_copy_about |= self._cluster.is_alive(COPY)
+        # With a lost catalog, even one node of a copy can make the plan. So the operator does as `recover` advises.
+        if self._auditor.may_believe_copy or (is_copy_about and self._auditor.has_lost_catalog):
             self._cluster.kill(COPY)
             force, plan.deletions = False, []
         result = await self._leader.call(api.Recover(force, consent=plan.deletions), api.Recovered)

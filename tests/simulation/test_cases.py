@@ -1,6 +1,7 @@
 """Bugs that seeds have found, each cut down to the few faults that it takes."""
 
 import asyncio
+from pathlib import Path
 from typing import Literal
 
 import pytest
@@ -8,6 +9,8 @@ import pytest
 from shardline.wire.client import Client
 from shardline.wire.node_api import GetNotes, Notes
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
+from simulation.copies import COPY, rehearsed
+from simulation.disk import Drive, Folder, Mount
 from simulation.faults import next_message
 from simulation.history import History
 from simulation.programs import Action, Job, Model, Program
@@ -210,3 +213,27 @@ def test_a_launch_that_is_not_saving_knows_within_two_seconds_that_it_is_fenced(
         assert old.launch.fenced <= max([began, *(each.began for each in history.rewinds)]) + 2
 
     play(script, Shape(domains=2))
+
+
+def test_a_copy_s_node_gets_no_notes_even_while_too_few_nodes_can_outvote_it() -> None:
+    """They would replace its own, and it would then pass for a node of this store."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await finish(start(cluster, history, Action("save")))
+        drive = Drive()
+        drive.root = rehearsed(cluster.drives["node0"].root, cluster.random) or drive.root
+        note = Path(ROOT, "notes", "store")
+        before = Mount(drive).read(note)
+        for _ in range(4):  # so that this store's notes have the higher versions
+            cluster.kill("coordinator0")
+            cluster.start("coordinator0")
+            await asyncio.sleep(3)
+        for name in ("node1", "node2"):
+            cluster.drives[name].root, cluster.drives[name].is_full = Folder(), True
+        await asyncio.sleep(2)
+        cluster.start_node(COPY, "spare", "stray:7100", drive, cluster.store)
+        await asyncio.sleep(2)
+        cluster.kill(COPY)
+        assert Mount(drive).read(note) == before
+
+    play(script, Shape(domains=3))

@@ -323,7 +323,8 @@ class Fleet:
             lacking = sorted((note for note in self.notes.values() if not node.holds(note)), key=_is_store_note)
             if not lacking:
                 node.takes_notes, node.refused_versions = True, {}
-            if not lacking or not node.up:
+            # Notes of a term that we do not know show a lost catalog or a copy's disk. Ours must not replace them.
+            if not lacking or not (node.up and node.inventory) or self.admission.unknown_terms(node.inventory.origin):
                 continue
             versions = {note.key: note.version for note in lacking}
             try:
