@@ -21,8 +21,8 @@ import typer
 
 from shardline.coordinator.census import Census
 from shardline.coordinator.fleet import Fleet, consult
+from shardline.coordinator.needs import assess, list_jobs
 from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.repair import examine
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import SECTION_BYTES
@@ -74,8 +74,8 @@ async def measure(size: float, nodes: int, disks: int, is_crowded: bool) -> dict
 
     return (
         await timed("confirm", consult(up, SAVE, segments, Census.tolerance))
-        | await timed("examine_healthy", consult(up, SAVE, segments, partial(examine, SAVE, up, up)))
-        | await timed("examine_node_lost", consult(up, SAVE, segments, partial(examine, SAVE, up[1:], up[1:])))
+        | await timed("examine_healthy", consult(up, SAVE, segments, partial(assess, up)))
+        | await timed("examine_node_lost", consult(up, SAVE, segments, partial(list_jobs, SAVE, up[1:], up[1:])))
         | await timed("locate_for_all_hosts", run_all(map(locate, wanted_by_host), HOSTS))
     )
 

@@ -9,7 +9,7 @@ from typing import Any
 from unittest import mock
 
 import pytest
-from test_meanwhile import SEGMENT, Shelves
+from test_meanwhile import Shelves
 from test_node import fragment_of, put
 
 from shardline.coordinator.node_state import NodeState
@@ -19,7 +19,6 @@ from shardline.limits import DISK_HUNG_SECONDS, MIB
 from shardline.node.disk import Disk
 from shardline.node.filesystem import FileSystem, Usage
 from shardline.node.monitor import DiskMonitor
-from shardline.wire.coordinator_api import Placement
 
 
 async def let_pass(monitor: DiskMonitor, seconds: float) -> None:
@@ -80,16 +79,14 @@ def test_a_disk_is_full_until_the_fragment_that_it_refused_would_fit(tmp_path: P
 def test_repair_turns_from_a_node_that_fails_though_it_says_that_its_disk_is_well() -> None:
     async def main() -> None:
         await repair._find_jobs()
-        ((first, jobs),) = (await repair._find_jobs()).items()
-        await repair._work(first, jobs)
+        (first,) = await repair._find_jobs()
+        await repair._work(first)
         assert list(await repair._find_jobs()) == [{"d": "e", "e": "d"}[first]]
 
     shelves = Shelves(1, lambda: None)
     fleet: Any = shelves.fleet
     del fleet.nodes["c"]
     fleet.nodes |= {name: NodeState(name, name, up=True) for name in "de"}
-    fleet.survey, fleet.placements = mock.AsyncMock(), mock.AsyncMock(return_value=[Placement(SEGMENT, [])])
     client = mock.Mock(call=mock.AsyncMock(side_effect=UnavailableError("no route to the other nodes")))
     repair = Repair(client, mock.Mock(runs={}), fleet, mock.Mock(wraps=shelves))
-    with mock.patch("shardline.coordinator.rules.readable", return_value={1: None}):
-        asyncio.run(main())
+    asyncio.run(main())

@@ -6,10 +6,10 @@ from unittest import mock
 
 import pytest
 
-from shardline.coordinator import repair
+from shardline.coordinator import needs
 from shardline.coordinator.census import Census
+from shardline.coordinator.needs import assign
 from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.repair import assign
 from shardline.coordinator.witnesses import is_commit_witnessed, meets_every_witness, next_quorums
 from shardline.format.records import STORE_KEY, Note, SaveId, Store
 from shardline.format.segments import Segment
@@ -59,15 +59,16 @@ def test_repair_shares_a_lost_disk_among_the_others_of_its_domain() -> None:
 
 
 def test_repair_lists_only_its_most_urgent_jobs_and_still_counts_all(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(repair, "_SEGMENTS_AT_ONCE", 2)
-    monkeypatch.setattr(repair, "_JOBS_MAX", 5)
+    monkeypatch.setattr(needs, "_SEGMENTS_AT_ONCE", 2)
+    monkeypatch.setattr(needs, "JOBS_MAX", 5)
     save, segments = SaveId("run", 1), [Segment(number, 1, 2, 2) for number in range(1, 21)]
     nodes = [NodeState(name, name, up=True) for name in "abcd"]
     for index, held in enumerate([segments, segments, segments[:-1]]):  # only the last segment has no margin left
         nodes[index].holdings[save] = pack_holding((each.id, index, True) for each in held)
-    needs, health = repair.examine(save, nodes, nodes, Census.take(nodes, save, segments))
-    assert [(job.margin, job.fragment.segment.id) for _, job in needs] == [(0, 20), (0, 20), (1, 1), (1, 2), (1, 3)]
-    assert health == repair.Health(tolerates=0, lacking=21, homeless=0)
+    census = Census.take(nodes, save, segments)
+    jobs, health = needs.list_jobs(save, nodes, nodes, census), needs.assess(nodes, census)
+    assert [(job.margin, job.fragment.segment.id) for _, job in jobs] == [(0, 20), (0, 20), (1, 1), (1, 2), (1, 3)]
+    assert health == needs.Health(tolerates=0, lacking=21, homeless=0)
 
 
 def node(name: str, domain: str, holds: bool) -> NodeState:

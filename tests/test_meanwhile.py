@@ -7,8 +7,9 @@ from unittest import mock
 from shardline.coordinator.census import Census
 from shardline.coordinator.drain import Drain
 from shardline.coordinator.fleet import Fleet
+from shardline.coordinator.needs import Health
 from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.repair import Health, Repair
+from shardline.coordinator.repair import Repair
 from shardline.format.records import SaveId, Store
 from shardline.format.segments import Segment
 from shardline.storage.holding import pack_holding

@@ -166,7 +166,11 @@ class Auditor:
             self.may_believe_copy |= 2 * voters <= len(self.store.nodes)
 
     def _check_deletion(self, node: str, verb: str, path: str) -> None:
-        """Invariant 7: bytes are deleted only for a save that the catalog knows to be dead."""
+        """Invariant 7: bytes are deleted only if the catalog has their save as dead, or as committed without them."""
+        if verb == "remove" and (file := _FRAGMENT_PATH.fullmatch(path)):
+            named = self.segments.get(SaveId(file[1], int(file[2])))
+            if named and all(segment.id != int(file[3], 16) for segment in named):
+                return
         match = _SAVE_PATH.fullmatch(path) if verb == "remove" and node not in self.store.drained else None
         if match and not (match[1] and SaveId(match[1], int(match[2])) in self._dead):
             self._cluster.violate("safety", "wrong deletion", f"{node} removes {path}, which is not dead")

@@ -46,6 +46,7 @@ class _Task(asyncio.Task[Any]):
 
     def __init__(self, job: Coroutine[Any, Any, Any], loop: Any, number: int) -> None:
         self._number = number
+        self.process = runtime.CURRENT.get()
         super().__init__(job, loop=loop)
 
     def __hash__(self) -> int:
@@ -129,6 +130,11 @@ class Loop:
 
     def resume(self, calls: list[Call]) -> None:
         self._ready.extend(calls)
+
+    def tasks_of(self, process: "Process") -> list[asyncio.Task[Any]]:
+        """Those that have not ended."""
+        self._tasks = [task for task in self._tasks if not task.done()]
+        return [task for task in self._tasks if task.process is process]
 
     def _start_thread(self, future: asyncio.Future[Any], function: Callable[..., object], arguments: Any) -> None:
         if not self._idle_threads:

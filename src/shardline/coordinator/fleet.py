@@ -52,6 +52,7 @@ class Fleet:
         self.nodes: dict[str, NodeState] = {}
         self.changed = Pulse()
         self.admission = Admission()
+        self.is_store_busy = False
         self._client = client
         self._background = background
         self.notes: dict[str, Note] = {}
@@ -243,7 +244,7 @@ class Fleet:
         async with node.surveying:
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
-            request = Survey(node.cursor, uploading, [*wanted, *confirming])
+            request = Survey(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy)
             try:
                 inventory = await self._client.call(node.address, request, Inventory)
                 if inventory.name != node.name:

@@ -9,6 +9,7 @@ from typing import Any
 
 from shardline import runtime
 from shardline.coordinator import desk, problems, recovery, witnesses
+from shardline.coordinator.collector import Collector
 from shardline.coordinator.election import Mandate
 from shardline.coordinator.node_state import count_domains
 from shardline.coordinator.reach import NODE_SILENCE_SECONDS, Reach
@@ -59,6 +60,7 @@ class Reign:
         self._tolerances = services.tolerances
         self._admission = services.fleet.admission
         self._repair = Repair(client, services.ledger, services.fleet, services.library)
+        self._collector = Collector(client, services.fleet, services.library)
         self._desk = desk.Desk(services, self._repair, settings.address, settings.pin_seconds)
         self._reach = reach
         self.succession = Succession(self._measure, self._measure_own)
@@ -180,6 +182,7 @@ class Reign:
         await self._ledger.begin_term()
         self._desk.resume_launches()
         self._spawn_vital(self._repair.run())
+        self._spawn_vital(self._collector.run())
         self._spawn_vital(self._tolerances.run())
         self._is_serving = True
         log.info("Leading, with %d of %d nodes up", len(self._fleet.up()), len(self._fleet.nodes))

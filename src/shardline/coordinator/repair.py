@@ -1,104 +1,68 @@
 """Brings committed checkpoints back to full width, spread over the failure domains.
 
-The nodes move the bytes; this decides which, and how fast.
+The nodes move the bytes (node/rebuild.py); this decides in which order, and from where. Segments with no margin left
+come first. Then comes each run's newest checkpoint, which a restart would read, then each run's second, and so on.
+
+A checkpoint is examined again only when the nodes, or what they hold of it, have changed. Its jobs are listed only when
+their turn is near.
 """
 
 import asyncio
 import contextlib
 import logging
-import zlib
-from collections import Counter, defaultdict
-from collections.abc import Container, Iterator, Mapping, Sequence
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Sequence
+from dataclasses import dataclass
 from functools import partial
-from itertools import chain, islice
-from typing import NamedTuple
-
-import numpy as np
 
 from shardline import runtime
-from shardline.coordinator import rules
 from shardline.coordinator.census import Census
 from shardline.coordinator.drain import Drain
 from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
-from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.needs import JOBS_MAX, Health, Job, assess, list_jobs
+from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, SaveId
-from shardline.format.segments import Segment
 from shardline.limits import MIB, TRANSFER_SECONDS
 from shardline.wire.client import Client
 from shardline.wire.messages import Done
-from shardline.wire.node_api import Fragment, Rebuild
+from shardline.wire.node_api import Rebuild
 
 log = logging.getLogger(__name__)
 
 _AWAY_SECONDS = 15.0
 """A node that is down for less is probably restarting, and its fragments are not rebuilt unless all margin is gone."""
-_READ_BYTES_PER_SECOND_IDLE, _READ_BYTES_PER_SECOND_BUSY = 400 * MIB, 32 * MIB
-"""For each node that rebuilds. Never zero, or a job that saves back to back would never be repaired."""
-_BUSY_PAUSE_RATIO, _PAUSE_SECONDS_MAX = 4, 30.0
-_ROUND_SECONDS = 5.0
 _PAUSE_SECONDS = 0.5
 _RETRY_SECONDS = 5.0
+_SURVEYED_SECONDS = 4 * SURVEY_SECONDS
+"""By then a fragment that has been rebuilt is in its node's listing."""
 _AVOID_SECONDS = 30.0
 """After a node has failed to rebuild, others are preferred. Its disk may be well, but its way to other nodes cut."""
-_SEGMENTS_AT_ONCE, _JOBS_MAX = 4096, 32768
-"""Only the most urgent jobs of a checkpoint are listed. A round cannot do more, and a checkpoint of 5 TB from before
-failure domains needs several hundred thousand, which would be listed anew for every round."""
-_PRIME = (1 << 31) - 1
+_QUEUE_BYTES, _JOB_BYTES_MIN = 16384 * MIB, 64 * MIB
+"""Enough reading to keep a node busy until the next round. However small a job is, it takes some time."""
+_LISTING_SECONDS = 0.1
+"""After this long, a round lists the jobs of no further checkpoint. The leader has other work too."""
+_LONG_LIST_JOBS, _LONG_LIST_SECONDS = 32, 10.0
+"""While a checkpoint only gets better, a list with more jobs than this is worked off for so long, and not made anew."""
 
 
-class Job(NamedTuple):
-    margin: int
-    fragment: Fragment
+@dataclass
+class _Finding:
+    """What a checkpoint was like when it was last examined."""
 
-
-class Health(NamedTuple):
-    tolerates: int
-    lacking: int
-    homeless: int
-    """Of the lacking fragments, those with no node to go to."""
-
-
-def assign(
-    segment: Segment,
-    held: Mapping[int, str],
-    damaged: Mapping[int, str],
-    nodes: Sequence[str],
-    domains: Mapping[str, str],
-    limit: int = 1,
-    readable: Container[int] = (),
-    away: Container[int] = (),
-    avoided: Container[str] = (),
-) -> dict[int, str]:
-    """Find a node for each fragment that is not `held`, in a domain that has fewer than `limit` of them.
-
-    That is where a damaged copy is, or else any node that has none. If room is short, those that are still `readable`,
-    on a draining node or in a crowded domain, wait: a second copy adds no margin. Nor would it once a node is back, so
-    those that are only `away` come after those that are lost. An `avoided` node is chosen only if no other has room.
-    """
-    used, assigned = Counter(domains[node] for node in held.values()), dict[int, str]()
-    lacking = set(range(segment.width)) - held.keys()
-    for index in sorted(lacking, key=lambda index: (index in readable, index in away, index not in damaged, index)):
-        taken = {*held.values(), *assigned.values()}
-        if free := [node for node in nodes if used.get(domains[node], 0) < limit and node not in taken]:
-            free = [node for node in free if node not in avoided] or free
-            assigned[index] = damaged[index] if damaged.get(index) in free else _pick(segment, free)
-            used[domains[assigned[index]]] += 1
-    return assigned
-
-
-def _pick(segment: Segment, nodes: Sequence[str]) -> str:
-    """Rendezvous hashing: all nodes get equal shares, and a segment gets the same node in every round."""
-    return min(nodes, key=lambda node: segment.id * zlib.crc32(node.encode()) % _PRIME)
-
-
-def pause_after(size: int, seconds: float, is_store_busy: bool) -> float:
-    """A rate alone is no limit on a link that is slower still, so a busy store also gets a share of the time."""
-    if is_store_busy:
-        return max(size / _READ_BYTES_PER_SECOND_BUSY - seconds, min(_BUSY_PAUSE_RATIO * seconds, _PAUSE_SECONDS_MAX))
-    return size / _READ_BYTES_PER_SECOND_IDLE - seconds
+    version: int | None = None
+    nodes_look: object = None
+    """The finding holds while the fleet has this version of the save, and the nodes look like this."""
+    census: Census | None = None
+    """Only if something lacks or is damaged."""
+    up: Sequence[NodeState] = ()
+    returning: Sequence[NodeState] = ()
+    jobs: list[tuple[str, Job]] | None = None
+    """None until they are listed."""
+    listed_at: float = 0
 
 
 class Repair:
@@ -110,137 +74,153 @@ class Repair:
         self._fleet = fleet
         self._library = library
         self._drain = Drain(ledger, fleet, library)
-        self._settled: dict[SaveId, object] = {}
-        """How the nodes looked when a checkpoint last needed nothing. It is not examined again until that changes."""
-        self._retry_at: dict[tuple[int, str], float] = {}
+        self._findings: dict[SaveId, _Finding] = {}
+        """Newest first."""
+        self._queues: dict[str, deque[Job]] = {}
+        self._held_until: dict[tuple[int, str], float] = {}
+        """By segment and node, the jobs that are under way, or have just ended."""
         self._avoid_until: dict[str, float] = {}
+        self._avoided: set[str] = set()
+        self._bytes_read: Counter[str] = Counter()
+        """From each node, since repair last had nothing to do."""
         self._working: dict[str, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._watch_traffic())
             while True:
                 await asyncio.sleep(_PAUSE_SECONDS)
-                jobs = await self._find_jobs()
-                for node, queue in jobs.items():  # a stuck node holds up only its own queue
+                self._working = {node: task for node, task in self._working.items() if not task.done()}
+                for node in await self._find_jobs():  # a stuck node holds up only its own queue
                     if node not in self._working or self._working[node].done():
-                        self._working[node] = group.create_task(self._work(node, queue))
+                        self._working[node] = group.create_task(self._work(node))
+                if not self._working:
+                    self._bytes_read.clear()
                 if self._ledger.store.draining and not any(each.lacking for each in self.health.values()):
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
                         await self._drain.release()
 
-    async def _find_jobs(self) -> dict[str, list[Job]]:
-        self._retry_at = {key: when for key, when in self._retry_at.items() if when > runtime.now()}
+    async def _watch_traffic(self) -> None:
+        """The surveys tell the nodes. A round can wait long for a manifest, so this is no part of it."""
+        while True:
+            launches = (launch for run in self._ledger.runs.values() for launch in run.launches)
+            self._fleet.is_store_busy = any(launch.open or launch.pins for launch in launches)
+            await asyncio.sleep(SURVEY_SECONDS)
+
+    async def _find_jobs(self) -> dict[str, deque[Job]]:
+        """Replace every node's queue."""
+        self._held_until = {key: when for key, when in self._held_until.items() if when > runtime.now()}
         self._avoid_until = {node: when for node, when in self._avoid_until.items() if when > runtime.now()}
         avoided = {*self._avoid_until, *(node.address for node in self._fleet.up() if node.disk_fault)}
-        jobs: dict[str, list[Job]] = defaultdict(list)
-        settled, fleet = {}, self._fleet
-        nodes_look = self._nodes_look()
-        for save, checkpoint in reversed(list(self._library.checkpoints())):
+        if avoided != self._avoided:
+            self._avoided = avoided
+            for finding in self._findings.values():
+                finding.jobs = None
+        await self._examine_changed()
+        queues: dict[str, deque[Job]] = defaultdict(deque)
+        for node, job in self._not_held(await self._list_most_urgent()):
+            queues[node].append(job)
+        self._queues = dict(queues)
+        return self._queues
+
+    async def _examine_changed(self) -> None:
+        fleet, findings, nodes_look = self._fleet, {}, self._nodes_look()
+        for save, checkpoint in self._newest_first():
+            findings[save] = finding = self._findings.get(save) or _Finding()
+            is_same = (finding.version, finding.nodes_look) == (fleet.version_of(save), nodes_look)
             # A checkpoint is left alone for one round, while the surveys catch up with its commit.
-            is_settled = save not in self._settled or self._settled[save] == (fleet.version_of(save), nodes_look)
-            if is_settled or not fleet.is_listed(save):
-                settled[save] = self._settled.get(save)
+            if is_same or save not in self._findings:
                 continue
-            await asyncio.sleep(0)
-            # Anew for each, or what was true of the nodes before the last one would be settled under how they look now.
-            looks = fleet.version_of(save), (nodes_look := self._nodes_look())
-            up = fleet.up()
-            expected = [*up, *(node for node in fleet.nodes.values() if not node.up and _may_return(node))]
-            census, is_all = await self._census_of(save, checkpoint)
-            needs, health = await ask(census, partial(examine, save, up, expected, avoided=avoided))
-            if fleet.is_dead(save) or not fleet.is_listed(save):
-                settled[save] = None
-                continue
-            self.health[save] = health if is_all else Health(-1, 1, 1)
-            settled[save] = looks if is_all and not needs else None
-            for node, job in needs:
-                if (job.fragment.segment.id, node) not in self._retry_at:
-                    jobs[node].append(job)
-        self._settled, self.health = settled, {save: each for save, each in self.health.items() if save in settled}
+            findings[save] = _Finding()
+            if fleet.is_listed(save):
+                await asyncio.sleep(0)
+                findings[save] = await self._examine(save, checkpoint, finding)
+                nodes_look = self._nodes_look()
+        self._findings, self.health = findings, {save: self.health[save] for save in findings if save in self.health}
+
+    async def _examine(self, save: SaveId, checkpoint: Checkpoint, last: _Finding) -> _Finding:
+        fleet = self._fleet
+        # Taken before any wait, or what was true of the nodes earlier would be kept under how they look later.
+        finding = _Finding(fleet.version_of(save), self._nodes_look(), None, fleet.up(), self._returning())
+        try:
+            census = await self._library.census(save)
+            health = await ask(census, partial(assess, finding.up))
+        except ShardlineError:  # the manifest comes first, and is tried again in the next round
+            census, health = Census.take(fleet.nodes.values(), save, checkpoint.manifest), Health(-1, 1, 1)
+            finding.version = None
+        if fleet.is_dead(save) or not fleet.is_listed(save):  # a save that was retired meanwhile lacks nothing
+            return _Finding()
+        before, self.health[save] = self.health.get(save, health), health
+        if health.lacking or census.has_damage().any():
+            finding.census = census
+        is_no_worse = health.tolerates == before.tolerates and health.lacking <= before.lacking
+        is_recent = runtime.now() - last.listed_at < _LONG_LIST_SECONDS and last.nodes_look == finding.nodes_look
+        if is_no_worse and is_recent and len(left := self._not_held(last.jobs or [])) > _LONG_LIST_JOBS:
+            finding.jobs, finding.listed_at, finding.version = left, last.listed_at, None
+        return finding
+
+    async def _list_most_urgent(self) -> list[tuple[str, Job]]:
+        """Stop once every node has enough to do. What this round has no time to list, the next ones will."""
+        room = {node.address: _QUEUE_BYTES for node in self._fleet.staying() if node.is_writable}
+        needy = [(save, each, each.census) for save, each in self._findings.items() if each.census]
+        turns = [(True, *each) for each in needy if self.health[each[0]].tolerates <= 0]
+        jobs, stop = list[tuple[str, Job]](), math.inf
+        for is_urgent, save, finding, census in (*turns, *((False, *each) for each in needy)):
+            if finding.jobs is None:
+                if runtime.now() > stop:
+                    continue
+                stop, finding.listed_at = min(stop, runtime.now() + _LISTING_SECONDS), runtime.now()
+                await asyncio.sleep(0)
+                expected = [*finding.up, *finding.returning]
+                finding.jobs = await ask(census, partial(list_jobs, save, finding.up, expected, avoided=self._avoided))
+            for node, job in finding.jobs:
+                if (job.margin <= 0) == is_urgent:
+                    jobs.append((node, job))
+                    room[node] = room.get(node, 0) - max(job.fragment.segment.size, _JOB_BYTES_MIN)
+            if len(jobs) >= JOBS_MAX or max(room.values(), default=0) <= 0:
+                break
         return jobs
 
+    def _not_held(self, jobs: list[tuple[str, Job]]) -> list[tuple[str, Job]]:
+        return [(node, job) for node, job in jobs if (job.fragment.segment.id, node) not in self._held_until]
+
+    def _newest_first(self) -> list[tuple[SaveId, Checkpoint]]:
+        counts, ranked = Counter[str](), []
+        for save, checkpoint in reversed(list(self._library.checkpoints())):
+            counts[save.run] += 1
+            ranked.append((counts[save.run], save, checkpoint))
+        return [(save, checkpoint) for _, save, checkpoint in sorted(ranked, key=lambda each: each[0])]
+
     def _nodes_look(self) -> object:
-        return self._fleet.nodes_version(), [
-            node for node in self._fleet.nodes.values() if not node.up and _may_return(node)
-        ]
+        return self._fleet.nodes_version(), self._returning()
 
-    async def _census_of(self, save: SaveId, checkpoint: Checkpoint) -> tuple[Census, bool]:
-        try:
-            return await self._library.census(save), True
-        except ShardlineError:
-            return Census.take(self._fleet.nodes.values(), save, checkpoint.manifest), False
+    def _returning(self) -> list[NodeState]:
+        down = (node for node in self._fleet.nodes.values() if not node.up)
+        return [node for node in down if runtime.now() - node.last_seen < _AWAY_SECONDS]
 
-    async def _work(self, node: str, jobs: list[Job]) -> None:
-        """Do the most urgent jobs, until it is time to look again."""
-        stop = runtime.now() + _ROUND_SECONDS
-        for _, fragment in sorted(jobs, key=lambda job: job.margin):
-            started = runtime.now()
-            if started > stop:
-                break
-            if fragment.save.serial not in rules.readable(self._ledger.run(fragment.save.run)):
-                continue  # retired while it waited
-            (placement,) = await self._fleet.placements(fragment.save, [fragment.segment])
-            request = Rebuild(fragment, placement.holders)
+    async def _work(self, node: str) -> None:
+        while queue := self._queues.get(node):
+            job = queue.popleft()
+            save, key = job.fragment.save, (job.fragment.segment.id, node)
+            if self._fleet.is_dead(save):
+                continue
+            request = Rebuild(job.fragment, self._least_read_first(job))
+            self._held_until[key] = math.inf
             try:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
-                self.rebuilt += 1
             except ShardlineError as error:
-                log.warning("%s could not rebuild a fragment of run %r: %s", node, fragment.save.run, error)
-                self._retry_at[fragment.segment.id, node] = runtime.now() + _RETRY_SECONDS
-                self._avoid_until[node] = runtime.now() + _AVOID_SECONDS
-            await asyncio.sleep(pause_after(fragment.segment.size, runtime.now() - started, self._is_store_busy()))
-        for state in self._fleet.up():
-            if state.address == node:
-                await self._fleet.survey(state)
-
-    def _is_store_busy(self) -> bool:
-        return any(launch.open or launch.pins for run in self._ledger.runs.values() for launch in run.launches)
-
-
-def _may_return(node: NodeState) -> bool:
-    return runtime.now() - node.last_seen < _AWAY_SECONDS
-
-
-def examine(
-    save: SaveId, up: Sequence[NodeState], expected: Sequence[NodeState], census: Census, avoided: Container[str] = ()
-) -> tuple[list[tuple[str, Job]], Health]:
-    """What a draining node holds can be read, but does not count as being in place."""
-    staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
-    reachable = census.among(up)
-    lacking, margins = census.among(staying).lacking(), reachable.tolerances()
-    tolerates = int(margins.min())
-    writable = {node for node in staying if node.is_writable}
-    homeless = census.only(np.flatnonzero(lacking)).among(staying).unplaceable(writable) if tolerates >= 0 else lacking
-    health = Health(tolerates, int(lacking.sum()), int(homeless.sum()))
-    (needy,) = np.nonzero((lacking > 0) | reachable.has_damage())
-    needy = needy[margins[needy].argsort(kind="stable")]
-    parts = (census.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE))
-    needs = chain.from_iterable(_needs(save, part, up, staying, awaited, avoided) for part in parts)
-    return list(islice(needs, _JOBS_MAX)), health
-
-
-def _needs(
-    save: SaveId,
-    census: Census,
-    up: Sequence[NodeState],
-    staying: Sequence[NodeState],
-    awaited: Sequence[NodeState],
-    avoided: Container[str],
-) -> Iterator[tuple[str, Job]]:
-    down = [node for node in census.nodes if node not in up]
-    addresses, reachable = [census.places[node][0] for node in staying if node.is_writable], census.among(up)
-    unwritable = {census.places[node][0] for node in up if not node.is_writable}
-    domains = census.domains | reachable.domains  # a node that is down may have left its address to another
-    holders = (census.among(nodes).intact() for nodes in (staying, awaited))
-    indexes = reachable.readable(), census.among(down).readable()
-    rows = zip(census.segments, reachable.tolerances().tolist(), reachable.damaged(), *holders, *indexes, strict=True)
-    for segment, margin, damaged, in_place, hoped_for, readable, away in rows:
-        held, limit = hoped_for if margin > 0 else in_place, census.limits[segment.width]
-        if len(readable | damaged.keys()) >= segment.k:
-            # At full width, what is damaged is a spare. Readers would still be sent to it.
-            if len(held) >= segment.width:
-                targets = {index: node for index, node in damaged.items() if node not in unwritable}
+                self._held_until[key] = runtime.now() + _RETRY_SECONDS
+                if not self._fleet.is_dead(save):  # or else the holders were right to delete it
+                    log.warning("%s could not rebuild a fragment of run %r: %s", node, save.run, error)
+                    self._avoid_until[node] = runtime.now() + _AVOID_SECONDS
             else:
-                targets = assign(segment, held, damaged, addresses, domains, limit, readable, away, avoided)
-            for index, node in targets.items():
-                yield node, Job(margin, Fragment(save, segment, index))
+                self._held_until[key] = runtime.now() + _SURVEYED_SECONDS
+                self.rebuilt += 1
+
+    def _least_read_first(self, job: Job) -> list[tuple[int, str]]:
+        """The node reads from the first k, and turns to the others only if one of those fails or lags."""
+        segment = job.fragment.segment
+        holders = sorted(job.holders, key=lambda each: self._bytes_read[each[1]] if each[1] in job.sound else math.inf)
+        for _, node in holders[: segment.k]:
+            self._bytes_read[node] += segment.fragment_size
+        return holders

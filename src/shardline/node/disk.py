@@ -3,6 +3,7 @@
 shardline-disk                 which disk this is, and of which store
 notes/<key>                    the newest note of each catalog record
 saves/<run>/<serial>/<file>    fragments; a name says all that is needed to check one
+shardline-scrub                the last fragment that the scrub has checked
 incoming/, trash/              files not yet durable, and saves on their way out
 """
 
@@ -25,6 +26,7 @@ from shardline.errors import (
     DiskError,
     InvalidInputError,
     NotFoundError,
+    RefusedError,
     ShardlineError,
 )
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, SaveId, Term
@@ -33,10 +35,10 @@ from shardline.format.segments import RECORDS_BYTES_MAX, Blocks, Segment, check
 from shardline.limits import RESERVED_BYTES, SECTION_BLOCKS
 from shardline.node.direct import round_up
 from shardline.node.filesystem import FileSystem, NewFile, Usage
-from shardline.node.identity import TEMPORARY_NAME, IdentityFile
+from shardline.node.identity import BOOKMARK_FILE, TEMPORARY_NAME, IdentityFile
 from shardline.node.index import PAGE_SAVES, SaveIndex, newest_first, saves_of
 from shardline.storage.holding import pack_holding
-from shardline.wire.node_api import Cursor, Fragment, Origin, Page
+from shardline.wire.node_api import Cursor, DropStrays, Fragment, Origin, Page
 
 log = logging.getLogger(__name__)
 
@@ -202,8 +204,26 @@ class Disk:
             self._mark_damaged(fragment)
         return False
 
-    def all_fragments(self) -> list[Fragment]:
-        return [fragment for save in self._saves() for fragment in self._fragments(save)]
+    def saves(self) -> list[SaveId]:
+        root = self._root / "saves"
+        return [save for run in self._files.entries(root) for save in saves_of(self._files, root, run)]
+
+    def fragments(self, save: SaveId) -> list[Fragment]:
+        found = []
+        for name in self._files.entries(self._folder(save)):
+            if match := _FILE_NAME.fullmatch(name):
+                size, k, m, index = map(int, match.groups()[1:])
+                found.append(Fragment(save, Segment(int(match[1], 16), size, k, m), index))
+        return found
+
+    def read_bookmark(self) -> Fragment | None:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return msgspec.msgpack.decode(unseal(self._files.read(self._root / BOOKMARK_FILE)) or b"", type=Fragment)
+        return None
+
+    def write_bookmark(self, fragment: Fragment | None) -> None:
+        with _disk_errors():
+            self._write_durably(self._root / BOOKMARK_FILE, memoryview(seal(msgspec.msgpack.encode(fragment))))
 
     def page(self, cursor: Cursor | None, uploading: Collection[SaveId] = (), wanted: Collection[SaveId] = ()) -> Page:
         """List what is really on the disk, which need not be what was put there."""
@@ -238,6 +258,19 @@ class Disk:
                 self._files.remove_file(self._root / "notes" / key)
                 self._files.sync_folder(self._root / "notes")
                 self.notes.pop(key, None)
+
+    def drop_strays(self, request: DropStrays) -> None:
+        self._check_identity()
+        save, strays = request.save, set(request.segment_ids)
+        note = self.notes.get(RUN_KEY_PREFIX + save.run)
+        is_same = note is not None and (note.version, note.term_id) == (request.note_version, request.term_id)
+        if not (note and is_same and save.serial in note.committed_serials):
+            raise RefusedError("A node deletes nothing on the word of a record that it does not hold.")
+        with _disk_errors():
+            for fragment in (each for each in self.fragments(save) if each.segment.id in strays):
+                self._files.remove_file(self._path(fragment))
+                self._damaged.discard(fragment)
+                self._index.mark_changed(save)
 
     def sweep(self) -> None:
         """Delete the drafts that were given up, and what a put that was under way added to a save that had died."""
@@ -276,7 +309,7 @@ class Disk:
         if any(self._read_note(name) for name in self._files.entries(self._root / "notes")):
             return True
         buffer = memoryview(mmap.mmap(-1, round_up(RECORDS_BYTES_MAX)))
-        for fragment in (each for save in self._saves() for each in self._fragments(save)):
+        for fragment in (each for save in self.saves() for each in self.fragments(save)):
             segment = fragment.segment
             with contextlib.suppress(OSError, ValueError):
                 is_possible = fragment.index < segment.width and segment.size > 0
@@ -306,7 +339,7 @@ class Disk:
 
         A job writes to its run's newest save. Repair writes to any, so those that have changed last are taken too.
         """
-        saves = list(self._saves())
+        saves = self.saves()
         runs = [self._root / "saves" / run for run in self._files.entries(self._root / "saves")]
         newest = newest_first(saves)[: len(runs)]
         changed = sorted(saves, key=lambda save: self._files.changed_at(self._folder(save)))[-_SAVES_SYNCED_AT_START:]
@@ -314,19 +347,9 @@ class Disk:
         folders = *map(self._folder, dict.fromkeys(newest + changed)), *runs, *tops, self._root
         return list(filter(self._files.is_folder, folders))
 
-    def _saves(self) -> Iterator[SaveId]:
-        for run in self._files.entries(self._root / "saves"):
-            yield from saves_of(self._files, self._root / "saves", run)
-
-    def _fragments(self, save: SaveId) -> Iterator[Fragment]:
-        for name in self._files.entries(self._folder(save)):
-            if match := _FILE_NAME.fullmatch(name):
-                size, k, m, index = map(int, match.groups()[1:])
-                yield Fragment(save, Segment(int(match[1], 16), size, k, m), index)
-
     def _list(self, save: SaveId) -> bytes:
         folder, found = str(self._folder(save)), []  # making a `Path` for each file takes longer than the `stat`
-        for fragment in self._fragments(save):
+        for fragment in self.fragments(save):
             if fragment not in self._unsynced:
                 with contextlib.suppress(FileNotFoundError):  # somebody is deleting the save
                     is_whole = self._files.size(f"{folder}/{_name_of(fragment)}") == fragment.segment.fragment_size

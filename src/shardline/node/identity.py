@@ -20,11 +20,12 @@ from shardline.node.filesystem import FileSystem
 log = logging.getLogger(__name__)
 
 IDENTITY_FILE = "shardline-disk"
+BOOKMARK_FILE = "shardline-scrub"
 TEMPORARY_NAME = re.compile("[0-9a-f]{16}")
 """How a node names what it puts in incoming/ and trash/. It deletes nothing else there."""
 
 _DRAFT_FILE = IDENTITY_FILE + ".new"
-_HARMLESS = {IDENTITY_FILE, _DRAFT_FILE, "lost+found"}
+_HARMLESS = {IDENTITY_FILE, BOOKMARK_FILE, _DRAFT_FILE, "lost+found"}
 _FOLDERS = {"notes", "saves", "incoming", "trash"}
 
 

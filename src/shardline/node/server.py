@@ -5,21 +5,20 @@ import contextlib
 import logging
 import socket
 from collections.abc import Iterable, Iterator
-from copy import copy
 from pathlib import Path
 
 from shardline import runtime
 from shardline.errors import DiskError, InvalidInputError, ShardlineError, UnavailableError
-from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, encode, spans_of
-from shardline.limits import MIB, SECTION_BYTES
+from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
+from shardline.node import rebuild
 from shardline.node.direct import ALIGNMENT, round_up
 from shardline.node.disk import Disk, Draft
 from shardline.node.filesystem import FileSystem
 from shardline.node.index import PAGE_SAVES
 from shardline.node.monitor import DiskMonitor
+from shardline.node.scrub import Scrub
 from shardline.node.turnstile import Turnstile
-from shardline.storage.buffers import Buffers, carve
-from shardline.storage.reader import SegmentReader
+from shardline.storage.buffers import Buffers
 from shardline.wire import node_api as api
 from shardline.wire.client import Client
 from shardline.wire.config import parse_store
@@ -33,18 +32,15 @@ from shardline.wire.tasks import in_thread, wait_for_event
 log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect
-Request = JobRequest | api.Rebuild | api.KeepNotes | api.DropNotes | api.GetNotes | api.Survey | api.Ping
+_OfNotes = api.KeepNotes | api.DropNotes | api.GetNotes
+Request = JobRequest | _OfNotes | api.Rebuild | api.DropStrays | api.Survey | api.Ping
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
-_REBUILD_IDLE_SECONDS = 1.0
-"""How long its buffers and connections outlast a rebuild. Repair is in no hurry."""
 _STREAM_IDLE_SECONDS = 600.0
 """Between two sections. The writer may be in a long queue at another node, or its machine may have lost power."""
 _ANNOUNCE_SECONDS = 0.5
 _SWEEP_SECONDS = 2.0
 _PROBE_SECONDS_WELL, _PROBE_SECONDS_SICK = 10, 1
-_SCRUB_BYTES_PER_SECOND_IDLE, _SCRUB_BYTES_PER_SECOND_BUSY = 32 * MIB, 4 * MIB
-_SCRUB_PAUSE_SECONDS = 10.0
 
 
 class Node:
@@ -64,10 +60,9 @@ class Node:
         self._process_id = runtime.new_id()
         self._token = token
         self._client = Client(token)
-        self._reader = SegmentReader(self._client, _REBUILD_IDLE_SECONDS)
-        self._rebuild_buffers = Buffers(1, SECTION_BYTES + (1 + M_MAX) * RECORDS_BYTES_MAX, _REBUILD_IDLE_SECONDS)
         self._disk = Disk(folder, files, page_saves)
         self._monitor = DiskMonitor()
+        self._rebuilder = rebuild.Rebuilder(self._client, self._disk, self._monitor)
         self._usage = self._disk.usage()
         """As last measured. Asking the disk from the event loop could hang the whole node."""
         self._read_buffers = Buffers(_GETS_AT_ONCE, round_up(RECORDS_BYTES_MAX))
@@ -108,16 +103,20 @@ class Node:
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 async with reassuring(connection):
-                    await self._rebuild(fragment, Placement(fragment.segment, holders))
+                    with self._drafting(fragment, is_from_job=False) as draft:
+                        await self._rebuilder.rebuild(draft, Placement(fragment.segment, holders))
             case api.KeepNotes(notes):
                 for note in notes:
                     await self._monitor.call("write", self._disk.keep, note, notes)
                 self._has_trash.set()
             case api.DropNotes(terms):
                 await self._monitor.call("write", self._disk.drop_notes, terms)
+            case api.DropStrays():
+                await self._monitor.call("write", self._disk.drop_strays, request)
             case api.GetNotes():
                 return api.Notes(list(self._disk.notes.values()))
             case api.Survey():
+                self._rebuilder.throttle.set_busy(request.is_store_busy)
                 return await self._survey(request)
         return Done()
 
@@ -175,36 +174,8 @@ class Node:
                     return False
         return True
 
-    async def _rebuild(self, fragment: api.Fragment, placement: Placement) -> None:
-        """Every block is checked against the checksum made where it was staged, so rot is never copied."""
-        segment = fragment.segment
-        async with self._rebuild_buffers.borrow() as buffer:
-            with self._drafting(fragment, is_from_job=False) as draft:
-                while blocks := draft.next_blocks:
-                    plain = buffer[: segment.plain_size(blocks)]
-                    coded = carve(buffer[SECTION_BYTES:], segment.width, segment.records_size(blocks))
-                    await self._reader.read(fragment.save, placement, blocks, plain)
-                    await in_thread(encode, segment, spans_of(plain), coded, draft.sections)
-                    await self._monitor.call("write", self._disk.append, draft, coded[fragment.index])
-
     async def _scrub(self) -> None:
-        """Read everything, over and over, to find rot while the other fragments can still mend it."""
-        while True:
-            await asyncio.sleep(_SCRUB_PAUSE_SECONDS)
-            with contextlib.suppress(OSError, UnavailableError):  # the leader's surveys report an unreadable disk
-                await self._scrub_once()
-
-    async def _scrub_once(self) -> None:
-        fragments, traffic = await in_thread(self._disk.all_fragments), copy(self._traffic)
-        runtime.random().shuffle(fragments)  # or a node that often restarts would always check the same ones
-        for fragment in fragments:
-            segment = fragment.segment
-            for section in range(segment.sections):
-                is_busy, traffic = traffic != self._traffic, copy(self._traffic)
-                if self._disk.is_live(fragment.save):
-                    await self._inspect(fragment, [section])
-                    rate = _SCRUB_BYTES_PER_SECOND_BUSY if is_busy else _SCRUB_BYTES_PER_SECOND_IDLE
-                    await asyncio.sleep(segment.records_size(segment.section(section)) / rate)
+        await Scrub(self._disk, self._traffic, self._inspect).run()
 
     async def _probe(self) -> None:
         """Find a sick disk before the next save does, and find out when it is well again."""
@@ -273,5 +244,5 @@ class Node:
             self._has_trash.clear()
             with contextlib.suppress(OSError):
                 await in_thread(self._disk.sweep)
-            self._client.close_unused(_REBUILD_IDLE_SECONDS)
+            self._client.close_unused(rebuild.IDLE_SECONDS)
             await wait_for_event(self._has_trash, _SWEEP_SECONDS)

@@ -47,7 +47,7 @@ class Inspected(Message):
 
 
 class Rebuild(Message):
-    """Make this fragment from the others, which are at these pairs of index and address."""
+    """Make this fragment from the others, which are at these pairs of index and address, the best first."""
 
     fragment: Fragment
     holders: list[tuple[int, str]]
@@ -63,6 +63,18 @@ class DropNotes(Message):
     """Delete the notes that these terms wrote, and count as emptied until the leader has sent its own."""
 
     terms: list[Term]
+
+
+class DropStrays(Message):
+    """Delete these segments of a committed save, which its manifest does not name.
+
+    The node refuses unless it has the same note of the run as the leader, and that note has the save as committed.
+    """
+
+    save: SaveId
+    note_version: int
+    term_id: int
+    segment_ids: list[int]
 
 
 class GetNotes(Message):
@@ -95,6 +107,8 @@ class Survey(Message):
     """These are in the page, but are not listed anew. Doing so each time one has grown would cost its size squared."""
     wanted: list[SaveId] = []
     """These are in the page, as they are on the disk now, whether or not it is their turn."""
+    is_store_busy: bool = False
+    """Some save or restore is under way, so rebuilds must make way, also those that have begun."""
 
 
 class Shelf(msgspec.Struct, array_like=True, gc=False):

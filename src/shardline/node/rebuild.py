@@ -1,0 +1,93 @@
+"""Makes a fragment from k others, a section at a time.
+
+One section is coded and written while the next two are read, so an idle store is repaired as fast as its links and
+disks allow. While the store saves or restores, sections are read singly, with pauses between them.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+from shardline import runtime
+from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, encode, spans_of
+from shardline.limits import MIB, SECTION_BYTES
+from shardline.node.disk import Disk, Draft
+from shardline.node.monitor import DiskMonitor
+from shardline.storage.buffers import Buffers, carve
+from shardline.storage.reader import SegmentReader
+from shardline.wire.client import Client
+from shardline.wire.coordinator_api import Placement
+from shardline.wire.tasks import Pulse, in_thread, run_all
+
+IDLE_SECONDS = 1.0
+"""How long buffers and connections outlast a rebuild."""
+_SECTIONS_AT_ONCE, _READS_AT_ONCE = 3, 2
+_BRISK_SECONDS = 1.0
+"""If a read takes longer, a second one at the same time would only fill the link's queue, and delay heartbeats."""
+_BUSY_BYTES_PER_SECOND = 32 * MIB
+"""What a node reads for repair. It is never zero, or a job that saves back to back would never be repaired."""
+_BUSY_PAUSE_RATIO, _PAUSE_SECONDS_MAX = 4, 30.0
+
+
+class Throttle:
+    """Says when the next section may be read."""
+
+    def __init__(self) -> None:
+        self._is_store_busy = self._is_brisk = False
+        self._reads = 0
+        self._rests_until = 0.0
+        self._queue = asyncio.Lock()
+        self._changed = Pulse()
+
+    def set_busy(self, is_store_busy: bool) -> None:
+        self._is_store_busy = is_store_busy
+        self._changed.fire()
+
+    @contextlib.asynccontextmanager
+    async def reading(self, size: int) -> AsyncIterator[None]:
+        async with self._queue:
+            await self._changed.until(self._has_room, None)
+            await self._changed.until(lambda: not self._is_store_busy, self._rests_until - runtime.now())
+        self._reads += 1
+        began = runtime.now()
+        try:
+            yield
+            seconds = runtime.now() - began
+            # A rate alone is no limit on a link that is slower still, so repair also gets only a share of the time.
+            pause = max(size / _BUSY_BYTES_PER_SECOND - seconds, min(_BUSY_PAUSE_RATIO * seconds, _PAUSE_SECONDS_MAX))
+            self._is_brisk, self._rests_until = seconds < _BRISK_SECONDS, runtime.now() + pause
+        finally:
+            self._reads -= 1
+            self._changed.fire()
+
+    def _has_room(self) -> bool:
+        return self._reads < (_READS_AT_ONCE if self._is_brisk and not self._is_store_busy else 1)
+
+
+class Rebuilder:
+    def __init__(self, client: Client, disk: Disk, monitor: DiskMonitor) -> None:
+        self.throttle = Throttle()
+        self._disk = disk
+        self._monitor = monitor
+        self._reader = SegmentReader(client, IDLE_SECONDS)
+        self._buffers = Buffers(_SECTIONS_AT_ONCE, SECTION_BYTES + (1 + M_MAX) * RECORDS_BYTES_MAX, IDLE_SECONDS)
+        self._one_at_a_time = asyncio.Lock()
+        self._appended = Pulse()
+
+    async def rebuild(self, draft: Draft, placement: Placement) -> None:
+        """Every block is checked against the checksum made where it was staged, so rot is never copied."""
+        async with self._one_at_a_time:
+            sections = range(placement.segment.sections)
+            await run_all((self._rebuild_section(draft, placement, each) for each in sections), _SECTIONS_AT_ONCE)
+
+    async def _rebuild_section(self, draft: Draft, placement: Placement, section: int) -> None:
+        segment, blocks = placement.segment, placement.segment.section(section)
+        async with self._buffers.borrow() as buffer:
+            plain = buffer[: segment.plain_size(blocks)]
+            coded = carve(buffer[SECTION_BYTES:], segment.width, segment.records_size(blocks))
+            async with self.throttle.reading(len(plain)):
+                await self._reader.read(draft.fragment.save, placement, blocks, plain)
+            await in_thread(encode, segment, spans_of(plain), coded, section)
+            await self._appended.until(lambda: draft.sections == section, None)
+            await self._monitor.call("write", self._disk.append, draft, coded[draft.fragment.index])
+            self._appended.fire()
