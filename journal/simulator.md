@@ -12,7 +12,7 @@ Only the first way of each pair was built, so these are reasons and not measurem
 
 - **The real servers, not a model.** A model would have had none of the bugs below, which are all in the code around the protocol.
 - **Real threads that take turns, not disk and etcd calls run inline.** Inline calls are cheaper, but nothing could happen in the middle of one. A kill
-  between `mkdir` and `fsync` was the first bug found.
+  between `mkdir` and `fsync` is one of the bugs below.
 - **etcd is faked behind its HTTP connection, not behind `Catalog`.** The client's own timeouts and retries then run, and they were the cause of the
   outage with a slow etcd.
 - **A short storm and then one lasting fault, not one long storm.** In a storm it is hard to say when the store ought to work. After it, each
@@ -47,7 +47,21 @@ faults would have led there. The replaced machine that boots again had been mend
 
 ## Planted bugs
 
-PLANTED
+`PYTHONPATH=tests python -m simulation planted` plants each bug in a copy of the source, and counts the seeds until a violation of the expected kind.
+The two columns show how much luck there is in one such count.
+
+| Bug | Seeds needed, just before 9d4550f | Just before 1282e6e | Shown as |
+|---|--:|--:|---|
+| No fencing | 11 | 1 | fence |
+| No pin | 3 | 6 | pin |
+| No `fsync` | 1 | 1 | unsafe commit |
+| No redundancy check before the commit | 39 | 1 | unsafe commit |
+| Nodes told before the catalog | 1 | 1 | false catalog loss |
+| The blend after a rollback | 59 | 232 (on 1282e6e) | final outcome, one step |
+
+The blend is the hardest, since the leader also fails a save that lacks a rank a second after the launch has restored.
+Seven more of the history checker's bugs were tried once, near 4d69cbc, and each was found within 15 seeds: `no-checksum`, `overwritten-memory`,
+`fence-at-joining`, `no-fresh-start-guard`, `found-steps-not-kept`, `rewind-not-durable` and `no-domains`.
 
 ## Bugs that nobody had known of
 
@@ -62,7 +76,8 @@ Each has a script in `test_cases.py` that fails without its fix.
 | commit | With a stripe of two fragments, no rule called a silent node slow. A host that could not reach a server lost 30 s on each of its disks. | One prompt node is enough where the segment can go elsewhere. |
 | unexpected exception | With no node left, a save failed with a `ValueError` in place of its reason. | A default. |
 | unexpected exception | A leader that lost its mandate as it began logged a traceback. | It steps down quietly. |
-MORE
+| calls in flight | A host had reported its upload, and died before it gave a new leader its layout. A restart waited for that save until its deadline. | Only a report for the present plan counts. |
+| serving | While most nodes were emptied, the leader sent its notes to a copy's node. They replaced the copy's own, and the node became a member. | A node with an unknown term gets no notes. |
 
 It also showed that notes which were on their way to a machine that lost power held up all later ones for 30 s ([mended](strangers.md)), and that two
 saves which each lacked the other's rank both waited out their deadlines (mended in cf877d1).
@@ -73,6 +88,11 @@ saves which each lacked the other's rank both waited out their deadlines (mended
 - If most nodes come back with disks from before the leader's term, an intact catalog is taken for a copy's, and the store asks for `recover`.
   Nothing tells the two cases apart. The storm stops short of this.
 
+**Found, and not mended.** A store of four servers with two disks each writes 6+2, which needs every node. With one server whose round trips take about the 3 s
+after which the leader calls a node down, a save took 26 s and then failed its redundancy check, and no commit came within 45 s. One seed in the last
+1,000 showed this (`slow node`). The writer should narrow the stripe around a node that keeps going down. Letting the check count a node's earlier answer
+would be simpler, but would weaken it.
+
 ## Where the checks were wrong
 
 - One expected an outcome within 45 s for a save that a rank had left out. The promise is the save's own deadline.
@@ -81,4 +101,5 @@ saves which each lacked the other's rank both waited out their deadlines (mended
 - Removing an empty folder counted as a wrong deletion, as did a node's sweep of what another store's own notes called dead.
 - A launch that reused an old name heard that the old one was fenced, which counted as a fence without cause.
 - A `drain` that the operator had interrupted took effect after the check had undone all drains.
+- With a lost catalog and a copy's node about, the operator agreed to the deletions that `recover` listed. Now the operator stops that node first.
 - The fake disk let a write replace a folder, and refused to sync a file. The contract test, which gives both disks the same random calls, found that.

@@ -32,7 +32,8 @@ def test_a_seed_replays_message_for_message_in_another_process(seed: int) -> Non
     assert other.digest != result.digest
 
 
+@pytest.mark.timeout(3600)  # most take a few seeds, but the blend takes some hundred, and any change draws anew
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_found(bug: str) -> None:
-    search = hunt(bug, SEEDS, jobs=2)
+    search = hunt(bug, seeds=2000, jobs=2)
     assert search.returncode == 0, search.stdout + search.stderr
