@@ -166,10 +166,17 @@ class Auditor:
             self.may_believe_copy |= 2 * voters <= len(self.store.nodes)
 
     def _check_deletion(self, node: str, verb: str, path: str) -> None:
-        """Invariant 7: bytes are deleted only if the catalog has their save as dead, or as committed without them."""
+        """Invariant 7: bytes are deleted only if the catalog has their save as dead, or as committed without them.
+
+        A surplus copy may go too, if another node has the same file, synced and intact.
+        """
         if verb == "remove" and (file := _FRAGMENT_PATH.fullmatch(path)):
             named = self.segments.get(SaveId(file[1], int(file[2])))
             if named and all(segment.id != int(file[3], 16) for segment in named):
+                return
+            others = (self._cluster.drives[name].root for name in self._cluster.nodes if name != node)
+            twins = (dict(root.durable_files()).get(path) for root in others)
+            if named and any(twin and not twin.is_rotten for twin in twins):
                 return
         match = _SAVE_PATH.fullmatch(path) if verb == "remove" and node not in self.store.drained else None
         if match and not (match[1] and SaveId(match[1], int(match[2])) in self._dead):

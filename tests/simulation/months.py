@@ -2,9 +2,9 @@
 
     PYTHONPATH=tests python -m simulation.months
 
-The 20 minutes between saves are cut to a tenth of a second, and the state is tiny. Each day has two launches, which
-restore first. The leader changes only in the first week, and one node and one agent are never restarted, so that
-whatever they leak adds up.
+The 20 minutes between saves are cut to a tenth of a second, the ten before surplus copies go to 10 s, and the state
+is tiny. Each day has two launches, which restore first. The leader changes only in the first week, and one node and one
+agent are never restarted, so that whatever they leak adds up.
 """
 
 import asyncio
@@ -15,10 +15,12 @@ import types
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from unittest import mock
 
 import msgspec
 import typer
 
+from shardline.coordinator import collector
 from shardline.wire.messages import Message
 from simulation.cluster import ROOT, Cluster, Shape
 from simulation.disk import Folder
@@ -151,7 +153,8 @@ def _size_of(roots: Sequence[object]) -> int:
 
 
 def main(days: int = 60, every: int = 10) -> None:
-    costs = play(partial(live, days=days), SHAPE)
+    with mock.patch.object(collector, "CALM_SECONDS", 10):
+        costs = play(partial(live, days=days), SHAPE)
     shown = costs[every - 1 :: every]
     for number, name in enumerate(costs[0]):
         print(f"| {name} |", " | ".join(f"{each[name]:,.0f}" for each in shown), "|")

@@ -7,13 +7,15 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from shardline.coordinator import collector
 from shardline.errors import RefusedError
 from shardline.format.records import SaveId
 from shardline.node.disk import Disk
-from shardline.wire.messages import Message
-from shardline.wire.node_api import DropStrays, Fragment, GetRecords, Rebuild, Survey
+from shardline.wire.client import Client
+from shardline.wire.messages import Done, Message
+from shardline.wire.node_api import DropStrays, DropSurplus, Fragment, GetRecords, KeepNotes, Rebuild, Survey
 from simulation import months
-from simulation.cluster import ROOT, Cluster, Shape
+from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Folder, Mount
 from simulation.faults import next_message
 from simulation.history import History
@@ -176,6 +178,62 @@ def test_a_node_drops_strays_only_on_the_word_of_its_own_record(change: str) -> 
 
     requests: list[DropStrays] = []
     play(script, Shape(domains=3))
+
+
+async def leave_surplus(cluster: Cluster, history: History) -> list[str]:
+    """Return the fragments that are now on two nodes."""
+    await keep(cluster, history, 4)
+    cluster.kill("node0")
+    await asyncio.sleep(20)
+    cluster.start("node0")
+    return fragments_on(cluster, "node0")
+
+
+def holders_of(cluster: Cluster, path: str) -> list[str]:
+    return [node for node in cluster.nodes if path in fragments_on(cluster, node)]
+
+
+def test_surplus_copies_go_once_the_nodes_have_been_calm(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        paths = await leave_surplus(cluster, history)
+        await asyncio.sleep(50)
+        assert {len(holders_of(cluster, path)) for path in paths} == {2}
+        await asyncio.sleep(40)
+        assert {len(holders_of(cluster, path)) for path in paths} == {1} and await ls(cluster) == [2] * 4
+
+    monkeypatch.setattr(collector, "CALM_SECONDS", 60)
+    play(script, Shape(domains=7, spares=1))
+
+
+@pytest.mark.parametrize("trouble", ["each is asked for the other", "the twin has rotted", "it is its own twin"])
+def test_no_request_makes_the_last_good_copy_go(trouble: str) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        def address(node: str) -> str:
+            return f"{cluster.nodes[node]}:{7100 + list(cluster.nodes).index(node)}"
+
+        async def drop(node: str, twin: str) -> None:
+            request = DropSurplus(fragment, note.version, note.term_id, address(twin))
+            await Client(TOKEN).call(address(node), request, Done)
+
+        rebuilds, notes = record(cluster, Rebuild), record(cluster, KeepNotes)
+        paths = await leave_surplus(cluster, history)
+        await asyncio.sleep(2)
+        fragment = rebuilds[0].fragment
+        note = max((note for each in notes for note in each.notes if note.key == "run.main"), key=lambda n: n.version)
+        (path,) = (each for each in paths if f"{fragment.segment.id:016x}" in each)
+        junior, senior = sorted(holders_of(cluster, path), key=fragment.seniority_on)
+        pairs, left = [(junior, senior), (senior, junior)], [senior]
+        if trouble == "the twin has rotted":
+            cluster.kill("coordinator0")
+            file = dict(cluster.drives[senior].root.durable_files())[path]
+            file.data, file.is_rotten, left = bytes(len(file.data)), True, [junior, senior]
+        elif trouble == "it is its own twin":
+            pairs, left = [(junior, junior), (senior, senior)], [junior, senior]
+        process = cluster.new_process("old leader", "desk")
+        await asyncio.gather(*(process.spawn(drop(*pair)) for pair in pairs), return_exceptions=True)
+        assert holders_of(cluster, path) == sorted(left)
+
+    play(script, Shape(domains=7, spares=1))
 
 
 def test_an_aging_store_keeps_only_what_it_was_told_to() -> None:

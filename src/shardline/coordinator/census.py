@@ -158,6 +158,12 @@ class Census:
         is_so: Mask = np.bitwise_or.reduce(self._bits) > _INTACT_BITS
         return is_so
 
+    def has_surplus(self) -> Mask:
+        """Whether each segment has some fragment intact on two nodes."""
+        held = self._bits & _INTACT_BITS
+        is_so: Mask = np.bitwise_count(held).sum(axis=0) != np.bitwise_count(np.bitwise_or.reduce(held))
+        return is_so
+
     def intact(self) -> list[dict[int, str]]:
         """For each segment, node addresses by fragment index, with no more in a domain than belong there."""
         rows = zip(self.segments, self._list(self._bits & _INTACT_BITS), strict=True)

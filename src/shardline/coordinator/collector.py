@@ -1,17 +1,25 @@
-"""Has the nodes delete strays: segments in the folder of a committed save that its manifest does not name.
+"""Has the nodes delete what a committed save does not need. It would go with the save, but that may be kept for ever.
 
-An upload leaves them behind when it gives a segment up, or when its agent dies and another begins again. They would
-go with their save, but that may be kept for ever. A commit is final, and so is its manifest: what that does not name
-is known to be dead, whoever leads and whatever becomes of the catalog. Nothing else is collected here.
+Strays are segments that the save's manifest does not name. An upload leaves them when it gives a segment up, or when
+its agent dies and another begins again. A commit is final, and so is its manifest: what that does not name is known to
+be dead, whoever leads and whatever becomes of the catalog.
+
+Surplus copies are left when a node comes back whose fragments were rebuilt elsewhere. The leader only suggests that one
+should go. Its node first has the other copy read in full, and gives way only to a senior one.
+
+Nothing else is collected here. In particular, a save that the catalog does not know is not dead.
 """
 
 import asyncio
 import contextlib
 import logging
 from collections.abc import Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
+from shardline import runtime
 from shardline.coordinator.census import Census
 from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.library import Library
@@ -19,14 +27,25 @@ from shardline.coordinator.node_state import NodeState
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX, Checkpoint, SaveId
 from shardline.format.segments import Segment
+from shardline.limits import TRANSFER_SECONDS
 from shardline.storage.holding import unpack_holdings
+from shardline.storage.redundancy import well_placed
 from shardline.wire.client import Client
 from shardline.wire.messages import Done
-from shardline.wire.node_api import DropStrays
+from shardline.wire.node_api import DropStrays, DropSurplus, Fragment
 
 log = logging.getLogger(__name__)
 
 _PAUSE_SECONDS = 10.0
+CALM_SECONDS = 600.0
+"""Surplus copies go only when no node has come, gone or changed for so long. Until then they may yet be of use."""
+_SURPLUS_AT_ONCE = 1024
+
+
+class Surplus(NamedTuple):
+    fragment: Fragment
+    address: str
+    twin: str
 
 
 def find_strays(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]) -> dict[NodeState, list[int]]:
@@ -38,42 +57,87 @@ def find_strays(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]
     return strays
 
 
+def find_surplus(save: SaveId, census: Census) -> list[Surplus]:
+    """At most one copy of each segment, without which the segment still has its full width in the right domains."""
+    census = census.only(np.flatnonzero(census.has_surplus() & ~census.has_damage())[:_SURPLUS_AT_ONCE])
+    names, found = {census.places[node][0]: node.name for node in census.nodes}, []
+    for segment, copies in zip(census.segments, census.copies(), strict=True):
+        for index, address in copies:
+            fragment, rest = Fragment(save, segment, index), [each for each in copies if each != (index, address)]
+            twins = (other for same, other in copies if same == index)
+            _, senior = max((fragment.seniority_on(names[other]), other) for other in twins)
+            in_place = well_placed(rest, census.domains, census.limits[segment.width])
+            if senior != address and len(in_place) >= segment.width:
+                found.append(Surplus(fragment, address, senior))
+                break
+    return found
+
+
 class Collector:
     def __init__(self, client: Client, fleet: Fleet, library: Library) -> None:
         self._client = client
         self._fleet = fleet
         self._library = library
         self._seen: dict[SaveId, int] = {}
-        self._clean: dict[SaveId, int] = {}
-        """The version of each checkpoint's holdings in the last round, and when they last had no strays."""
+        """The version of each checkpoint's holdings in the last round."""
+        self._clean: dict[SaveId, object] = {}
+        """How things stood when each last had nothing to collect."""
+        self._nodes_version = 0
+        self._nodes_changed_at = runtime.now()
 
     async def run(self) -> None:
         """A checkpoint is left alone while it is changing, as it does after its commit and during its repair."""
         while True:
             await asyncio.sleep(_PAUSE_SECONDS)
-            checkpoints, before = dict(self._library.checkpoints()), self._seen
+            checkpoints, before, is_calm = dict(self._library.checkpoints()), self._seen, self._is_calm()
             self._seen = {save: self._fleet.version_of(save) for save in checkpoints}
-            self._clean = {save: version for save, version in self._clean.items() if save in checkpoints}
+            self._clean = {save: each for save, each in self._clean.items() if save in checkpoints}
             for save, version in self._seen.items():
-                if before.get(save) == version != self._clean.get(save) and self._fleet.is_listed(save):
+                is_clean = self._clean.get(save) in ((version, True), (version, is_calm))
+                if before.get(save) == version and not is_clean and self._fleet.is_listed(save):
                     await asyncio.sleep(0)
                     with contextlib.suppress(ShardlineError):  # the manifest is out of reach, or has been retired
-                        if await self._collect(save, checkpoints[save]):
-                            self._clean[save] = version
+                        has_strays = await self._drop_strays(save, checkpoints[save])
+                        has_surplus = is_calm and await self._drop_surplus(save)
+                        if not (has_strays or has_surplus):
+                            self._clean[save] = version, is_calm
 
-    async def _collect(self, save: SaveId, checkpoint: Checkpoint) -> bool:
-        """Return whether there was nothing to collect."""
+    def _is_calm(self) -> bool:
+        if (version := self._fleet.nodes_version()) != self._nodes_version:
+            self._nodes_version, self._nodes_changed_at = version, runtime.now()
+            self._clean = {}
+        is_draining = any(node.is_draining for node in self._fleet.nodes.values())
+        return not is_draining and runtime.now() - self._nodes_changed_at >= CALM_SECONDS
+
+    async def _drop_strays(self, save: SaveId, checkpoint: Checkpoint) -> bool:
+        """Return whether there were any."""
         census = await self._library.census(save)
-        holdings = {node: node.holdings[save] for node in self._fleet.nodes.values() if save in node.holdings}
+        holdings = {node: node.holdings[save] for node in self._fleet.up() if save in node.holdings}
         if not (strays := await ask(census, lambda each: find_strays(holdings, each.segments))):
-            return True
+            return False
         # A wrong list of segments would make a stray of everything, so there must be two signs that it is right.
         is_committed_list = tuple(census.segments[: len(checkpoint.manifest)]) == checkpoint.manifest
         if is_committed_list and await ask(census.among(self._fleet.up()), Census.tolerance) >= 1:
             for node, ids in strays.items():
-                note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
-                if node.is_writable and node.holds(note):
+                if node.is_writable:
                     with contextlib.suppress(ShardlineError):  # the next round tries again
-                        await self._client.call(node.address, DropStrays(save, note.version, note.term_id, ids), Done)
+                        await self._client.call(node.address, DropStrays(save, *self._note_of(save), ids), Done)
                         log.info("%s has deleted %d stray segments of run %r", node.name, len(ids), save.run)
-        return False
+        return True
+
+    async def _drop_surplus(self, save: SaveId) -> bool:
+        """Return whether there may be more. Each costs the reading of a fragment, so they go singly, when idle."""
+        if self._fleet.is_store_busy:
+            return True
+        census = (await self._library.census(save)).among([node for node in self._fleet.up() if not node.disk_fault])
+        surplus = await ask(census, partial(find_surplus, save))
+        for fragment, address, twin in surplus:
+            if self._fleet.is_store_busy or not self._is_calm():
+                break
+            request = DropSurplus(fragment, *self._note_of(save), twin)
+            await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
+        return bool(surplus)
+
+    def _note_of(self, save: SaveId) -> tuple[int, int]:
+        note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
+        return note.version, note.term_id

@@ -38,7 +38,7 @@ from shardline.node.filesystem import FileSystem, NewFile, Usage
 from shardline.node.identity import BOOKMARK_FILE, TEMPORARY_NAME, IdentityFile
 from shardline.node.index import PAGE_SAVES, SaveIndex, newest_first, saves_of
 from shardline.storage.holding import pack_holding
-from shardline.wire.node_api import Cursor, DropStrays, Fragment, Origin, Page
+from shardline.wire.node_api import Cursor, DropStrays, DropSurplus, Fragment, Origin, Page
 
 log = logging.getLogger(__name__)
 
@@ -260,17 +260,11 @@ class Disk:
                 self.notes.pop(key, None)
 
     def drop_strays(self, request: DropStrays) -> None:
-        self._check_identity()
-        save, strays = request.save, set(request.segment_ids)
-        note = self.notes.get(RUN_KEY_PREFIX + save.run)
-        is_same = note is not None and (note.version, note.term_id) == (request.note_version, request.term_id)
-        if not (note and is_same and save.serial in note.committed_serials):
-            raise RefusedError("A node deletes nothing on the word of a record that it does not hold.")
-        with _disk_errors():
-            for fragment in (each for each in self.fragments(save) if each.segment.id in strays):
-                self._files.remove_file(self._path(fragment))
-                self._damaged.discard(fragment)
-                self._index.mark_changed(save)
+        ids = set(request.segment_ids)
+        self._drop(request.save, [each for each in self.fragments(request.save) if each.segment.id in ids], request)
+
+    def drop_surplus(self, request: DropSurplus) -> None:
+        self._drop(request.fragment.save, [request.fragment], request)
 
     def sweep(self) -> None:
         """Delete the drafts that were given up, and what a put that was under way added to a save that had died."""
@@ -355,6 +349,18 @@ class Disk:
                     is_whole = self._files.size(f"{folder}/{_name_of(fragment)}") == fragment.segment.fragment_size
                     found.append((fragment.segment.id, fragment.index, is_whole and fragment not in self._damaged))
         return pack_holding(found)
+
+    def _drop(self, save: SaveId, fragments: list[Fragment], request: DropStrays | DropSurplus) -> None:
+        self._check_identity()
+        note = self.notes.get(RUN_KEY_PREFIX + save.run)
+        is_same = note is not None and (note.version, note.term_id) == (request.note_version, request.term_id)
+        if not (note and is_same and save.serial in note.committed_serials):
+            raise RefusedError("A node deletes nothing on the word of a record that it does not hold.")
+        with _disk_errors():
+            for fragment in fragments:
+                self._files.remove_file(self._path(fragment))
+                self._damaged.discard(fragment)
+                self._index.mark_changed(save)
 
     def _discard_dead(self, note: Note) -> None:
         run = note.key.removeprefix(RUN_KEY_PREFIX)

@@ -8,8 +8,9 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from shardline import runtime
-from shardline.errors import DiskError, InvalidInputError, ShardlineError, UnavailableError
+from shardline.errors import DiskError, InvalidInputError, RefusedError, ShardlineError, UnavailableError
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
+from shardline.limits import TRANSFER_SECONDS
 from shardline.node import rebuild
 from shardline.node.direct import ALIGNMENT, round_up
 from shardline.node.disk import Disk, Draft
@@ -33,7 +34,7 @@ log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect
 _OfNotes = api.KeepNotes | api.DropNotes | api.GetNotes
-Request = JobRequest | _OfNotes | api.Rebuild | api.DropStrays | api.Survey | api.Ping
+Request = JobRequest | _OfNotes | api.Rebuild | api.DropStrays | api.DropSurplus | api.Survey | api.Ping
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
@@ -99,7 +100,7 @@ class Node:
             case api.Inspect(fragment, section):
                 sections = range(fragment.segment.sections) if section is None else [section]
                 async with reassuring(connection):
-                    return api.Inspected(await self._inspect(fragment, sections))
+                    return api.Inspected(await self._inspect(fragment, sections), self._name)
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 async with reassuring(connection):
@@ -113,6 +114,9 @@ class Node:
                 await self._monitor.call("write", self._disk.drop_notes, terms)
             case api.DropStrays():
                 await self._monitor.call("write", self._disk.drop_strays, request)
+            case api.DropSurplus():
+                async with reassuring(connection):
+                    await self._drop_surplus(request)
             case api.GetNotes():
                 return api.Notes(list(self._disk.notes.values()))
             case api.Survey():
@@ -173,6 +177,14 @@ class Node:
                 if not await self._monitor.call("read", self._disk.inspect, fragment, section, buffer):
                     return False
         return True
+
+    async def _drop_surplus(self, request: api.DropSurplus) -> None:
+        """This is safe however late the request comes, and whatever another leader asks of the twin meanwhile."""
+        fragment, inspect = request.fragment, api.Inspect(request.fragment)
+        twin = await self._client.call(request.twin, inspect, api.Inspected, silence_seconds=TRANSFER_SECONDS)
+        if not (twin.is_intact and twin.node and fragment.seniority_on(twin.node) > fragment.seniority_on(self._name)):
+            raise RefusedError("A node keeps its copy of a fragment, since the other is damaged or junior.")
+        await self._monitor.call("write", self._disk.drop_surplus, request)
 
     async def _scrub(self) -> None:
         await Scrub(self._disk, self._traffic, self._inspect).run()

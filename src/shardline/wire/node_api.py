@@ -1,5 +1,6 @@
 """What a storage node can be asked."""
 
+import hashlib
 from typing import Annotated, Literal
 
 import msgspec
@@ -16,6 +17,10 @@ class Fragment(msgspec.Struct, frozen=True, array_like=True):
     save: SaveId
     segment: Segment
     index: Natural
+
+    def seniority_on(self, node: str) -> bytes:
+        """Of two copies, only the junior may be deleted for the other's sake. So the most senior one never is."""
+        return hashlib.blake2b(f"{self.segment.id} {self.index} {node}".encode(), digest_size=8).digest()
 
 
 class PutFragment(Message):
@@ -44,6 +49,8 @@ class Inspect(Message):
 
 class Inspected(Message):
     is_intact: bool
+    node: str = ""
+    """The name of the node that answers."""
 
 
 class Rebuild(Message):
@@ -75,6 +82,15 @@ class DropStrays(Message):
     note_version: int
     term_id: int
     segment_ids: list[int]
+
+
+class DropSurplus(Message):
+    """Delete this fragment, if the node at `twin` has a senior copy and finds it intact. The note is as above."""
+
+    fragment: Fragment
+    note_version: int
+    term_id: int
+    twin: str
 
 
 class GetNotes(Message):
