@@ -86,7 +86,7 @@ saves which each lacked the other's rank both waited out their deadlines (mended
 - If the leader changes after some ranks have finished and exited, a rank that has not yet heard of its admission fails at its `timeout`. The record has only
   a sum of the workers' nonces. A list would cost 16 kB for each launch of 2,048, to help only jobs whose ranks never meet.
 - If most nodes come back with disks from before the leader's term, an intact catalog is taken for a copy's, and the store asks for `recover`.
-  Nothing tells the two cases apart. The storm stops short of this.
+  Nothing tells the two cases apart. The storm stopped short of this at first. It [no longer does](replaced-tests.md), and excuses only that request.
 
 **Found, and not mended.** A store of four servers with two disks each writes 6+2, which needs every node. With one server whose round trips take about the 3 s
 after which the leader calls a node down, a save took 26 s and then failed its redundancy check, and no commit came within 45 s. One seed in the last

@@ -56,7 +56,7 @@ class Auditor:
         self._cluster, self._history = cluster, history
         self._term = 0
         self._good_answers: dict[tuple[str, str], int] = {}
-        self.may_believe_copy = False
+        self.may_believe_copy = self._may_doubt_catalog = False
         self._records: set[bytes] = set()
         self._dead: set[SaveId] = set()
         self._first_put: dict[Segment, float] = {}
@@ -96,13 +96,13 @@ class Auditor:
         intact = {each.index for each in copies if each.segment == hit.segment and not each.file.is_rotten}
         return len(intact) > hit.segment.k and self.can_spare([hit])
 
-    def can_roll_back(self, node: str, contents: Folder) -> bool:
+    def note_rollback(self, node: str, contents: Folder) -> None:
         """If most nodes have never heard of the catalog's term, the store must take the catalog for a copy's."""
         members = [name for name in self.store.nodes if name not in self.asked_to_drain]
         roots = (contents if name == node else self._cluster.drives[name].root for name in self.store.nodes)
         notes = (dict(root.durable_files()).get(f"{ROOT}/notes/{STORE_KEY}") for root in roots)
         outdated = sum(_note_in(file.data).term.number < self._term for file in notes if file and not file.is_rotten)
-        return 2 * outdated <= len(members)
+        self._may_doubt_catalog |= 2 * outdated > len(members)
 
     def note_loss(self, node: str) -> None:
         """Call this just before a disk loses its contents."""
@@ -146,7 +146,7 @@ class Auditor:
         if isinstance(message, PutFragment):
             self._first_put.setdefault(message.fragment.segment, self._cluster.loop.now)
         elif isinstance(message, Failure) and message.kind == "CatalogLostError" and not self.has_lost_catalog:
-            if not self.may_believe_copy:
+            if not (self.may_believe_copy or self._may_doubt_catalog):
                 detail = f"{sender.name} takes an intact catalog for lost"
                 self._cluster.violate("progress", "false catalog loss", detail)
         elif isinstance(message, Inventory | Announce):
@@ -187,7 +187,8 @@ class Auditor:
             return
         note, is_recovered = _note_in(value), value in self._records
         self._records.add(value)
-        self._term = note.term.number
+        if note.term.number != self._term:
+            self._term, self._history.last_election = note.term.number, self._cluster.loop.now
         if note.key == STORE_KEY:
             self.store = msgspec.msgpack.decode(note.body, type=Store)
             return

@@ -204,6 +204,8 @@ class Storm:
             return
         for name in names:
             self._auditor.note_loss(name)
+            if contents:
+                self._auditor.note_rollback(name, contents)
             self._cluster.drives[name].root = contents or Folder()
             if stops:
                 self._cluster.kill(name)
@@ -221,8 +223,7 @@ class Storm:
         snapshot = self._cluster.drives[name].root.after_power_cut()
         await wait_for_event(self._is_over, self._random.uniform(0, 10))
         # An old disk vouches for notes that it has lost, so with a lost catalog too it is beyond the promise.
-        is_promised = not self._auditor.may_lose_catalog and self._auditor.can_roll_back(name, snapshot)
-        if is_promised and not self._is_over.is_set():
+        if not self._auditor.may_lose_catalog and not self._is_over.is_set():
             await self._replace_contents("old disk", [name], snapshot, stops=True)
 
     async def _foreign_disk_mounted(self) -> None:

@@ -124,6 +124,7 @@ class History:
         self.restores: list[Restore] = []
         self.rewinds: list[Rewind] = []
         self.listings: list[Listing] = []
+        self.last_election = 0.0
 
     def version(self, launch: Launch, restores: int, step: int) -> Version:
         return self.versions.setdefault(
