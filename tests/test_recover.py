@@ -72,6 +72,7 @@ def test_a_rollback_does_not_unfence_an_old_launch(cluster: Cluster, tmp_path: P
         old.commit(1)
         copy_catalog(cluster, tmp_path / "copy")
         with cluster.frozen(cluster.agent("old-0")):  # so that only the recovered catalog can tell it
+            cluster.restart("coordinator-0")  # or the news would wait in the socket of the agent's last request
             with cluster.launch("run", 2) as new:
                 if fenced_by == "a commit":
                     new.commit(2)

@@ -50,7 +50,7 @@ def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(host
         wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), lots[rows]
         fetched: list[int] = []
         for trip in plan_trips(wants, mine, np.random.default_rng(0)):
-            assert not trip.is_wide
+            assert not trip.is_wide and len(blocks_in(trip)) <= EXTENT_BLOCKS
             if trip.lot == NO_LOT:
                 read_alone += len(blocks_in(trip))
             else:
