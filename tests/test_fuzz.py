@@ -123,6 +123,7 @@ def test_saved_bytes_are_never_taken_for_pointers(dtype: object) -> None:
 
 @thoroughly
 @given(strips)
+@example(pack_table(replace(STRIPS, address=np.array([-100, BLOCK_BYTES - 8]))))  # from one part into the next
 def test_strips_that_are_accepted_take_from_the_blocks_what_python_would(data: bytes) -> None:
     blocks = np.random.default_rng(0).integers(0, 256, 2 * BLOCK_BYTES, np.uint8)
 
