@@ -1,0 +1,56 @@
+# Tests that changed with the rules
+
+When a fault test fails, the system is what gets fixed. But some fixes changed what a test may expect: a launch now fences at its first save, and no longer by joining.
+Such a test must be replaced by one as strict. A reviewer who had not written the changes read every edit to a test or check that existed at 3641bd7, and to the simulator's
+checks since d4d84a5, up to 302f59d. The questions were whether the new rules forced the edit, whether a limit, a timing, a workload or a seed had been loosened, and whether the test can still fail.
+Verdicts come from reading, except where they name a planted bug or a number of seeds.
+
+## Named tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_recover`: a rollback does not unfence (5f7c0ea) | The newer launch commits, where it used to join. | Forced, but **weaker, and mended.** The fence now travelled with a commit, and the frozen agent could find the news in its socket. A planted leader that derives the fence from the last commit passed. The test now also fences by a rewind and by a save that fails, and both catch that bug. |
+| `test_races`: a late rank after a rollback (5f7c0ea) | It asked only for `failed`, and no longer for the reason. | **Weaker, and mended.** It checks both reasons, and fails if restores are not counted in a save's identity. |
+| `test_races`: an old launch whose last rank joins late (5f7c0ea) | The new launch commits first. | Forced. An old launch that joins last and saves first had no test, and now has one. |
+| `test_lifecycle`, `test_races`, `test_warm`: a fenced launch's next save (5f7c0ea) | It must raise, once the launch knows. | Forced. They wait for that without a bound, and nothing checked the promised 2 s. **A simulated case now does,** and fails if the leader holds the news back. |
+| `test_stragglers`: a relaunch at once (5f7c0ea) | The restore waits, and not the join. | Forced, and as strict, with the same 2 s. |
+| `test_torch_dcp` (5f7c0ea) | The newer job saves. A job that turns to another way of saving is admitted, and must not fence its successor. | Forced, and as strict. |
+| `test_operating_under_faults`, `test_fuzz`, the soak (5f7c0ea, b8c6805) | They pass `overwrite=True`, and `LaunchError` counts as a failed save. | Forced. Without the option, retention would do less than it did. Seeds, faults and judges are the same. |
+| `test_repair`, `test_verbs` (5f7c0ea) | The job restores before it retires another's steps. | Forced, and as strict. |
+| `test_overlap`: a program may end at any moment (5f7c0ea) | Each ending has one right answer, where it had two. | Stricter. |
+| `test_bad_input`, `test_planner` (c0ee80e) | Replicas that differ fail the save, and gave a warning. | Forced. `test_copies` has the case, with one item changed. |
+| `test_fleet`, `test_domain_rules` (d42edbb, d626f53) | Margins and witnesses count domains. | Forced. The census is now compared with a search over all losses. |
+| `test_domains` (7e2e87a) | `status` exits with 9, and lists problems. | Forced, and as strict. |
+| `test_security` (a25d883, f4b07e2) | A job's token opens three more requests. | Forced. The leader judges a relayed request by the client's token, which has a test, and the table of heartbeats is bounded. |
+| `test_catalog`, `test_etcd_member` (b7774e5, dbfa158, 67b66cf) | The contract has moved unchanged. The member that drops a write now answers the read before it. | Forced, and as strict. |
+| `test_node`, `test_formats`, `test_links` (135e6c0, 1b70fce) | New names and signatures. | As strict. |
+| `test_sharing`: storage serves it about once (1b70fce) | The bound on a trip's blocks was gone. | **Weaker, and mended.** The bound still holds. |
+| `test_fuzz`: strips (1b70fce) | They are cut from two parts, and a lower size is refused. | Forced. It caught a planted shift, but not the loss of a part's last byte, and nor did the planner's test of strips. **An example now does.** |
+
+## The history checker and the simulator
+
+| Check | Change | Verdict |
+|---|---|---|
+| The judge (071601e) | A confirmed save or rewind fences, and a join does not. A rewind may make an older step the latest. | Forced. It is stricter about `LaunchError`, and about fences without a cause. |
+| Its workload (071601e) | Three more runs. The five old ones pass `overwrite=True`. | As strict. The old floors are unchanged, and the new runs cannot make up for them. |
+| A save that a rank left out (0c9f334) | A job with a deadline of ten minutes is killed, and not waited for. | Looser, and accepted: only the deadline is promised, and jobs with short ones must still end. It applied in 7 of 266 seeds. |
+| Old disks (0c9f334) | The storm spared a node if most nodes would then be behind the leader's term. | **Weaker, and mended.** That took the fault out of 22 of 266 seeds. It is now always made, and only the request for `recover` is excused. 586 seeds had no violation, 20 of them with that excuse in force. |
+| Admission after other ranks have exited (288675b) | The wait became a documented limit, and the check excuses it. | **Looser, and the store was not fixed.** The excuse is now narrowed to launches that have seen a change of leader, as the limit says. It applied in none of 266 seeds. |
+| A copy's node (2ab878f, c8c80f2) | If too few nodes can outvote it, the store may ask for `recover`, and the operator does not consent to deletions. | Accepted. It came with the fault, and is a documented limit. |
+| The same, with a lost catalog (1282e6e) | The operator always stops the copy first. | **Looser, and left so.** No deletion without consent is excused. But a plan that follows a copy against a majority would now show only in `test_cloned_store`. |
+| Deletions (302f59d) | A node may delete a segment that a committed manifest does not name. | Forced, and no wider than that. |
+| `test_partitions`: a leader that stays (d626f53) | The leader is cut from one more server. | Forced, since silent nodes stop being witnesses. The old partition is kept as a test of its own, with the same time to commit. |
+| Known outages | The list has only shrunk, and is gone. | Stricter. |
+
+The 266 seeds ran on d243069.
+
+## Two ways in which a slip could still lose a run
+
+The reviewer also read 5f7c0ea against the promise that a restore which raised does not count. It matters to a script that falls back to a fresh start when its restore
+raises. In both cases below such a script committed step 1 over the run. Both are fixed in 652c586, each with a test that failed before.
+
+- The PyTorch checkpointer counted a restore once the bytes were read. Reordered parameters are refused after that, and `load_state_dict` can raise.
+- A job counted as restored if any rank had. Now all must have. The price is that a job which loads on one rank alone counts as a fresh start, so the checkpoints that it finds become kept.
+
+Three more are beyond the store's sight, and are now limits in [the promises](../docs/promises.md): a `load_state_dict` that raises inside `dcp.load`, a rollback that does not
+go through the saving Checkpointer, and a rewind before a `StorageWriter`'s first save.
