@@ -1,13 +1,16 @@
 """Telling a busy node or peer from a bad one. Under `run` the clock is the test's own, so load changes nothing."""
 
 import asyncio
+import contextlib
 import selectors
 import socket
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from types import SimpleNamespace
 from typing import Any, cast
+from unittest.mock import AsyncMock
 
+import numpy as np
 import pytest
 from harness import PATIENCE
 
@@ -15,9 +18,10 @@ from shardline.agent.home import Home
 from shardline.agent.keeper import Keeper
 from shardline.agent.peers import Peers
 from shardline.agent.services import Services
+from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, checksums_in, encode, spans_of
-from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS
+from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS, SECTION_BYTES
 from shardline.node.turnstile import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
 from shardline.plan.overlaps import Fetch
 from shardline.plan.trips import Trip
@@ -221,6 +225,45 @@ def test_a_spare_fragment_finds_a_node_though_all_that_are_left_have_long_queues
     nodes = NodeSet(tuple(map(str, range(24))), 24)
     writer = SegmentWriter(cast(Client, SimpleNamespace(call=call)), coding_buffers(), SAVE, lambda: nodes)
     assert run(writer.write(spans_of(ZEROS), 0)).segment.width == len(stored) == 10
+
+
+@pytest.mark.parametrize(("slow_sections", "fragments_whole"), [({20}, 6), ({20, 21}, 0), ({1}, 0)])
+def test_a_node_that_has_taken_much_of_a_stream_is_forgiven_one_hiccup(
+    run: Run, monkeypatch: pytest.MonkeyPatch, slow_sections: set[int], fragments_whole: int
+) -> None:
+    whole = []
+
+    async def call(node: str, *_: object, next_payload: Callable[[], Awaitable[memoryview]], **__: object) -> Done:
+        for section in range(24):
+            if section and not await next_payload():
+                return Done()
+            await asyncio.sleep(3.5 if node == "0" and section in slow_sections else 0.5)
+        whole.append(node)
+        return Done()
+
+    monkeypatch.setattr("shardline.storage.writer.in_thread", AsyncMock())  # nothing is coded, so no byte is read
+    client, nodes = cast(Client, SimpleNamespace(call=call)), NodeSet(tuple("012345"), 6)
+
+    async def write() -> None:
+        writer = SegmentWriter(client, coding_buffers(), SAVE, lambda: nodes)
+        await writer.write(np.array([[0, 24 * SECTION_BYTES]]), 0)
+
+    run(write())
+    assert len(whole) == fragments_whole  # a segment that loses a node is sealed early
+
+
+@pytest.mark.parametrize(("refusing", "reason"), [("0", None), ("012345", "leader has aborted the save")])
+def test_nodes_that_take_a_save_for_aborted_fail_it_for_that_reason_but_one_alone_does_not(
+    run: Run, refusing: str, reason: str | None
+) -> None:
+    async def call(node: str, *_: object, **__: object) -> Done:
+        if node in refusing:
+            raise NotFoundError("The save has been aborted or retired.")
+        return Done()
+
+    client, nodes = cast(Client, SimpleNamespace(call=call)), NodeSet(tuple("012345"), 6)
+    with pytest.raises(NotSavedError, match=reason) if reason else contextlib.nullcontext():
+        run(SegmentWriter(client, coding_buffers(), SAVE, lambda: nodes).write(spans_of(ZEROS), 0))
 
 
 def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool]:

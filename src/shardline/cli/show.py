@@ -11,9 +11,9 @@ from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matche
 from shardline.cli.output import say
 from shardline.errors import NotFoundError
 from shardline.format.records import Checkpoint, SaveId
-from shardline.format.timeline import HostLane, Timeline, unpack_timeline
+from shardline.format.timeline import HostLane, Timeline, name_seconds, unpack_timeline
 from shardline.report.contents import Entry, list_entries
-from shardline.report.stragglers import headline, name_host, name_seconds, ready_at, slowest_hosts, transfer_seconds
+from shardline.report.stragglers import headline, name_host, ready_at, slowest_hosts, transfer_seconds
 from shardline.wire.client import Leader
 from shardline.wire.config import token_from_environment
 from shardline.wire.coordinator_api import Describe, Described

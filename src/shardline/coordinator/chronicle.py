@@ -133,7 +133,10 @@ def _node_lanes(heard: Sequence[_Heard], nodes: Mapping[str, str]) -> list[NodeL
 
     node = np.frombuffer(b"".join(number(each.account.nodes) for each in heard), np.int16)
     tallies = np.frombuffer(b"".join(each.account.tallies for each in heard), TALLY)
-    shifts = np.repeat([each.shift for each in heard], [len(each.account.tallies) // TALLY.itemsize for each in heard])
+    counts = [len(each.account.tallies) // TALLY.itemsize for each in heard]
+    shifts = np.repeat([each.shift for each in heard], counts)
+    has_finished = np.repeat(np.array([each.account.is_finished for each in heard], np.bool_), counts)
+    is_unserved = has_finished & (tallies["bytes"] == 0) & ((tallies["failed"] > 0) | (tallies["outrun"] > 0))
     lanes = []
     for name in names:
         rows = np.flatnonzero(node == numbers[nodes[name]])
@@ -142,7 +145,7 @@ def _node_lanes(heard: Sequence[_Heard], nodes: Mapping[str, str]) -> list[NodeL
             first, last = _rounded((its["first"] + shifts[rows]).min()), _rounded((its["last"] + shifts[rows]).max())
             size, failed, outrun = (_count(its[column].sum()) for column in ("bytes", "failed", "outrun"))
             mean = _rounded(its["seconds"].sum() / requests)
-            lane = NodeLane(name, first, last, size, requests, mean, failed, outrun)
+            lane = NodeLane(name, first, last, size, requests, mean, failed, outrun, int(is_unserved[rows].sum()))
         lanes.append(lane)
     return lanes
 

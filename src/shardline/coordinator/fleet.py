@@ -19,6 +19,7 @@ from shardline.coordinator import problems
 from shardline.coordinator.admission import Admission
 from shardline.coordinator.census import Census
 from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState, count_domains
+from shardline.coordinator.suspects import Suspects
 from shardline.errors import (
     AuthenticationError,
     DiskError,
@@ -53,6 +54,7 @@ class Fleet:
         self.changed = Pulse()
         self.admission = Admission()
         self.is_store_busy = False
+        self.suspects = Suspects(self.nodes)
         self._client = client
         self._background = background
         self.notes: dict[str, Note] = {}
@@ -136,7 +138,8 @@ class Fleet:
         largest = max(sizes.values(), default=1)
         weights = {address: max(1, round(100 * size / largest)) for address, size in sizes.items()}
         addresses, domains = tuple(node.address for node in nodes), tuple(node.domain for node in nodes)
-        return NodeSet(addresses, total, domains, sick, weights)
+        avoided = tuple(self.nodes[name].address for name in self.suspects.avoided())
+        return NodeSet(addresses, total, domains, sick, weights, avoided)
 
     def why_saves_are_refused(self) -> str:
         """Nodes that are down count, since a save waits a little for them, and then fails with its own reason."""
@@ -242,6 +245,7 @@ class Fleet:
 
     async def survey(self, node: NodeState, wanted: Sequence[SaveId] = ()) -> None:
         async with node.surveying:
+            process_id = node.process_id
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
             request = Survey(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy)
@@ -263,6 +267,8 @@ class Fleet:
             else:
                 self._take_in(node, inventory)
                 self._take_page(node, inventory.page, request.wanted)
+            if not node.up or node.disk_fault or process_id not in (None, node.process_id):
+                node.troubled_at = runtime.now()
         self.changed.fire()
 
     async def _vet(self, node: NodeState, inventory: Inventory) -> None:

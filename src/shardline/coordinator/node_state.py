@@ -1,6 +1,7 @@
 """What the leader knows of one storage node."""
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -39,9 +40,15 @@ class NodeState:
     domain: str = ""
     """What the node last said, or else what the catalog has. A node of which neither is known stands alone."""
     disk_fault: DiskFault | None = None
+    troubled_at: float = -math.inf
+    """When it was last found down, with a sick disk, or restarted."""
 
     def __post_init__(self) -> None:
         self.domain = self.domain or self.name
+
+    @property
+    def process_id(self) -> int | None:
+        return self.inventory.process_id if self.inventory else None
 
     @property
     def is_hesitant(self) -> bool:

@@ -39,6 +39,9 @@ class Overview:
         refused = self._fleet.admission.refused()
         found = [*self._why_saves_fail(is_saving=bool(saves)), *self._why_restores_fail()]
         sick = [problems.sick_disk(node.name, node.disk_fault) for node in nodes if node.disk_fault]
+        sick += [
+            problems.slow_node(name, each.reason, each.saves_left) for name, each in self._fleet.suspects.all().items()
+        ]
         return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, found, refused, sick)
 
     def metrics(self) -> Iterator[Metric]:

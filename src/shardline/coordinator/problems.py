@@ -151,6 +151,16 @@ def sick_disk(name: str, fault: DiskFault) -> Problem:
     return Problem("sick_disk", _sentence(fault.describe(name)), remedy)
 
 
+def slow_node(name: str, reason: str, saves_left: int) -> Problem:
+    plan = (
+        f"The next {saves_left} saves go around it where they can." if saves_left else "The next save tries it again."
+    )
+    remedy = (
+        f"Check the link and the load of {name}, and that every host reaches it. Restart it to have it used at once."
+    )
+    return Problem("slow_node", f"{reason} {plan}", remedy)
+
+
 def no_room_for_another(run: str, size: int, free: int) -> Problem:
     cause = (
         f"The nodes have {free // MIB:,} MiB free, and the last checkpoint of run {run!r} has {size // MIB:,} MiB "

@@ -180,6 +180,11 @@ class Saves:
         segments = [segment for report in reports for segment in report.segments]
         keepers = [(report.keeper, len(report.segments)) for report in reports]
         timeline = gathering.chronicle.timeline(self._ledger.store.nodes)
+        suspects = self._services.fleet.suspects
+        avoided = suspects.avoided()
+        for lane in timeline.nodes:
+            lane.why_avoided = avoided.get(lane.name, "")
+        suspects.learn(timeline, gathering.began)
         packed = pack_timeline(timeline) if timeline.hosts else b""
         manifest = await self._services.library.store(save, Manifest(segments, prepared.index, keepers, packed))
         await self._confirm(save, [*segments, *manifest])

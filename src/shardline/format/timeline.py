@@ -65,6 +65,14 @@ class NodeLane(msgspec.Struct):
     failed: int = 0
     outrun: int = 0
     """Requests that were given up because other nodes had done the work."""
+    hosts_unserved: int = 0
+    """Hosts that finished although every request that they made of it was lost."""
+    why_avoided: str = ""
+    """Why the leader told the hosts to go around it, if it did."""
+
+    @property
+    def lost(self) -> int:
+        return self.failed + self.outrun
 
 
 class Timeline(msgspec.Struct):
@@ -79,6 +87,10 @@ class Timeline(msgspec.Struct):
     nodes: list[NodeLane]
     reason: str = ""
     """Why a save failed."""
+
+
+def name_seconds(seconds: float) -> str:
+    return f"{seconds * 1000:.0f} ms" if seconds < 1 else f"{seconds:.1f} s"
 
 
 def pack_timeline(timeline: Timeline) -> bytes:

@@ -7,8 +7,8 @@ from typing import NamedTuple, get_args
 
 from rich.filesize import decimal
 
-from shardline.format.timeline import Doing, HostLane, NodeLane, Span, Timeline
-from shardline.report.stragglers import find_stragglers, headline, name_host, name_seconds, slowest_hosts
+from shardline.format.timeline import Doing, HostLane, NodeLane, Span, Timeline, name_seconds
+from shardline.report.stragglers import find_stragglers, headline, name_host, slowest_hosts
 
 _LEFT, _PLOT, _RIGHT = 210, 690, 260
 _LANE, _AXIS = 20, 22
@@ -80,7 +80,7 @@ def _host_lane(host: HostLane, is_blamed: bool) -> _Lane:
 def _node_lane(node: NodeLane, is_blamed: bool) -> _Lane:
     if not node.requests:
         return _Lane(node.name, [], "no requests", is_blamed)
-    lost = f", {node.failed + node.outrun} lost" if node.failed + node.outrun else ""
+    lost = f", {node.lost} lost" if node.lost else ""
     remark = f"{decimal(node.bytes)}, {node.requests} \N{MULTIPLICATION SIGN} {name_seconds(node.mean_seconds)}{lost}"
     return _Lane(node.name, [("serving", node.first, node.last)], remark, is_blamed)
 

@@ -7,13 +7,13 @@ from typing import Literal
 import msgspec
 from rich.filesize import decimal
 
-from shardline.format.timeline import HostLane, NodeLane, Timeline
+from shardline.format.timeline import HostLane, Timeline, name_seconds
 from shardline.plan.ranks import name_ranks
+from shardline.storage.blame import blame_nodes
 
 _NOTABLE_SECONDS = 0.25
 _NOTABLE_FRACTION = 0.2
 _TIMES_SPREAD = 4
-_NODE_TIMES_TYPICAL = 3
 _NAMED_MAX = 3
 
 
@@ -27,8 +27,11 @@ class Straggler(msgspec.Struct):
 
 def find_stragglers(timeline: Timeline) -> list[Straggler]:
     """The likeliest cause first. A bad node slows the hosts that use it, so a node comes before a host that is slow."""
-    groups = _unfinished_hosts(timeline), _bad_nodes(timeline), _slow_hosts(timeline)
-    return [each for group in groups for each in sorted(group, key=lambda each: -each.seconds)[:_NAMED_MAX]]
+    unfinished, slow = (
+        sorted(hosts, key=lambda each: -each.seconds) for hosts in (_unfinished_hosts(timeline), _slow_hosts(timeline))
+    )
+    bad = [Straggler("node", node.name, seconds, sentence) for node, seconds, sentence in blame_nodes(timeline)]
+    return [each for group in (unfinished, bad, list(_avoided_nodes(timeline)), slow) for each in group[:_NAMED_MAX]]
 
 
 def headline(timeline: Timeline) -> str:
@@ -55,10 +58,6 @@ def transfer_seconds(host: HostLane) -> float:
 
 def name_host(host: HostLane) -> str:
     return f"{host.name or 'An unknown host'} ({name_ranks(host.ranks)})"
-
-
-def name_seconds(seconds: float) -> str:
-    return f"{seconds * 1000:.0f} ms" if seconds < 1 else f"{seconds:.1f} s"
 
 
 def _unfinished_hosts(timeline: Timeline) -> Iterator[Straggler]:
@@ -97,20 +96,9 @@ def _slow_hosts(timeline: Timeline) -> Iterator[Straggler]:
         yield Straggler("host", host.name, seconds, sentence)
 
 
-def _bad_nodes(timeline: Timeline) -> Iterator[Straggler]:
-    typical = median_low([node.mean_seconds for node in timeline.nodes if node.requests > node.failed] or [0])
+def _avoided_nodes(timeline: Timeline) -> Iterator[Straggler]:
     for node in timeline.nodes:
-        behind = max(node.mean_seconds - typical, 0)
-        is_slow = behind > _NOTABLE_SECONDS and node.mean_seconds > _NODE_TIMES_TYPICAL * typical
-        # Among thousands of requests on a busy network, a few are outrun on any node.
-        if is_slow or node.failed + node.outrun > _NOTABLE_FRACTION * node.requests:
-            yield Straggler("node", node.name, behind, _blame(node, typical if is_slow else None))
-
-
-def _blame(node: NodeLane, typical: float | None) -> str:
-    counts = (node.failed, "failed"), (node.outrun, "were given up")
-    lost = [f"{count} of its {node.requests} requests {what}" for count, what in counts if count]
-    if typical is None:
-        return f"Node {node.name}: {' and '.join(lost)}."
-    pace = f"took {name_seconds(node.mean_seconds)} a request, against {name_seconds(typical)} on the typical node"
-    return f"Node {node.name} {', and '.join([pace, *lost])}."
+        if node.why_avoided and not node.requests:
+            yield Straggler(
+                "node", node.name, 0, f"Node {node.name} was left out, after an earlier save. {node.why_avoided}"
+            )

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline import runtime
-from shardline.errors import ShardlineError, UnavailableError
+from shardline.errors import NotFoundError, NotSavedError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans
 from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
@@ -29,6 +29,9 @@ SECTIONS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 1.0
 _CRAWLER_SECONDS_MIN = 5.0
 """Longer, because doing without a node that the stripe needs means sending the segment again."""
+_HICCUP_SECONDS_MAX = 5.0
+_HICCUP_FRACTION = 0.25
+"""Of the time that the upload has taken so far."""
 _SHUN_SECONDS = 10.0
 _OUTAGE_SECONDS = 5.0
 """How long too few nodes are borne with: enough for them to restart."""
@@ -56,9 +59,11 @@ class SegmentWriter:
         self._buffers = buffers
         self._save = save
         self._nodes = nodes
-        self._failed: dict[str, str] = {}
+        self._failed: dict[str, ShardlineError] = {}
         self._slow_until: dict[str, float] = {}
         self._last_queued: dict[str, float] = {}
+        self._began = runtime.now()
+        self._hiccup_until: dict[str, float] = {}
 
     def avoid(self, nodes: Iterable[str]) -> None:
         """For a while, and only where the stripe can do without them."""
@@ -86,26 +91,31 @@ class SegmentWriter:
                 continue  # with fewer nodes than before
             give_up = give_up or runtime.now() + _OUTAGE_SECONDS
             if runtime.now() > give_up:
-                raise UnavailableError(self._why_too_few())
+                raise self._why_too_few()
             await asyncio.sleep(4 * _LOOK_SECONDS)
             if runtime.now() < give_up:
                 self._failed.clear()
 
-    def _why_too_few(self) -> str:
-        """The leader's words come first, since they have the nodes' names."""
-        sick = self._nodes().sick
-        troubles = [*sick.values(), *(trouble for node, trouble in self._failed.items() if node not in sick)]
-        return "; ".join(["Fewer than two storage nodes in different failure domains take writes", *troubles[:3]])
+    def _why_too_few(self) -> ShardlineError:
+        """One node that takes the save for dead may be a stray from another store, so it takes two to be believed."""
+        if sum(isinstance(error, NotFoundError) for error in self._failed.values()) >= 2:
+            return NotSavedError("The leader has aborted the save. Its log and `shardline report --failed` say why.")
+        sick = self._nodes().sick  # the leader's words come first, since they have the nodes' names
+        troubles = [*sick.values(), *(str(error) for node, error in self._failed.items() if node not in sick)]
+        return UnavailableError(
+            "; ".join(["Fewer than two storage nodes in different failure domains take writes", *troubles[:3]])
+        )
 
     def _candidates(self) -> dict[str, str]:
         """The nodes to write to, with their domains."""
         nodes, now = self._nodes(), runtime.now()
         usable = {node: domain for node, domain in nodes.domains_by_node().items() if node not in self._failed}
         well = {node: domain for node, domain in usable.items() if node not in nodes.sick}
-        prompt = {node: domain for node, domain in well.items() if self._slow_until.get(node, 0) < now}
+        trusted = {node: domain for node, domain in well.items() if node not in nodes.avoided}
+        prompt = {node: domain for node, domain in trusted.items() if self._slow_until.get(node, 0) < now}
         # Slow and sick nodes are left out only while that does not narrow the stripe.
         widest = self._stripe_for(usable)
-        return next(domains for domains in (prompt, well, usable) if self._stripe_for(domains) == widest)
+        return next(domains for domains in (prompt, trusted, well, usable) if self._stripe_for(domains) == widest)
 
     def _stripe_for(self, domains: dict[str, str]) -> Stripe:
         return choose_stripe(self._nodes().total, Counter(domains.values()).values())
@@ -194,7 +204,8 @@ class SegmentWriter:
             if sent >= stripe.needed:
                 enough_at = enough_at or now
                 # So patience doubles with each node that is tried: on a busy store, all of them have a queue.
-                if now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - section_started):
+                is_late = now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - section_started)
+                if is_late and not any(self._may_be_a_hiccup(puts[put], section_started) for put in pending):
                     self.avoid(puts[put] for put in pending)
                     return
             elif 2 * sent >= stripe.k + stripe.m and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
@@ -204,8 +215,13 @@ class SegmentWriter:
                 are_sick = all(puts[put] in self._nodes().sick for put in pending)
                 seconds_min = _STRAGGLER_SECONDS_MIN if are_sick else _CRAWLER_SECONDS_MIN
                 if now - since > max(seconds_min, 4 * (half_at - started)):
-                    self._failed.update({puts[put]: f"{puts[put]} is too slow" for put in pending})
+                    self._failed.update({puts[put]: UnavailableError(f"{puts[put]} is too slow") for put in pending})
                     return
+
+    def _may_be_a_hiccup(self, node: str, section_started: float) -> bool:
+        """A node that is given up in mid-stream loses all that it has taken, so once in a save it gets more time."""
+        seconds = min(_HICCUP_FRACTION * (section_started - self._began), _HICCUP_SECONDS_MAX)
+        return runtime.now() < self._hiccup_until.setdefault(node, runtime.now() + seconds)
 
     def _can_spare(self, nodes: set[str]) -> bool:
         """One prompt node is a poor measure of the others, so it counts only if the segment can go elsewhere."""
@@ -228,6 +244,6 @@ class SegmentWriter:
             with self._tally.request(stream.node, len(records)):
                 await stream.send(records)
         except ShardlineError as error:
-            self._failed[stream.node] = str(error)
+            self._failed[stream.node] = error
             return False
         return True

@@ -142,6 +142,8 @@ class NodeSet(msgspec.Struct, frozen=True):
     """By address, a sentence on each node whose disk is sick. Those that are worth a last try are also `up`."""
     weights: dict[str, int] = {}
     """By address, the size of each disk in percent of the largest. Without them, all take the same share."""
+    avoided: tuple[str, ...] = ()
+    """Those that are `up`, but have lately been slow or out of some hosts' reach."""
 
     def domains_by_node(self) -> dict[str, str]:
         return dict(zip(self.up, self.domains or self.up, strict=True))

@@ -29,6 +29,7 @@ ProblemCode = Literal[
     "coordinator_silent",
     "coordinator_refused",
     "sick_disk",
+    "slow_node",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
 
