@@ -10,7 +10,7 @@ known. Any other is neither lost nor safe, and whoever cannot wait for its turn 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import count
 from typing import TypeVar
 
@@ -78,7 +78,8 @@ class Fleet:
     async def hear(self, announce: Announce) -> None:
         """Take in a node that announces itself, or raise `RefusedError`."""
         name, address = announce.name, announce.address
-        await self._require_own_address(announce)
+        if not (name in self.nodes and self.nodes[name].is_up_as(address, announce.process_id)):
+            await self._require_own_address(announce)
         self.admission.check(name, address, announce.origin)
         known = self.nodes.get(name)
         if known and known.address != address and known.up:
@@ -173,13 +174,13 @@ class Fleet:
             self._node_looks, self._nodes_version = looks, next(self._next_version)
         return self._nodes_version
 
-    def yet_to_list(self, save: SaveId) -> list[NodeState]:
+    def yet_to_list(self, save: SaveId) -> Iterator[NodeState]:
         """The nodes that are up, and have not said what they hold of the save."""
-        paging = [node for node in self.nodes.values() if node.listed_so_far is not None]
-        return [node for node in paging if node.up and not node.has_listed(save)]
+        paging = (node for node in self.nodes.values() if node.listed_so_far is not None)
+        return (node for node in paging if node.up and not node.has_listed(save))
 
     def is_listed(self, save: SaveId) -> bool:
-        return not self.yet_to_list(save)
+        return not any(self.yet_to_list(save))
 
     def is_complete(self, save: SaveId) -> bool:
         """Whether no node can hold more of the save than is known."""

@@ -79,6 +79,14 @@ class NodeState:
             return self.inventory.address == self.address  # or else this same node has a new --advertise
         return not self.why_down  # it has yet to be asked
 
+    def is_up_as(self, address: str, process_id: int) -> bool:
+        return (
+            self.up
+            and self.address == address
+            and self.inventory is not None
+            and self.inventory.process_id == process_id
+        )
+
     def has_listed(self, save: SaveId) -> bool:
         return self.listed_so_far is None or save in self.listed_so_far
 

@@ -87,7 +87,8 @@ class Reign:
         match request:
             case api.Announce(name):
                 await self._fleet.hear(request)
-                return api.Announced(name in self._ledger.store.drained if self._is_serving else None)
+                is_drained = name in self._ledger.store.drained if self._is_serving else None
+                return api.Announced(is_drained, len(self._fleet.nodes))
             case api.IsLeading(standby):
                 if standby and self.succession.gives_way_to_caller(standby):
                     raise UnavailableError("the leader gives way to this standby")

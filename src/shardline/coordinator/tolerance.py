@@ -9,7 +9,7 @@ from shardline.coordinator.census import Census
 from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
-from shardline.coordinator.node_state import SURVEY_SECONDS, count_domains
+from shardline.coordinator.node_state import SURVEY_SECONDS
 from shardline.errors import ShardlineError
 from shardline.format.records import SaveId
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
@@ -62,7 +62,8 @@ class Tolerances:
 
     async def _count_all(self, saves: list[SaveId], deadline: float) -> dict[SaveId, int]:
         async def count(save: SaveId) -> None:
-            await self._fleet.changed.until(lambda: self._can_count(save), CONTROL_SECONDS)
+            while not self._can_count(save) and runtime.now() < deadline + CONTROL_SECONDS:
+                await asyncio.sleep(RETRY_SECONDS)
             if (tolerates := await self._count(save)) is not None:
                 counts[save] = tolerates
 
@@ -83,7 +84,9 @@ class Tolerances:
 
     def _can_count(self, save: SaveId) -> bool:
         """One server that has started again counts as still away, until it has listed the save."""
-        return count_domains(self._fleet.yet_to_list(save)) <= 1
+        domains = (node.domain for node in self._fleet.yet_to_list(save))
+        first = next(domains, None)
+        return all(domain == first for domain in domains)
 
     async def _count(self, save: SaveId) -> int | None:
         fleet = self._fleet

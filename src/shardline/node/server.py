@@ -39,7 +39,9 @@ Request = JobRequest | _OfNotes | api.Rebuild | api.DropStrays | api.DropSurplus
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
 """Between two sections. The writer may be in a long queue at another node, or its machine may have lost power."""
-_ANNOUNCE_SECONDS = 0.5
+_ANNOUNCE_SECONDS, _ANNOUNCE_SECONDS_MAX = 0.5, 1.5
+_ANNOUNCEMENTS_PER_SECOND = 256
+"""Of all nodes together, to a leader that has heard of them."""
 _SWEEP_SECONDS = 2.0
 _PROBE_SECONDS_WELL, _PROBE_SECONDS_SICK = 10, 1
 
@@ -231,6 +233,7 @@ class Node:
         """Over and over, since a coordinator that has lost its catalog knows of no nodes."""
         said = ""
         while True:
+            pause = _ANNOUNCE_SECONDS
             try:
                 origin = self._disk.origin()
                 request = Announce(self._name, address, origin, coordinators, self._domain, self._process_id)
@@ -239,12 +242,13 @@ class Node:
                 level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)
             else:
                 level, news = logging.INFO, f"{coordinator} leads, and has heard of {self._name} at {address}"
+                pause = min(max(pause, reply.nodes / _ANNOUNCEMENTS_PER_SECOND), _ANNOUNCE_SECONDS_MAX)
                 self._has_served |= reply.is_drained is False
                 if reply.is_drained:
                     return await self._retire()
             if news != said:
                 log.log(level, "%s", said := news)
-            await asyncio.sleep(_ANNOUNCE_SECONDS)
+            await asyncio.sleep(pause)
 
     async def _retire(self) -> None:
         if self._has_served:  # otherwise this may be another node's disk, started under a name that was drained

@@ -339,6 +339,8 @@ class Announce(Message):
 class Announced(Message):
     is_drained: bool | None
     """None while the leader cannot know."""
+    nodes: int = 0
+    """How many the leader has. Where they are many, each calls less often."""
 
 
 class Heartbeat(Message):
