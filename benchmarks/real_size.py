@@ -5,7 +5,8 @@
 It prints a table, with a column for each number of disks in each of the 64 servers. The leader, the nodes and the
 agents' code are the product's. `scaled.py` and `crowded_store.py` say what is scaled down and what is made up. As in
 `headroom.py`, a process plays many hosts, there are no workers, and a restore ends when every host has its plan and
-knows where its data is. A node's restart is measured apart, on a real file system, by `node_restart.py`.
+knows where its data is. A node's restart is measured apart, on a real file system, by `node_restart.py`,
+and so is the planning when rows become columns, by `columns.py`.
 """
 
 import scaled  # isort: skip
@@ -72,6 +73,9 @@ ROWS = {
     "restore_ratio": ("... with 500 kept, over that", "1.2"),
     "restore_cpu_ratio": ("... the same, in the leader's CPU time", "1.2"),
     "locate_repair": ("384 hosts each learn where all data is, during a repair (s)", "3"),
+    "columns_requests": ("Rows become columns: one host's requests", "5,000"),
+    "columns_seconds": ("... its planning, in CPU time (s)", "2"),
+    "columns_memory": ("... its memory (MiB)", "512"),
     "false_downs": ("Live nodes marked down, with 500 kept", "0"),
     "load": ("The machine's load average at the end", ""),
 }
@@ -255,6 +259,13 @@ def measure(folder: Path, servers: int, disks: int, kept_per_run: int, processes
     return figures
 
 
+def measure_columns(processes: int) -> Figures:
+    """This does not depend on the nodes."""
+    found = run_script("columns.py", "--readers", READERS // 2, "--processes", processes)
+    names = {"requests": "requests", "seconds": "host_cpu_seconds", "memory": "host_peak_mib"}
+    return {f"columns_{name}": found[theirs] for name, theirs in names.items()}
+
+
 def main(
     disks: Annotated[list[int], typer.Option(help="In each server. May be given several times.")],
     servers: int = 64,
@@ -263,10 +274,10 @@ def main(
     dir: Annotated[Path, typer.Option(help="Where the store goes. It takes 3 GB.")] = Path("/dev/shm"),
 ) -> None:
     unwind_on_signals()
-    columns = []
+    columns, common = [], measure_columns(processes)
     for count in disks:
         with TemporaryDirectory(prefix="shardline-", dir=dir) as folder:
-            columns.append(measure(Path(folder), servers, count, kept_per_run, processes))
+            columns.append(measure(Path(folder), servers, count, kept_per_run, processes) | common)
     print("| |", " | ".join(f"{servers * count} nodes" for count in disks), "| limit |")
     print("|---" + "|--:" * (len(disks) + 1) + "|")
     for name, (label, limit) in ROWS.items():

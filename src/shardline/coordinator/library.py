@@ -34,7 +34,8 @@ _LOCATING_RATIO = 10
 @dataclass
 class _Summary:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-    segments: list[Segment] | None = None
+    segments: Sequence[Segment] | None = None
+    """A tuple, which the garbage collector learns to skip. Walking a million segments stops the leader for 0.5 s."""
     census: Census | None = None
     version: int = 0
 
@@ -71,14 +72,19 @@ class Library:
                 if not self._fleet.is_dead(save := SaveId(run.name, serial)):
                     yield save, checkpoint
 
+    def forget_dead(self) -> None:
+        for cache in (self._summaries, self._opened):
+            for save in list(filter(self._fleet.is_dead, cache)):
+                del cache[save]
+
     async def store(self, save: SaveId, manifest: Manifest) -> tuple[Segment, ...]:
         data = memoryview(pack_manifest(manifest))
         writer = SegmentWriter(self._client, self._buffers, save, self.nodes)
         writer.avoid(node.address for node in self._fleet.up() if node.is_hesitant)
         parts = [data[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
         stored = tuple([(await writer.write(spans_of(part), number)).segment for number, part in enumerate(parts)])
-        self._forget_dead(save.run)
-        self._summaries[save] = _Summary(segments=[*stored, *manifest.segments])
+        self.forget_dead()  # saves that fail after this point never become checkpoints
+        self._summaries[save] = _Summary(segments=(*stored, *manifest.segments))
         self._open(save).manifest = manifest
         return stored
 
@@ -90,7 +96,7 @@ class Library:
                 opened.manifest = unpack_manifest(await self._read(save, checkpoint, size))
             return opened.manifest
 
-    async def segments(self, save: SaveId) -> list[Segment]:
+    async def segments(self, save: SaveId) -> Sequence[Segment]:
         """Those of the manifest, and those of the data."""
         checkpoint = self._find(save)
         async with (summary := self._summary(save)).lock:
@@ -99,7 +105,7 @@ class Library:
                     segments = (await self.manifest(save)).segments
                 else:
                     segments = unpack_head(await self._read(save, checkpoint, checkpoint.head_size))
-                summary.segments = [*checkpoint.manifest, *segments]
+                summary.segments = (*checkpoint.manifest, *segments)
             return summary.segments
 
     async def census(self, save: SaveId) -> Census:
@@ -151,9 +157,3 @@ class Library:
         if len(self._opened) > _MANIFESTS_CACHED:
             self._opened.popitem(last=False)
         return opened
-
-    def _forget_dead(self, run: str) -> None:
-        live = set(rules.live_serials(self._ledger.run(run)))
-        for cache in (self._summaries, self._opened):
-            for dead in [save for save in cache if save.run == run and save.serial not in live]:
-                del cache[dead]

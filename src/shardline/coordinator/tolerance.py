@@ -35,10 +35,13 @@ class Tolerances:
         self._counts: dict[SaveId, _Count] = {}
 
     async def run(self) -> None:
+        saves: list[SaveId] = []
         while True:
             await asyncio.sleep(SURVEY_SECONDS)
-            saves = [save for save, _ in self._library.checkpoints()][::-1]
-            self._counts = {save: self._counts[save] for save in saves if save in self._counts}
+            before, saves = saves, [save for save, _ in self._library.checkpoints()][::-1]
+            if saves != before:
+                self._counts = {save: self._counts[save] for save in saves if save in self._counts}
+                self._library.forget_dead()
             known = self._known(saves)
             await run_all((self._count(save) for save in saves if save not in known), _AT_ONCE)
 

@@ -30,7 +30,7 @@ def check_run_name(name: str) -> str:
     return name
 
 
-class SaveId(msgspec.Struct, frozen=True, array_like=True):
+class SaveId(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a save's bytes are stored under."""
 
     run: str
