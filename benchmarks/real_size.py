@@ -85,11 +85,15 @@ ROWS = {
 class Host(headroom.Host):
     columns = REAL_BYTES // scaled.SCALE // (3 * WRITERS * headroom.TENSORS)
 
+    def __init__(self, store: str, launch: api.LaunchId, number: int, world_size: int, writers: int) -> None:
+        super().__init__(store, launch, number, world_size, writers)
+        self.services.leader = Leader(self.services.client, store, PATIENCE)  # a real restore also asks again
+
     async def locate_all(self) -> None:
         """This is the most that a host can ask, as it does when rows become columns."""
         sections = WRITERS // headroom.WORKERS_PER_HOST * -(-self.share_bytes // SECTION_BYTES)
         request = api.Locate(self.saved, [(0, sections)])
-        placements = (await self.services.leader.call(request, api.Placements, PATIENCE)).placements
+        placements = (await self.services.leader.call(request, api.Placements)).placements
         assert all(len(each.holders) >= each.segment.k for each in placements)
 
     @property

@@ -8,6 +8,7 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import starmap
 
 from shardline import runtime
 from shardline.coordinator import rules
@@ -21,10 +22,11 @@ from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.storage.placement import stripe_width
-from shardline.storage.reader import SegmentReader
+from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import NodeSet, Placement
+from shardline.wire.tasks import run_all
 
 _MANIFESTS_CACHED = 16
 _LOCATING_RATIO = 10
@@ -132,12 +134,15 @@ class Library:
 
     async def _read(self, save: SaveId, checkpoint: Checkpoint, size: int) -> bytearray:
         """The manifest's first bytes."""
-        data = bytearray(size + BLOCK_BYTES)
-        parts = checkpoint.manifest[: -(-size // SECTION_BYTES)]
-        for number, placement in enumerate(await self._fleet.placements(save, parts)):
+
+        async def read_part(number: int, placement: Placement) -> None:
             start = number * SECTION_BYTES
             blocks = placement.segment.blocks[: -(-(size - start) // BLOCK_BYTES)]
             await self._reader.read(save, placement, blocks, memoryview(data)[start:])
+
+        data = bytearray(size + BLOCK_BYTES)
+        placements = await self._fleet.placements(save, checkpoint.manifest[: -(-size // SECTION_BYTES)])
+        await run_all(starmap(read_part, enumerate(placements)), min(len(placements), EXTENTS_AT_ONCE))
         return data[:size]
 
     def _find(self, save: SaveId) -> Checkpoint:

@@ -34,6 +34,7 @@ _FIRST_SURVEYS_SECONDS = 1.0
 _ONE_DOMAIN_SECONDS = 3.0
 """How long a blank catalog waits for a second failure domain, before it serves only to say that it has one."""
 _LOOK_SECONDS = 0.1
+_NODES_CHECKED_PER_SECOND = 1024
 
 
 @dataclass(frozen=True)
@@ -177,7 +178,7 @@ class Reign:
             newcomers = [node for node in fleet.up() if ledger.store.nodes.get(node.name) != node.address]
             if newcomers or ledger.is_store_outdated():
                 await ledger.enrol(newcomers)
-            await asyncio.sleep(_LOOK_SECONDS)
+            await asyncio.sleep(max(_LOOK_SECONDS, len(fleet.nodes) / _NODES_CHECKED_PER_SECOND))
 
     async def _begin(self) -> None:
         await self._ledger.begin_term()
@@ -264,5 +265,5 @@ class Reign:
         return self._measure(self._reach.nodes() | surveyed, self._reach.count_hosts())
 
     def _reaches_a_node(self) -> bool:
-        last_contact = max([self._began, *(node.last_seen for node in list(self._fleet.nodes.values()))])
-        return runtime.now() - last_contact < _CUT_OFF_SECONDS
+        oldest = runtime.now() - _CUT_OFF_SECONDS
+        return self._began > oldest or any(node.last_seen > oldest for node in list(self._fleet.nodes.values()))
