@@ -158,10 +158,10 @@ async def test_it_is_silence_that_times_a_call_out_and_not_its_length(server: Se
 async def test_a_server_can_see_that_its_client_has_gone(server: Server, client: Client) -> None:
     call = asyncio.create_task(client.call(server.address, Hold(60), Done, silence_seconds=30))
     await server.is_holding.wait()
-    assert not server.connections[0].is_stale()
+    assert not server.connections[0].is_stale() and not server.connections[0].has_hung_up()
     await cancel_all([call])
     async with asyncio.timeout(30):
-        while not server.connections[0].is_stale():
+        while not (server.connections[0].is_stale() and server.connections[0].has_hung_up()):
             await asyncio.sleep(0.01)
 
 

@@ -135,6 +135,9 @@ class Pipe(Connection):
     def is_stale(self) -> bool:
         return bool(self._inbox)
 
+    def has_hung_up(self) -> bool:
+        return bool(self._inbox) and self._inbox[0] is None
+
     def idle_seconds(self) -> float:
         return self._clock.now - self._last_active
 

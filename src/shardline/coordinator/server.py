@@ -43,7 +43,8 @@ Request = reign.Request | Diagnose | GetProfile | WhichStore | Heartbeat | Relay
 
 def _require_waiting(request: Request, connection: Connection) -> None:
     """A client that has timed out hangs up and asks again. Serving both would make a busy leader ever busier."""
-    if connection.is_stale() and not isinstance(request, Recount):  # which is never sent again
+    is_late = connection.has_hung_up() and connection.idle_seconds() > RETRY_SECONDS
+    if is_late and not isinstance(request, Recount):  # which is never sent again
         raise ConnectionResetError("the client has hung up")
 
 

@@ -144,6 +144,12 @@ class Connection:
         """An idle connection has something to read only if the peer has hung up."""
         return bool(self._ahead or self._stream.pending) or self._is_ready(select.POLLIN)
 
+    def has_hung_up(self) -> bool:
+        """Whether the peer has closed the connection, and all that it has sent has been read."""
+        if self._ahead or self._stream.pending or not self._is_ready(select.POLLIN):
+            return False
+        return fcntl.ioctl(self._fd, termios.FIONREAD, bytes(4)) == bytes(4)
+
     def idle_seconds(self) -> float:
         """Since the kernel last sent or received any data."""
         info = self._stream.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
