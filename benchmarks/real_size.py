@@ -52,6 +52,7 @@ ROWS = {
     "requests": ("Write requests a save", "60,000"),
     "leader_restart": ("Restart of the leader, until 384 hosts have joined and can read (s)", "10"),
     "leader_serving": ("... until it serves (s)", ""),
+    "leader_joined": ("... until the hosts have joined (s)", ""),
     "leader_counted": ("... until `ls` has counted every checkpoint (s)", ""),
     "node_serving": ("Restart of a node until it serves, with a cold cache (s)", "10"),
     "node_listed": ("... until it has listed every checkpoint (s)", ""),
@@ -165,6 +166,7 @@ class Measurement:
         figures["leader_serving"] = time.monotonic() - started
         with self._asking("restart"):
             order(readers, "join")
+            figures["leader_joined"] = time.monotonic() - started
             order(readers, "plan_restore")
             figures["leader_restart"] = time.monotonic() - started
             store.until(lambda _: self._count_safe() == kept)

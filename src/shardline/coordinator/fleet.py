@@ -43,6 +43,8 @@ log = logging.getLogger(__name__)
 
 _STRAGGLER_SECONDS = 0.1
 _LEARN_SECONDS = 1.0
+_LARGE_NODES, _SURVEY_SECONDS_LARGE = 256, 1.0
+"""More nodes than this are surveyed less often, and not again for `ls`."""
 _SEGMENTS_ON_THE_LOOP_MAX = 8192
 _PAGES_AT_ONCE = 4
 """So many nodes that have more to tell are asked again at once. The leader has other work too."""
@@ -67,6 +69,10 @@ class Fleet:
         self._next_version = count(1)
         self._node_looks: object = None
         self._nodes_version = 0
+
+    @property
+    def _is_large(self) -> bool:
+        return len(self.nodes) > _LARGE_NODES
 
     def add(self, name: str, address: str) -> None:
         if name in self.nodes:
@@ -225,7 +231,7 @@ class Fleet:
 
     async def refresh(self) -> None:
         """Ask the nodes now, without waiting long for any."""
-        idle = [node for node in self.nodes.values() if not node.surveying.locked()]
+        idle = [node for node in self.nodes.values() if not (node.surveying.locked() or self._is_large)]
         if surveys := [self._background.spawn(self.survey(node)) for node in idle]:
             await asyncio.wait(surveys, timeout=SURVEY_SECONDS)
 
@@ -321,7 +327,11 @@ class Fleet:
             while _has_more(node) and not self._paging.locked():
                 async with self._paging:
                     await self.survey(node)
-            await asyncio.sleep(SURVEY_SECONDS)
+            if self._is_large:  # at random, or all answers would come at once and hold up whatever else does
+                node.survey_seconds = _SURVEY_SECONDS_LARGE
+                await asyncio.sleep(_SURVEY_SECONDS_LARGE * runtime.random().uniform(0.75, 1.25))
+            else:
+                await asyncio.sleep(SURVEY_SECONDS)
 
     async def _keep_informed(self, node: NodeState) -> None:
         while True:

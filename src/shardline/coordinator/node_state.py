@@ -11,7 +11,7 @@ from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, SaveId, Term
 from shardline.wire.node_api import Cursor, DiskFault, Inventory
 
 SURVEY_SECONDS = 0.5
-_HESITANT_SECONDS = 3 * SURVEY_SECONDS
+_HESITANT_SURVEYS = 3
 
 
 @dataclass(eq=False)
@@ -27,6 +27,7 @@ class NodeState:
     inventory: Inventory | None = None
     holdings: dict[SaveId, bytes] = field(default_factory=dict)
     """As `storage.holding` packs them. A save that is not here is not on the node, if the node `has_listed` it."""
+    survey_seconds: float = SURVEY_SECONDS
     cursor: Cursor | None = None
     listed_so_far: set[SaveId] | None = None
     """None once the node has told of all its saves. After a restart of either side, that takes several surveys."""
@@ -53,7 +54,7 @@ class NodeState:
     @property
     def is_hesitant(self) -> bool:
         """Not down yet, but not worth waiting for either."""
-        return runtime.now() - self.last_seen > _HESITANT_SECONDS
+        return runtime.now() - self.last_seen > _HESITANT_SURVEYS * self.survey_seconds
 
     @property
     def is_writable(self) -> bool:
