@@ -2,7 +2,7 @@
 
 When a fault test fails, the system is what gets fixed. But some fixes changed what a test may expect: a launch now fences at its first save, and no longer by joining.
 Such a test must be replaced by one as strict. A reviewer who had not written the changes read every edit to a test or check that existed at 3641bd7, and to the simulator's
-checks since d4d84a5, up to 302f59d. The questions were whether the new rules forced the edit, whether a limit, a timing, a workload or a seed had been loosened, and whether the test can still fail.
+checks since d4d84a5, up to c2c30f8. The questions were whether the new rules forced the edit, whether a limit, a timing, a workload or a seed had been loosened, and whether the test can still fail.
 Verdicts come from reading, except where they name a planted bug or a number of seeds.
 
 ## Named tests
@@ -38,7 +38,7 @@ Verdicts come from reading, except where they name a planted bug or a number of 
 | Admission after other ranks have exited (288675b) | The wait became a documented limit, and the check excuses it. | **Looser, and the store was not fixed.** The excuse is now narrowed to launches that have seen a change of leader, as the limit says. It applied in none of 266 seeds. |
 | A copy's node (2ab878f, c8c80f2) | If too few nodes can outvote it, the store may ask for `recover`, and the operator does not consent to deletions. | Accepted. It came with the fault, and is a documented limit. |
 | The same, with a lost catalog (1282e6e) | The operator always stops the copy first. | **Looser, and left so.** No deletion without consent is excused. But a plan that follows a copy against a majority would now show only in `test_cloned_store`. |
-| Deletions (302f59d) | A node may delete a segment that a committed manifest does not name. | Forced, and no wider than that. |
+| Deletions (302f59d, e48e138) | A node may delete a segment that a committed manifest does not name, or a copy that another node has synced and intact. | Forced, and no wider than that. |
 | `test_partitions`: a leader that stays (d626f53) | The leader is cut from one more server. | Forced, since silent nodes stop being witnesses. The old partition is kept as a test of its own, with the same time to commit. |
 | Known outages | The list has only shrunk, and is gone. | Stricter. |
 
