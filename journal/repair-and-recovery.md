@@ -11,7 +11,7 @@ spread. As placement is not recorded, a repair writes nothing to the catalog and
 **Rates.** A rebuilding node reads up to 400 MiB/s, or 32 MiB/s while any save or restore is open. Scrub reads 32 MiB/s,
 or 4 while the node has other requests. Stopping altogether for saves was the first idea, but a job that saves back to
 back would then never be repaired. These figures are set, not tuned. On links slower than the busy rate they limited nothing, so a node now
-also rests four times as long as it worked.
+also rests four times as long as it worked. [The idle rates have since changed](upkeep.md).
 
 Five times, a node holding a sixth of 1 GB was killed and started empty. `tolerates` showed the loss after 0.3 to 0.5 s, and was back at 2 after 3.6 to 4.2 s.
 
