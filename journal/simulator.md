@@ -88,9 +88,10 @@ saves which each lacked the other's rank both waited out their deadlines (mended
 - If most nodes come back with disks from before the leader's term, an intact catalog is taken for a copy's, and the store asks for `recover`.
   Nothing tells the two cases apart. The storm stopped short of this at first. It [no longer does](replaced-tests.md), and excuses only that request.
 
-**Found, and not mended.** A store of four servers with two disks each writes 6+2, which needs every node. With one server whose round trips take about the 3 s
-after which the leader calls a node down, a save took 26 s and then failed its redundancy check, and no commit came within 45 s. One seed in the last
-1,000 showed this (`slow node`). The writer should narrow the stripe around a node that keeps going down. Letting the check count a node's earlier answer
+**A server that keeps going down.** A store of four servers with two disks each writes 6+2, which needs every node. With one server whose round trips take about the 3 s
+after which the leader calls a node down, a save took 26 s and then failed its redundancy check, and no commit came within 45 s. One seed in 1,000
+showed this (`slow node`). The leader now offers writers no node that took over a second for two of its last four surveys, unless most nodes are as slow. The first try
+asked that the node had also been down lately, and a restore and four saves still took 11 to 71 s in 30 seeds, against 46 to 90 s before and 8 to 18 s now. Letting the check count a node's earlier answer
 would be simpler, but would weaken it.
 
 ## Where the checks were wrong

@@ -237,3 +237,15 @@ def test_a_copy_s_node_gets_no_notes_even_while_too_few_nodes_can_outvote_it() -
         assert Mount(drive).read(note) == before
 
     play(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_stripe_that_needs_every_node_is_narrowed_around_a_server_that_keeps_going_down(seed: int) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await finish(start(cluster, history, Action("save")))
+        cluster.network.delays["server0"] = 1
+        await asyncio.sleep(20)
+        job = start(cluster, history, Action("restore"), *(Action("save", after_seconds=1) for _ in range(8)))
+        assert await finish(job, 45) == ["committed"] * 16
+
+    play(script, Shape(domains=4, disks=2), seed)

@@ -140,6 +140,9 @@ class Fleet:
     def node_set(self, total: int) -> NodeSet:
         """A disk that refuses writes says so at once, and may have room for a smaller save, so it is still offered."""
         nodes = [node for node in self.staying() if not node.has_hung]
+        # A commit fails if a stripe needs a node that is down by then. But where most lag, no node is to blame.
+        prompt = [node for node in nodes if not node.is_lagging]
+        nodes = prompt if 2 * len(prompt) > len(nodes) and count_domains(prompt) >= 2 else nodes
         sick = {node.address: node.disk_fault.describe(node.name) for node in self.in_service() if node.disk_fault}
         sizes = {node.address: max(node.inventory.total_bytes, 1) for node in nodes if node.inventory}
         largest = max(sizes.values(), default=1)
@@ -257,7 +260,9 @@ class Fleet:
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
             request = Survey(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy)
             try:
+                asked = runtime.now()
                 inventory = await self._client.call(node.address, request, Inventory)
+                node.answer_seconds.append(runtime.now() - asked)
                 if inventory.name != node.name:
                     raise UnavailableError(f"{inventory.name} answers at its address")
                 await self._vet(node, inventory)

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -11,6 +11,8 @@ from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, SaveId, Term
 from shardline.wire.node_api import Cursor, DiskFault, Inventory
 
 SURVEY_SECONDS = 0.5
+_PROMPT_SECONDS = 1.0
+_ANSWERS_REMEMBERED = 4
 _HESITANT_SURVEYS = 3
 
 
@@ -24,6 +26,8 @@ class NodeState:
     is_leaving: bool = False
     """Its drain is over but for the notes: it is to be a witness no longer."""
     last_seen: float = field(default_factory=runtime.now)
+    answer_seconds: deque[float] = field(default_factory=lambda: deque(maxlen=_ANSWERS_REMEMBERED))
+    """How long its last answers to surveys took."""
     inventory: Inventory | None = None
     holdings: dict[SaveId, bytes] = field(default_factory=dict)
     """As `storage.holding` packs them. A save that is not here is not on the node, if the node `has_listed` it."""
@@ -55,6 +59,11 @@ class NodeState:
     def is_hesitant(self) -> bool:
         """Not down yet, but not worth waiting for either."""
         return runtime.now() - self.last_seen > _HESITANT_SURVEYS * self.survey_seconds
+
+    @property
+    def is_lagging(self) -> bool:
+        """It keeps answering so late that it may count as down at any moment."""
+        return sum(seconds > _PROMPT_SECONDS for seconds in self.answer_seconds) >= 2
 
     @property
     def is_writable(self) -> bool:
