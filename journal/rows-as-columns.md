@@ -1,5 +1,7 @@
 # When rows become columns
 
+This is the full count with 2 GiB. What changed for 5 TB is in [lots.md](lots.md).
+
 **Problem.** Every host then wants strips of nearly every block. With `shardline bench --writers 2048 --readers 1536:transposed --threads`
 (2 GiB, dense, 0ba9a5e) the nodes sent 1.00 times the checkpoint. But the busiest agent was at 1.74 times the mean, against a limit of 1.5,
 and an agent's memory peaked at 684 MiB, where its share is 11. One run of each, on a 32-core machine that had other work, so I give CPU and not time:

@@ -1,6 +1,7 @@
 """Agents serve the last save from the memory where it was staged, and only while it is still that save."""
 
 import asyncio
+import contextlib
 import mmap
 import random
 from collections.abc import Iterator
@@ -32,7 +33,11 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 
 def arenas_of(agent: int) -> list[Path]:
-    return [path for path in Path(f"/proc/{agent}/fd").iterdir() if "shardline-arena" in str(path.resolve())]
+    found = []
+    for path in Path(f"/proc/{agent}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # the agent has closed it meanwhile
+            found += [path] * ("shardline-arena" in str(path.readlink()))
+    return found
 
 
 def zero_storage(cluster: Cluster) -> None:

@@ -39,6 +39,7 @@ class Seen:
 def small_lots(monkeypatch: pytest.MonkeyPatch) -> None:
     for module in (sharing, shelf):
         monkeypatch.setattr(module, "LOT_BYTES", 5 * BLOCK_BYTES)
+    monkeypatch.setattr(sharing, "WIDE_LOT_BYTES_MIN", 0)
     monkeypatch.setattr(shelf, "HELD_BYTES_MAX", HELD_BYTES_MAX)
 
 
@@ -87,15 +88,25 @@ def test_homes_that_cannot_hold_their_shares_wait_for_a_slow_reader_and_read_not
     assert seen.wide_requests
 
 
-def test_readers_that_are_gone_are_waited_for_once() -> None:
+@pytest.mark.parametrize("seed", range(4))
+def test_readers_that_are_gone_are_waited_for_once(seed: int) -> None:
     async def kill_one_host_s_workers(cluster: Cluster, launch: str) -> None:
         cluster.kill(f"{launch}/0")
         cluster.kill(f"{launch}/1")
 
-    seen = restore_with(kill_one_host_s_workers)
+    seen = restore_with(kill_one_host_s_workers, seed)
     assert seen.restored == RANKS - 2
     assert seen.seconds < 1.5 * shelf.KEEP_SECONDS
     assert seen.checkpoints_read < 1.1
+
+
+def test_hosts_that_cannot_reach_each_other_cut_their_strips_out_of_what_storage_sends() -> None:
+    async def cut_hosts_off_from_each_other(cluster: Cluster, _: str) -> None:
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
+
+    seen = restore_with(cut_hosts_off_from_each_other)
+    assert seen.restored == RANKS
+    assert seen.checkpoints_read > 2
 
 
 @pytest.mark.parametrize("seed", range(12))

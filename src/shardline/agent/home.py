@@ -140,13 +140,14 @@ class Home:
             async with self._cutting:
                 packed, checksums = await maybe_in_thread(size_of(request.wanted) // 8, _cut, request, parts)
             payload = [packed]
-        await connection.send(Served(checksums), *payload)
+        await connection.send(Served(checksums, self._shelf.gone(request.save)), *payload)
         self._traffic.bytes_out += sum(map(len, payload))
 
     @contextlib.asynccontextmanager
     async def _holding(self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]]) -> AsyncIterator[Held]:
         """Wait until the wanted blocks are in memory. `reassure` is told now and then since when storage is awaited."""
         shelf = self._shelf
+        shelf.note_gone(request.save, request.gone)
         while not (held := shelf.take(request.save, request.lot)):
             if not await shelf.changed.until(lambda: shelf.take(request.save, request.lot), _LOADING_SECONDS):
                 await reassure(runtime.now())

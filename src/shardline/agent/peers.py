@@ -30,6 +30,7 @@ class Peers:
         # However sure a home is of itself, there must be time left for its stand-ins and for storage.
         self._stalled_seconds_max = timeout / 4
         self._last_fetched = runtime.now()
+        self._gone = 0.0
         self._shunned: set[str] = set()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
@@ -38,6 +39,7 @@ class Peers:
 
         All readers try the same homes in the same order, so a lost home costs one more read from storage.
         """
+        request.gone = self._gone
         for home in homes:
             if home in self._shunned:
                 continue
@@ -89,7 +91,8 @@ class Peers:
                     raise UnavailableError(f"no blocks after {now - started:.1f} s")
         finally:
             await cancel_all([call])
-        checksums = call.result().checksums
+        served = call.result()
+        self._gone = max(self._gone, served.gone)
         self._durations.append(runtime.now() - started)
         self._services.traffic.bytes_in += len(into)
-        return checksums
+        return served.checksums

@@ -88,6 +88,13 @@ class Shelf:
             self.size += len(self._held[key].data)
         return self._held[key]
 
+    def gone(self, save: SaveId) -> float:
+        """How many of its readers are not waited for."""
+        return self._gone.get(save, 0)
+
+    def note_gone(self, save: SaveId, readers: float) -> None:
+        self._gone[save] = max(self.gone(save), readers)
+
     def has_dropped(self, save: SaveId, lot: Lot, since: float) -> bool:
         return (dropped := self._dropped.get((save, lot.runs))) is not None and dropped[0] >= since
 
@@ -128,12 +135,12 @@ class Shelf:
                 break
             if not held.is_busy:
                 if is_earlier and held.lot.patience:
-                    self._gone[save] = max(held.unserved, self._gone.get(save, 0))
+                    self.note_gone(save, held.unserved)
                 self._drop(held)
         return self.size <= most
 
     def _is_awaited(self, held: Held) -> bool:
-        has_readers = held.unserved > self._gone.get(held.save, 0) + _NOBODY
+        has_readers = held.unserved > self.gone(held.save) + _NOBODY
         return has_readers and runtime.now() - held.last_used < held.lot.patience
 
     def _allocate(self, size: int) -> mmap.mmap:

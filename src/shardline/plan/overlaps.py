@@ -106,9 +106,11 @@ def _lay_out(trips: list[Trip], pieces: Pieces, is_from_peer: Callable[[Trip], b
     before, until = strips.bytes_before(runs.start[run]), strips.bytes_before(runs.stop[run])
 
     # Strips cost more work for each byte, and carry only the home's checksum. Take them when they are far fewer.
+    # The lots were dealt by an estimate. Where that was a little low, blocks would triple the load of their home.
+    fraction = STRIPS_FRACTION_MAX * np.array([1 + each.is_sparse for each in trips])
     whole = np.bincount(trip_of_run, runs.stop - runs.start)
     size, count = np.bincount(trip, until - before, len(trips)), np.bincount(trip, minlength=len(trips))
-    is_cut = (size <= np.minimum(whole * STRIPS_FRACTION_MAX, EXTENT_BYTES)) & (count * _BYTES_PER_STRIP <= whole / 4)
+    is_cut = (size <= np.minimum(whole * fraction, EXTENT_BYTES)) & (count * _BYTES_PER_STRIP <= whole / 4)
     is_cut &= np.array([is_from_peer(each) for each in trips]) & (size > 0)
     if (is_too_large := ~is_cut & np.array([each.is_wide for each in trips])).any():
         return _lay_out(_narrowed(trips, is_too_large), pieces, is_from_peer)
@@ -138,7 +140,7 @@ def _lay_out(trips: list[Trip], pieces: Pieces, is_from_peer: Callable[[Trip], b
 def _narrowed(trips: Sequence[Trip], chosen: Mask) -> list[Trip]:
     """Replace each chosen trip by one for each of its sections."""
     return [
-        Trip(runs, trip.lot)
+        trip._replace(runs=runs)
         for trip, is_chosen in zip(trips, chosen.tolist(), strict=True)
         for runs in (by_section(trip.runs) if is_chosen else [trip.runs])
     ]

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, SECTION_BYTES
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, Table, expand, product, run_starts, starts_of
 from shardline.plan.restore import Pieces
@@ -27,6 +27,8 @@ LOT_BYTES = 1280 * MIB
 """The mean size of a lot, at most. A home holds a few lots, and 5 TB in strips is 3,840 requests from each host."""
 LOT_BYTES_MAX = 2 * LOT_BYTES + 2 * BLOCK_BYTES
 """Lots are cut by size and by load together, so one that few hosts want is up to twice the mean."""
+WIDE_LOT_BYTES_MIN = SECTION_BYTES
+"""Lots that are smaller than this on average do not reach across a gap into the next section."""
 DUE_MAX = 1 << 20
 """When a lot is due is counted from 0, the start of the restore, to this."""
 
@@ -205,7 +207,9 @@ def _cut_into_lots(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
     edges = np.unique(np.concatenate([cuts, gaps]))
     stretch = np.searchsorted(position, edges[:-1], "right") - 1
     start = shared.start[stretch] + edges[:-1] - position[stretch]
-    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"))) - 1
+    # Small lots end with their section. That costs few requests, and the lots that it adds are what evens the load.
+    are_small = position[-1] < (len(cuts) - 1) * WIDE_LOT_BYTES_MIN
+    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SECTION_BYTES * are_small)) - 1
     return Runs(start, start + np.diff(edges)), number
 
 

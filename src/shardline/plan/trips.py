@@ -30,6 +30,8 @@ class Trip(NamedTuple):
     runs: tuple[Run, ...]
     lot: int
     """The first row of its lot, or `NO_LOT`."""
+    is_sparse: bool = False
+    """Whether its lot was weighed as if this host took strips of it."""
 
     @property
     def is_wide(self) -> bool:
@@ -59,9 +61,9 @@ def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator, world_size: i
             parts = [part for section in by_section(_runs_of(rows)) for part in _by_size(section, most)]
             timed += [(rng.random() * DUE_MAX, Trip(part, lot)) for part in parts]
             continue
-        parts = _cut_lot(rows) if readers[lot] > FEW_READERS else list(by_section(_runs_of(rows)))
-        step = (due_until[lot] - due_from[lot]) / len(parts)
-        timed += [(due_from[lot] + (n + rng.random()) * step, Trip(part, lot)) for n, part in enumerate(parts)]
+        trips = _cut_lot(lot, rows, may_be_wide=readers[lot] > FEW_READERS)
+        step = (due_until[lot] - due_from[lot]) / len(trips)
+        timed += [(due_from[lot] + (n + rng.random()) * step, trip) for n, trip in enumerate(trips)]
     return [trip for _, trip in sorted(timed, key=lambda pair: pair[0])]
 
 
@@ -97,7 +99,7 @@ def _runs_of(rows: Iterable[_Wanted]) -> list[Run]:
     return _joined((row.start, row.stop) for row in rows)
 
 
-def _cut_lot(rows: list[_Wanted]) -> list[tuple[Run, ...]]:
+def _cut_lot(lot: int, rows: list[_Wanted], may_be_wide: bool) -> list[Trip]:
     """A small lot is sent all in strips or all in blocks. In a large one, each run goes the way that suits it."""
 
     def wanted_of(rows: list[_Wanted]) -> int:
@@ -110,7 +112,8 @@ def _cut_lot(rows: list[_Wanted]) -> list[tuple[Run, ...]]:
         dense = [row for row in rows if row.density > STRIPS_FRACTION_MAX]
     runs, count = _runs_of(sparse), 1 + wanted_of(sparse) // _STRIPS_BYTES
     most = -(-size_of(runs) // (count * BLOCK_BYTES)) * BLOCK_BYTES
-    return sorted([*_by_size(runs, most), *by_section(_runs_of(dense))])
+    trips = [Trip(part, lot, is_sparse=True) for part in (_by_size(runs, most) if may_be_wide else by_section(runs))]
+    return sorted(trips + [Trip(part, lot) for part in by_section(_runs_of(dense))])
 
 
 def _by_size(runs: Sequence[Run], most: int) -> Iterator[tuple[Run, ...]]:

@@ -68,11 +68,15 @@ class GetBlocks(Message):
     """This request's part in all that its reader asks of the lot. A reader's portions add up to 1."""
     strips: bytes | None = None
     """If given, only their bytes in the wanted runs are sent, end to end."""
+    gone: float = 0
+    """The most that the reader has heard from any home. It passes that on, so that they need not each wait in turn."""
 
 
 class Served(Message):
     checksums: bytes
     """The writer's for each block, or the home's for the strips."""
+    gone: float = 0
+    """How many readers of this save the home no longer waits for."""
 
 
 class IsKept(Message):
