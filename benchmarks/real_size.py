@@ -6,7 +6,7 @@ It prints a table, with a column for each number of disks in each of the 64 serv
 agents' code are the product's. `scaled.py` and `crowded_store.py` say what is scaled down and what is made up. As in
 `headroom.py`, a process plays many hosts, there are no workers, and a restore ends when every host has its plan and
 knows where its data is. A node's restart is measured apart, on a real file system, by `node_restart.py`,
-and so is the planning when rows become columns, by `columns.py`.
+and so are the planning when rows become columns, by `columns.py`, and the speed of repair, by `repair.py`.
 """
 
 import scaled  # isort: skip
@@ -77,6 +77,9 @@ ROWS = {
     "columns_requests": ("Rows become columns: one host's requests", "5,000"),
     "columns_seconds": ("... its planning, in CPU time (s)", "2"),
     "columns_memory": ("... its memory (MiB)", "512"),
+    "repair_rate": ("Repair of a dead node, with modelled links: fragments a second", ""),
+    "repair_links": ("... as a share of the links", ""),
+    "repair_reads": ("... the busiest node's reads over the mean", "1.5"),
     "false_downs": ("Live nodes marked down, with 500 kept", "0"),
     "load": ("The machine's load average at the end", ""),
 }
@@ -250,7 +253,8 @@ def _is_at_rest(status: Status) -> bool:
 
 def run_script(name: str, *arguments: object) -> Figures:
     """For what is measured in a process of its own, without scaling. The script prints a line of JSON."""
-    figures: Figures = json.loads(subprocess.check_output([sys.executable, HERE / name, *map(str, arguments)]))
+    env = os.environ | {"PYTHONPATH": os.pathsep.join([*sys.path, str(HERE.parent / "tests")])}
+    figures: Figures = json.loads(subprocess.check_output([sys.executable, HERE / name, *map(str, arguments)], env=env))
     return figures
 
 
@@ -262,7 +266,13 @@ def measure(folder: Path, servers: int, disks: int, kept_per_run: int, processes
     node = run_script("node_restart.py", "--files-per-save", files_per_save, "--kept-per-run", kept_per_run)
     if node["is_cold"]:
         figures.update(node_serving=node["serving_seconds"], node_listed=node["all_listed_seconds"])
-    return figures
+    return figures | measure_repair(disks, kept_per_run)
+
+
+def measure_repair(disks: int, kept_per_run: int) -> Figures:
+    found = run_script("repair.py", "--disks", disks, "--kept-per-run", kept_per_run)
+    names = {"rate": "fragments_per_second", "links": "share_of_links", "reads": "busiest_reads_over_mean"}
+    return {f"repair_{name}": found[theirs] for name, theirs in names.items()}
 
 
 def measure_columns(processes: int) -> Figures:
