@@ -57,7 +57,6 @@ class Fleet:
         self.admission = Admission()
         self.is_store_busy = False
         self.suspects = Suspects(self.nodes)
-        self.paces: dict[str, float] = {}
         self._client = client
         self._background = background
         self.notes: dict[str, Note] = {}
@@ -145,8 +144,7 @@ class Fleet:
         prompt = [node for node in nodes if not node.is_lagging]
         nodes = prompt if 2 * len(prompt) > len(nodes) and count_domains(prompt) >= 2 else nodes
         sick = {node.address: node.disk_fault.describe(node.name) for node in self.in_service() if node.disk_fault}
-        disks = {node: node.inventory for node in nodes if node.inventory}
-        sizes = {node.address: max(disk.total_bytes, 1) * self.paces.get(node.name, 1) for node, disk in disks.items()}
+        sizes = {node.address: max(node.inventory.total_bytes, 1) for node in nodes if node.inventory}
         largest = max(sizes.values(), default=1)
         weights = {address: max(1, round(100 * size / largest)) for address, size in sizes.items()}
         addresses, domains = tuple(node.address for node in nodes), tuple(node.domain for node in nodes)

@@ -11,7 +11,6 @@ import numpy as np
 from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.gathering import Gathering
-from shardline.coordinator.pace import adjust_paces
 from shardline.coordinator.roster import Roster
 from shardline.coordinator.services import Services
 from shardline.errors import DataLossError, InvalidInputError, NotSavedError, RefusedError, UnavailableError
@@ -186,7 +185,6 @@ class Saves:
         for lane in timeline.nodes:
             lane.why_avoided = avoided.get(lane.name, "")
         suspects.learn(timeline, gathering.began)
-        self._services.fleet.paces = adjust_paces(self._services.fleet.paces, timeline)
         packed = pack_timeline(timeline) if timeline.hosts else b""
         manifest = await self._services.library.store(save, Manifest(segments, prepared.index, keepers, packed))
         await self._confirm(save, [*segments, *manifest])
