@@ -97,12 +97,12 @@ class Auditor:
         return len(intact) > hit.segment.k and self.can_spare([hit])
 
     def note_rollback(self, node: str, contents: Folder) -> None:
-        """If most nodes have never heard of the catalog's term, the store must take the catalog for a copy's."""
-        members = [name for name in self.store.nodes if name not in self.asked_to_drain]
-        roots = (contents if name == node else self._cluster.drives[name].root for name in self.store.nodes)
+        """If most witnesses have never heard of the catalog's term, the store must take the catalog for a copy's."""
+        voters = self.store.quorum.witnesses
+        roots = (contents if name == node else self._cluster.drives[name].root for name in voters)
         notes = (dict(root.durable_files()).get(f"{ROOT}/notes/{STORE_KEY}") for root in roots)
         outdated = sum(_note_in(file.data).term.number < self._term for file in notes if file and not file.is_rotten)
-        self._may_doubt_catalog |= 2 * outdated > len(members)
+        self._may_doubt_catalog |= 2 * outdated > sum(name not in self.asked_to_drain for name in voters)
 
     def note_loss(self, node: str) -> None:
         """Call this just before a disk loses its contents."""

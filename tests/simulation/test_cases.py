@@ -249,3 +249,14 @@ def test_a_stripe_that_needs_every_node_is_narrowed_around_a_server_that_keeps_g
         assert await finish(job, 45) == ["committed"] * 16
 
     play(script, Shape(domains=4, disks=2), seed)
+
+
+def test_two_prompt_nodes_are_a_measure_of_two_that_crawl_when_the_fifth_has_failed() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, Action("save", after_seconds=1))
+        await job.changed.until(lambda: job.action == 0, None)
+        cluster.drives["node0"].fails_syncs = True
+        cluster.drives["node1"].sync_seconds = cluster.drives["node2"].sync_seconds = 8
+        assert await finish(job, 15) == ["committed"] * 2
+
+    play(script, Shape(domains=5))

@@ -208,7 +208,7 @@ class SegmentWriter:
                 if is_late and not any(self._may_be_a_hiccup(puts[put], section_started) for put in pending):
                     self.avoid(puts[put] for put in pending)
                     return
-            elif 2 * sent >= stripe.k + stripe.m and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
+            elif sent >= len(pending) and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
                 half_at = half_at or now
                 # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
                 since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
