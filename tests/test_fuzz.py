@@ -359,6 +359,9 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         def send(role: str, body: bytes) -> None:
             with authenticated(ports[role], token) as sock:
                 sock.sendall(frame(body) + frame(encode(Payload()), payload_size=1 << 63))
+                if role == "coordinator":  # when it is busy, it drops the request of a client that has hung up
+                    with contextlib.suppress(ConnectionError):
+                        sock.recv(1)
                 everything_from(sock)
 
         @settings(max_examples=600)
