@@ -88,6 +88,11 @@ saves which each lacked the other's rank both waited out their deadlines (mended
 - If most nodes come back with disks from before the leader's term, an intact catalog is taken for a copy's, and the store asks for `recover`.
   Nothing tells the two cases apart. The storm stopped short of this at first. It [no longer does](replaced-tests.md), and excuses only that request.
 
+**`recover --force` followed one node of a copy** (seed 1589 on 31af978, the only wrong answer in its first thousands). The real nodes were down, and `--force` counted only the votes of those that
+answered. The plan did list the deletion, and the simulated operator agreed. A history that has parted from the catalog's now needs most of the catalog's witnesses behind it.
+
+**Two prompt nodes were no measure of two that crawled** when the fifth had failed, since the writer waited for half of the stripe's width. It now waits for half of those that can still answer.
+
 **A server that keeps going down.** A store of four servers with two disks each writes 6+2, which needs every node. With one server whose round trips take about the 3 s
 after which the leader calls a node down, a save took 26 s and then failed its redundancy check, and no commit came within 45 s. One seed in 1,000
 showed this (`slow node`). The leader now offers writers no node that took over a second for two of its last four surveys, unless most nodes are as slow. The first try

@@ -275,3 +275,9 @@ def test_force_does_not_let_one_node_outvote_the_few_others_that_answer() -> Non
     ours, theirs = [holder(name, [FIRST], [1], "abcde") for name in "ab"], holder("c", [FIRST, COPY], [9], "abcde")
     plan = recovery.plan({}, [theirs, *ours], False, force=True)
     assert (plan.left_out, plan.deletions) == ([theirs], [])
+
+
+def test_force_does_not_let_a_copy_s_node_replace_an_intact_catalog_while_the_real_nodes_are_down() -> None:
+    catalog, theirs = holder("a", [FIRST, SECOND], [1], "abc").notes, holder("b", [FIRST, COPY], [9], "abc")
+    plan = recovery.plan(catalog, [theirs], False, force=True)
+    assert (plan.left_out, plan.changes, plan.deletions) == ([theirs], [], [])

@@ -70,7 +70,8 @@ def _choose_source(catalog: Notes, holders: Sequence[Holder], force: bool) -> No
     voters = [each for each in holders if STORE_KEY in each.notes]
     distinct = {frozenset(each.notes.values()): each.notes for each in voters}.values()
     sources = [notes for notes in distinct if not _is_outvoted(notes[STORE_KEY], voters, force)]
-    sources += [catalog] if STORE_KEY in catalog else []
+    if STORE_KEY in catalog:
+        sources = [*(notes for notes in sources if _may_replace(catalog, notes, voters)), catalog]
     if not sources:
         if voters:
             raise _undecidable(voters)
@@ -85,6 +86,19 @@ def _choose_source(catalog: Notes, holders: Sequence[Holder], force: bool) -> No
             raise _undecidable(voters)
     best = (source for source, each in zip(sources, backers, strict=True) if each == winners)
     return max(best, key=lambda source: source[STORE_KEY].version)
+
+
+def _may_replace(catalog: Notes, notes: Notes, voters: Sequence[Holder]) -> bool:
+    """A history that has parted from the catalog's needs most of the catalog's witnesses behind it, even with `force`.
+
+    Otherwise one node of a copy would replace an intact catalog whenever the real nodes are down.
+    """
+    if _fits(notes, catalog) or _fits(catalog, notes):
+        return True
+    store = _store_of(catalog[STORE_KEY])
+    electorate = (store.quorum.witnesses or store.nodes).keys()
+    backers = {each.name for each in voters if _fits(notes, each.notes)}
+    return lineage.is_majority(len(electorate & backers), len(electorate))
 
 
 def _undecidable(voters: Sequence[Holder]) -> RefusedError:
