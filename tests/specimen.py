@@ -1,6 +1,6 @@
-"""The checkpoint in tests/fixtures, and how it was made: `python tests/specimen.py tests/fixtures/format-1.tar.xz`.
+"""The checkpoint in tests/fixtures, and how it was made: `python tests/specimen.py tests/fixtures/format-2.tar.xz`.
 
-Never make a fixture again. Its use is that older code wrote it: format 1 is of commit bebfca8.
+Never make a fixture again. Its use is that older code wrote it: format 1 is of commit bebfca8, and 2 of 90ca3b9.
 """
 
 import sqlite3

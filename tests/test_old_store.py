@@ -16,13 +16,18 @@ from msgspec.msgpack import decode
 from specimen import COLUMNS, COPIES, ROWS, RUN, STEP, VALUES
 
 from shardline import PerRank
+from shardline.format import READABLE_FORMATS
 
-ARCHIVE = Path(__file__).parent / "fixtures" / "format-1.tar.xz"
+
+@pytest.fixture(params=READABLE_FORMATS)
+def version(request: pytest.FixtureRequest) -> int:
+    return int(request.param)
 
 
 @pytest.fixture
-def folder(tmp_path: Path) -> Path:
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", ARCHIVE, "--directory", tmp_path], check=True)
+def folder(tmp_path: Path, version: int) -> Path:
+    archive = Path(__file__).parent / "fixtures" / f"format-{version}.tar.xz"
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "--directory", tmp_path], check=True)
     return tmp_path
 
 
@@ -75,14 +80,14 @@ def test_its_catalog_is_recovered_from_the_nodes(folder: Path) -> None:
         assert_restores(cluster)
 
 
-def test_the_document_is_enough_to_read_it(folder: Path) -> None:
+def test_the_document_is_enough_to_read_it(folder: Path, version: int) -> None:
     """This and the functions below use nothing of Shardline's."""
     sealed = (folder / "node-0" / "notes" / f"run.{RUN}").read_bytes()
     assert zlib.crc32(sealed[:-4]).to_bytes(4, "little") == sealed[-4:]
     checkpoint = decode(decode(sealed[:-4])["body"])["checkpoints"][-1]
     saves = f"node-*/saves/{RUN}/{checkpoint['serial']}"
     manifest = b"".join(read_segment(folder, saves, *segment) for segment in checkpoint["manifest"])
-    assert manifest[0] == 1
+    assert manifest[0] == version
     segments, ((dimensions, first_names, _, _), pages), *_ = decode(manifest[1:])
     data = [read_segment(folder, saves, *segment) for segment in segments]
     tensors = [tensor for page in pages[: len(first_names)] for tensor in decode(zlib.decompress(page))[0]]
