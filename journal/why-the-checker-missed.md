@@ -80,6 +80,26 @@ Each run was made once, with `history run --faults 334` and two stores, so that 
 killed or cut off within that second, the agent waited 3 s for the verdict and then let the restore go on. The step that the job retrained was then skipped. No bytes were wrong.
 Since ac22f38 the restore waits for the verdict.
 
+## The short run met some mistakes by chance
+
+On f12d380, at a load of 100, the run of 75 faults failed with no promise broken: no `save` had raised for an unread failure. The record clears the store. That program had five turns, and needs
+a restore and four saves. Faults ended three of them early. In the fourth the other rank fell silent, so the save was still in flight and the next was rightly skipped. In the fifth a successor had fenced the launch, so it rightly raised `LaunchError`.
+
+Going on until a floor is met is running until it passes, and a last round without faults would meet the floors with cases that prove less. So there are now three *drills*: runs with two ranks and no
+readers but the audit, which repeat one or two mistakes in the fewest calls, under the same faults. Their commits and restores count towards no floor. Visitors also repeat a rewind in two turns of three, and not in one of two.
+No floor, limit, seed or fault has changed.
+
+| Seen in 81 faults | Before: three stores, load about 100 | After: one store, load about 40 |
+|---|---|---|
+| saves that raised for an unread failure | 0, 3, 1 | 38 |
+| closes that raised | 2, 4, 4 | 27 |
+| commits of a step that a rank had left out | 5, 3, 1 | 40 |
+| fresh starts that overwrote | 4, 6, 3 | 29 |
+| restores of a step that only a fresh start had kept | 3 in the poorest | 20 |
+| second rewinds refused | 3 in the poorest | 12 |
+
+The lower load is part of the gain: the old runs made about half as many launches again. The thinnest case is now a commit after an evaluator has joined, which four to six launches made in each of these stores.
+
 ## What it still does not cover
 
 Named tests are the only evidence for these.

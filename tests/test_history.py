@@ -12,7 +12,7 @@ from history import record
 from history.check import check, idleness
 from history.content import State
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
-from history.record import PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Copying, Entry, Launch
+from history.record import DRILL, PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Copying, Entry, Launch
 
 RANKS = (0, 1)
 
@@ -344,6 +344,11 @@ def test_the_runs_with_slips_have_floors_of_their_own_and_make_up_for_no_other()
     }
     story.launch(run=f"run{SLIPS}", overwrite=False).save(2, 1, FAILED, reason=UNRESTORED)
     assert details - {each.detail for each in idleness(story.history)} == {"only 0 slips: fresh starts refused"}
+
+
+def test_the_drills_cannot_make_up_for_the_commits_of_the_runs_with_slips() -> None:
+    story = Story().launch(run=f"run{DRILL}").save(1, 1).add(*(record.Fault("kill", "node-0") for _ in range(2)))
+    assert "only 0 slips: saves committed" in {each.detail for each in idleness(story.history)}
 
 
 def test_words_give_away_their_save_and_their_place() -> None:

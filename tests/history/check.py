@@ -10,7 +10,7 @@ from math import inf
 
 from history import check_slips, record
 from history.model import CATALOG_FAULTS, REFUSALS, Change, Model, Restore, Save, Violation
-from history.record import PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Entry, Launch
+from history.record import DRILL, PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Entry, Launch
 
 __all__ = ["CATALOG_FAULTS", "Violation", "check", "figures", "idleness"]
 
@@ -47,7 +47,7 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
 
 
 def figures(history: Sequence[Entry]) -> Counter[str]:
-    """The warm runs and those with slips are counted apart, so that they cannot make up for the others."""
+    """The warm runs, those with slips and the drills are counted apart, so that they cannot make up for the others."""
     counts = check_slips.figures(Model(history))
     decided, overlapped, restored, in_force = set(), set(), Counter[tuple[int, int]](), 0
     launches = {each.number: each for each in history if isinstance(each, Launch)}
@@ -61,7 +61,7 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
         is_warm = isinstance(event, record.OfRank) and launches[event.launch].is_warm
         sort = "warm: " if is_warm or (isinstance(event, record.Passed) and event.host.endswith(WARM)) else ""
         if isinstance(event, record.OfRank) and launches[event.launch].run.endswith(SLIPS):
-            sort = "slips: "
+            sort = "drills: " if launches[event.launch].run.endswith(DRILL) else "slips: "
         if is_warm and isinstance(event, record.Decided) and _OVERRAN.format(event.rank) in event.reason:
             counts.update(f"{whose}: copies that overran" for whose in ("warm", launches[event.launch].run))
         match event:

@@ -52,6 +52,7 @@ class Conductor:
             threading.Thread(target=self._keep_launching, args=(run, writes), daemon=True)
             for run in RUNS
             for writes in (True, False)
+            if writes or not run.endswith(record.DRILL)
         ]
         self._lanes.append(threading.Thread(target=self._keep_rewinding, daemon=True))
         listener = socket.create_server(roles.conductor, backlog=256)

@@ -78,11 +78,11 @@ class SlippingRank(Rank):
         self._resume(ckpt, len(self._launch.saves) + 1)
 
     def _save_copies_that_differ(self, ckpt: Checkpointer) -> None:
-        """It reads the first such failure and goes on. It does not read the second, so `save` must raise."""
-        alike, read, unread, last = self._launch.saves
+        """Given four steps, it reads the first such failure and goes on. It leaves one unread, so `save` must raise."""
+        *heard, unread, last = self._launch.saves
         odd_one = self._together.randrange(len(self._launch.hosts))
-        for step in (alike, read):
-            self._call(ckpt, step, differs=step == read and self._rank == odd_one)
+        for step in heard:
+            self._call(ckpt, step, differs=step == heard[-1] and self._rank == odd_one)
             self._hear(ckpt)
         self._call(ckpt, unread, differs=self._rank == odd_one, looks=False)
         time.sleep(1)

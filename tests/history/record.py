@@ -17,6 +17,8 @@ WARM = "-warm"
 """Ends the names of the runs whose saves are kept in memory, and those of their agents and workers."""
 SLIPS = "-slips"
 """Likewise for the runs whose programs and operators make mistakes."""
+DRILL = f"-drill{SLIPS}"
+"""Ends the names of those among them that only repeat, in the fewest calls, a mistake that faults often cut short."""
 
 Program = Literal[
     "",

@@ -4,7 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from history.record import SLIPS, WARM, Launch, Program
+from history.record import DRILL, SLIPS, WARM, Launch, Program
 
 
 class Run(NamedTuple):
@@ -17,6 +17,11 @@ class Run(NamedTuple):
 
 
 ROLLED_BACK, RESTARTED, REWOUND = (f"{name}{SLIPS}" for name in ("rollback", "fresh", "rewind"))
+_DRILLS: dict[str, list[Program]] = {
+    f"unread{DRILL}": ["reads no outcome", "saves copies that differ", "saves copies that differ"],
+    f"rollback{DRILL}": ["rolls back"],
+    f"fresh{DRILL}": ["starts afresh"],
+}
 
 RUNS = {
     "brief": Run(rows=40, keep_last=1, saves=range(5, 40), rest_seconds=0),
@@ -31,17 +36,19 @@ RUNS = {
     ROLLED_BACK: Run(rows=8, keep_last=2, saves=range(6, 12), rest_seconds=0.3),
     RESTARTED: Run(rows=8, keep_last=2, saves=range(6, 12), rest_seconds=0.3),
     REWOUND: Run(rows=8, keep_last=4, saves=range(3, 4), rest_seconds=1),
+    **dict.fromkeys(_DRILLS, Run(rows=8, keep_last=2, saves=range(2, 3), rest_seconds=0.3)),
 }
 
 _WRITERS: dict[str, list[Program]] = {
     ROLLED_BACK: ["resumes", "rolls back", "saves copies that differ", "reads no outcome"],
     RESTARTED: ["resumes", "starts afresh"],
     REWOUND: ["resumes", "rewinds", "rewinds", "rewinds", "rewinds itself"],
+    **_DRILLS,
 }
 _VISITORS: dict[str, list[Program]] = {
     ROLLED_BACK: ["forgets read_only"],
     RESTARTED: ["", "starts afresh"],
-    REWOUND: ["", "rewinds"],
+    REWOUND: ["", "rewinds", "rewinds"],
 }
 """They come while a writer is at work, and must cost it nothing."""
 _FRESH_STEPS_MAX = 40
@@ -76,7 +83,8 @@ def draw_slip(
     programs = (_WRITERS if writes else _VISITORS)[run]
     cycle, place = divmod(len(earlier), len(programs))
     program, first = programs[place], draw.randrange(2, 8)
-    ranks = sorted(draw.choices(hosts, k=draw.choice([2, 2, 3] if run == ROLLED_BACK else [1, 2, 3])))
+    sizes = [2] if run in _DRILLS else [2, 2, 3] if run == ROLLED_BACK else [1, 2, 3]
+    ranks = sorted(draw.choices(hosts, k=draw.choice(sizes)))
     saves = list(range(first, first + draw.choice(RUNS[run].saves)))
     launch = Launch(number, run, ranks, RUNS[run].keep_last, [None], saves, draw.getrandbits(32))
     launch.program, launch.overwrite = program, False
@@ -95,6 +103,8 @@ def draw_slip(
                 launch.rewind = 1
         case "rolls back":
             launch.restores, launch.saves = [None] * 4, saves[:2]
+        case "saves copies that differ" | "reads no outcome" if run in _DRILLS:
+            launch.restores, launch.overwrite = [], True
         case "saves copies that differ":
             launch.saves = saves[:4]
         case "reads no outcome":
