@@ -44,6 +44,25 @@ Verdicts come from reading, except where they name a planted bug or a number of 
 
 The 266 seeds ran on d243069.
 
+## Later changes
+
+A second reviewer, who had written none of them, read the changes from 4ae8729 to 0cfbf30, and those parts of da22d5d, 302f59d and 1b70fce that the tables above leave out. 9136e7f changed no test.
+These verdicts come from reading alone.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| The auditor's excuse for old disks (de9e6a7) | It counts the witnesses, where it counted all nodes. | **Looser while nodes are down, and the store was not changed.** Accepted, since the store lets only witnesses vote, so that nodes may die one after another. But the documented limit still said "most nodes", and **now says what is true.** Only the request for `recover` is excused, and no loss. The list is the store's own, so one that shrank wrongly would widen the excuse. |
+| `test_old_store` (0cfbf30) | It runs for each format that the source calls readable. | **Weaker, and mended.** To drop format 1 from that list would have dropped its tests. |
+| `test_fuzz`: requests from a job (28109ee) | It waits for the leader's answer before it hangs up. | Forced, and stricter: since da22d5d a busy leader dropped such requests unread. The wait is bounded, and `test_kept` has the client that hangs up. |
+| `test_lots`, `test_planner` (e3dac6b) | They set `WIDE_LOT_BYTES_MIN` to 0. Readers that are gone get four seeds, and not one. | Forced, as their small lots would no longer span sections. Stricter: that test had failed at 60 s, the store was fixed, and the bound of 45 s and seed 0 stayed. |
+| `test_warm`: the list of arenas (e3dac6b) | It passes over a descriptor that is closed meanwhile. | As strict. |
+| `ls` against the true margins; `test_operating_under_faults` (da22d5d) | A margin may be "not yet counted". | Forced, and as strict: that equals no true margin, and counts as none. |
+| The simulator's shapes (da22d5d) | On odd seeds, nodes list one save in a page. | Stricter. It takes no draw from the seed. |
+| `test_node`, `test_fleet`, `test_meanwhile`, `test_domain_rules`, `test_disk_monitor`, `test_repair` (da22d5d, 302f59d) | New names and signatures, and fewer mocks. | As strict, with the same expectations. |
+| The simulator's programs (1b70fce) | A test may choose axes and hosts. | As strict. The storm's draws are the same. |
+
+The same reviewer added [drills](why-the-checker-missed.md#the-short-run-met-some-mistakes-by-chance) to the history checker's workload (ee7d9b4), and so gives no verdict on them.
+
 ## Two ways in which a slip could still lose a run
 
 The reviewer also read 5f7c0ea against the promise that a restore which raised does not count. It matters to a script that falls back to a fresh start when its restore

@@ -83,7 +83,7 @@ Since ac22f38 the restore waits for the verdict.
 ## The short run met some mistakes by chance
 
 On f12d380, at a load of 100, the run of 75 faults failed with no promise broken: no `save` had raised for an unread failure. The record clears the store. That program had five turns, and needs
-a restore and four saves. Faults ended three of them early. In the fourth the other rank fell silent, so the save was still in flight and the next was rightly skipped. In the fifth a successor had fenced the launch, so it rightly raised `LaunchError`.
+a restore and four saves. Three of them ended before it had got that far. In the fourth the other rank fell silent, so the save was still in flight and the next was rightly skipped. In the fifth a successor had fenced the launch, so it rightly raised `LaunchError`.
 
 Going on until a floor is met is running until it passes, and a last round without faults would meet the floors with cases that prove less. So there are now three *drills*: runs with two ranks and no
 readers but the audit, which repeat one or two mistakes in the fewest calls, under the same faults. Their commits and restores count towards no floor. Visitors also repeat a rewind in two turns of three, and not in one of two.

@@ -19,8 +19,9 @@ from shardline import PerRank
 from shardline.format import READABLE_FORMATS
 
 
-@pytest.fixture(params=READABLE_FORMATS)
+@pytest.fixture(params=sorted({1, 2, *READABLE_FORMATS}))
 def version(request: pytest.FixtureRequest) -> int:
+    """A new format needs a fixture, and an old one cannot drop out of these tests unseen."""
     return int(request.param)
 
 
