@@ -93,6 +93,9 @@ answered. The plan did list the deletion, and the simulated operator agreed. A h
 
 **Two prompt nodes were no measure of two that crawled** when the fifth had failed, since the writer waited for half of the stripe's width. It now waits for half of those that can still answer.
 
+**A leader that reached one node kept the lead** for ten minutes (seed 5169 on 31af978). Its standby had given way shortly before, and with only two witnesses listed, one node counted as enough to begin.
+Reaching at most half as many nodes now ends the hold-off too.
+
 **A server that keeps going down.** A store of four servers with two disks each writes 6+2, which needs every node. With one server whose round trips take about the 3 s
 after which the leader calls a node down, a save took 26 s and then failed its redundancy check, and no commit came within 45 s. One seed in 1,000
 showed this (`slow node`). The leader now offers writers no node that took over a second for two of its last four surveys, unless most nodes are as slow. The first try

@@ -93,7 +93,7 @@ def test_a_coordinator_that_has_given_way_gets_the_lead_back_only_from_one_that_
     for slightly_worse in (Connections(6, True, 255), Connections(5, True, 256)):
         assert why_give_way(slightly_worse, well, has_given_way_lately=False)
         assert not why_give_way(slightly_worse, well, has_given_way_lately=True)
-    for far_worse in (Connections(6, True, 127), Connections(1, False, 256)):
+    for far_worse in (Connections(6, True, 127), Connections(1, False, 256), Connections(3, True, 256)):
         assert why_give_way(far_worse, well, has_given_way_lately=True)
 
 

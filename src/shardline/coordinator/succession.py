@@ -46,6 +46,8 @@ def why_give_way(ours: Connections, theirs: Connections, has_given_way_lately: b
         return fewer_nodes
     if 2 * ours.hosts < theirs.hosts:
         return fewer_hosts
+    if 2 * ours.nodes <= theirs.nodes:  # a short list of witnesses can make one node enough to begin, but not to save
+        return fewer_nodes
     if has_given_way_lately:
         return ""
     if ours.hosts < theirs.hosts:
