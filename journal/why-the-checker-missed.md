@@ -98,7 +98,9 @@ No floor, limit, seed or fault has changed.
 | restores of a step that only a fresh start had kept | 3 in the poorest | 20 |
 | second rewinds refused | 3 in the poorest | 12 |
 
-The lower load is part of the gain: the old runs made about half as many launches again. The thinnest case is now a commit after an evaluator has joined, which four to six launches made in each of these stores.
+The lower load is part of the gain: the old runs made about half as many launches again. The other two short runs passed too, but one had only four commits after an evaluator had joined.
+So evaluators now also visit the run with fresh starts, in half of the plain readers' turns. The one run since had 14 such commits, and its thinnest case was 9 rewinds by an operator.
+Four runs cannot show how rare a miss has become.
 
 ## What it still does not cover
 

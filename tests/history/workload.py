@@ -47,7 +47,7 @@ _WRITERS: dict[str, list[Program]] = {
 }
 _VISITORS: dict[str, list[Program]] = {
     ROLLED_BACK: ["forgets read_only"],
-    RESTARTED: ["", "starts afresh"],
+    RESTARTED: ["", "starts afresh", "forgets read_only", "starts afresh"],
     REWOUND: ["", "rewinds", "rewinds"],
 }
 """They come while a writer is at work, and must cost it nothing."""
