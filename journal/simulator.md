@@ -96,6 +96,9 @@ answered. The plan did list the deletion, and the simulated operator agreed. A h
 **A leader that reached one node kept the lead** for ten minutes (seed 5169 on 31af978). Its standby had given way shortly before, and with only two witnesses listed, one node counted as enough to begin.
 Reaching at most half as many nodes now ends the hold-off too.
 
+**Two workers were admitted as one rank** (seed 8827 on 31af978). A job reused a running launch's name on the same host, and a new leader heard of both workers in one message, the newcomer first. The owner then
+displaced it, the roster matched the catalog's, and both were told that they belonged. The leader now takes in the admitted members of a message first.
+
 **A server that keeps going down.** A store of four servers with two disks each writes 6+2, which needs every node. With one server whose round trips take about the 3 s
 after which the leader calls a node down, a save took 26 s and then failed its redundancy check, and no commit came within 45 s. One seed in 1,000
 showed this (`slow node`). The leader now offers writers no node that took over a second for two of its last four surveys, unless most nodes are as slow. The first try

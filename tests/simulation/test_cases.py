@@ -260,3 +260,22 @@ def test_two_prompt_nodes_are_a_measure_of_two_that_crawl_when_the_fifth_has_fai
         assert await finish(job, 15) == ["committed"] * 2
 
     play(script, Shape(domains=5))
+
+
+def test_a_worker_that_reuses_a_name_is_refused_though_a_new_leader_hears_of_it_before_the_rank_s_owner() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        owner = start(cluster, history, Action("save"), Action("save", after_seconds=20), ranks=1)
+        await owner.changed.until(lambda: owner.outcomes, None)
+        cluster.kill("coordinator0")
+        cluster.processes["launch0/0"].pause()
+        cluster.kill("agent@host0")
+        other = Job(cluster, history, MODEL, Program([Action("restore")], 1, reuses="launch0"))
+        await asyncio.sleep(2)
+        cluster.processes["launch0/0"].resume()
+        await asyncio.sleep(2)
+        cluster.start("coordinator0")
+        assert await other.changed.until(lambda: other.is_over, 20)
+        assert other.action < 0 and "LaunchError" in other.errors[0]
+        assert await finish(owner, 30) == ["committed"] * 2
+
+    play(script, Shape(domains=2))

@@ -68,9 +68,9 @@ class Session:
         self._has_news.set()
         launch, fenced = self._launch, self._why_fenced()
         told = Told(self._view.session, launch.epoch if launch else tell.epoch)
-        misfits = (
-            {member.nonce: self._roster.add(member, launch, tell.host) for member in tell.members} if launch else {}
-        )
+        # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
+        members = sorted(tell.members, key=lambda member: not member.epoch)
+        misfits = {member.nonce: self._roster.add(member, launch, tell.host) for member in members if launch}
         for member in tell.members:
             if member.epoch or member.left:
                 continue
