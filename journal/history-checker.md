@@ -433,3 +433,32 @@ With seed 1, three damaged fragments were never mended. The checker destroyed th
 **The floor on copies that overran, reviewed: stricter in every store, and it can fail.** The numbers are the same, but it counts a rank's own report that its copy overran, once for each save: 315 in the long runs,
 where the old count was 459 calls. It is not a strict subset, as a copy that overruns without being held up counts too; 1 of the 315 did. With the reasons blanked, all 18 records fail both floors, so a reworded message
 cannot pass unseen. No named test covers it. **Its margin is thin:** the poorest swift runs had 3 and 4 against a floor of 3, so a sound store may fail it on a slow machine.
+
+## The check repeated on f23ed6f: no wrong answer, but one outage that did not end
+
+By somebody who wrote none of the store, once, as part of `make faults`. The 32 cores were shared, at a load of about 140. With seed 1, six stores met 1,015 faults and made 3,718 commits. There were two violations.
+
+**One of *heals*: `recover` did not succeed in 120 s,** under two leaders in turn, after etcd was rolled back. Within seconds of each term's start, every node found its announcements unanswered for 3 s, while ranks still heard
+of the lost catalog. Announcements and `recover` alone wait for the leader to ask its rivals. The command hangs up after 1.25 s, and since da22d5d the leader drops a request whose client has gone, so by our reading it dropped every one.
+The wait is probably long because callers pass a lock one by one, on a loop that confirms the mandate anew for each request. That was not measured. The checker threw the command's errors away, and now keeps them in `logs/recover.log`.
+
+**One of *works*: one store's swift run served 13 MB from memory during faults, against a floor of 17.** The other five served 37 to 150 MB. Of its 94 overlapped saves that ran, 55 failed, and a failed save costs the warm copy.
+The [earlier fix](#why-eight-cores-missed-the-floor-on-bytes-from-memory) told an old launch to stop once its successor began to wait, and a launch now fences only when it saves. That is the likely cause, with the load, and it is not proved.
+Ten stores before the drills, which add a sixth to the ranks, had served 24 to 241 MB. The floor stays.
+
+Only etcd members ended by themselves, five times. No server or agent logged a traceback.
+
+**What is promised, and this judge does not check.** It checks the four promises by the rules [above](#what-is-promised-and-how-the-record-shows-a-breach), on up to six ranks and some megabytes. Besides
+[the gaps already listed](why-the-checker-missed.md#what-it-still-does-not-cover), named tests and the simulator are the only evidence for these:
+
+| Promise | Why the record cannot show it |
+|---|---|
+| A commit is fsynced. | Disks are tmpfs, and a kill loses no write. Only the run on ten machines cuts power, and it was not repeated. |
+| A node with an old or empty disk catches up before it votes or answers. | Only a wrong answer or a loss that follows would show. One disk or domain is in doubt at a time. |
+| A checkpoint can lose a domain from the moment of its commit, and `tolerates` is true. | Damage waits for the store's own `tolerates`. The last audit has one domain down, and never two. |
+| Failover, giving way, repair and the scrub take the stated seconds, in the stated order and at the stated rates. | Its only bound is 120 s. |
+| Nodes may die one after another; the quorums of 7 domains and more; `recover --force`. | It has six domains, at most three faults at once, and never forces. |
+| Retention, garbage collection and `rm` free space; `keep`, `keep_every` and `drain`. | It asks only that nothing needed is gone, and uses none of those verbs. |
+| Slow or hung disks, slow or lossy links, a slow etcd. | Its faults stop, cut, fill or corrupt. |
+| Bounds on memory, on reads from storage, and everything at 2,048 ranks. | It records none of them. |
+| Stores in older formats, misconfigured processes, and `docs/security.md`. | It has one release, and no stranger. |

@@ -46,7 +46,7 @@ The 266 seeds ran on d243069.
 
 ## Later changes
 
-A second reviewer, who had written none of them, read the changes from 4ae8729 to 0cfbf30, and those parts of da22d5d, 302f59d and 1b70fce that the tables above leave out. 9136e7f changed no test.
+A second reviewer, who had written none of them, read the changes from 4ae8729 to aa677ae, and those parts of da22d5d, 302f59d and 1b70fce that the tables above leave out. 9136e7f changed no test.
 These verdicts come from reading alone.
 
 | Test or check | Change | Verdict |
@@ -60,8 +60,9 @@ These verdicts come from reading alone.
 | The simulator's shapes (da22d5d) | On odd seeds, nodes list one save in a page. | Stricter. It takes no draw from the seed. |
 | `test_node`, `test_fleet`, `test_meanwhile`, `test_domain_rules`, `test_disk_monitor`, `test_repair` (da22d5d, 302f59d) | New names and signatures, and fewer mocks. | As strict, with the same expectations. |
 | The simulator's programs (1b70fce) | A test may choose axes and hosts. | As strict. The storm's draws are the same. |
+| `test_giving_way` (81d38c2) | One more leader must give way. | Stricter. |
 
-The same reviewer added [drills](why-the-checker-missed.md#the-short-run-met-some-mistakes-by-chance) to the history checker's workload (ee7d9b4), and so gives no verdict on them.
+The same reviewer added [drills](why-the-checker-missed.md#the-short-run-met-some-mistakes-by-chance) to the history checker's workload (ee7d9b4, 18f4c6d), and so gives no verdict on them.
 
 ## Two ways in which a slip could still lose a run
 

@@ -241,7 +241,10 @@ class Faults:
         self._doubtful, self._doubtful_since = name, time.monotonic()
 
     def _recover(self) -> bool:
-        self._catalog_is_lost = self._roles.command("recover") is None
+        result = self._roles.attempt("recover")
+        self._catalog_is_lost = result.returncode != 0
+        with (self._disks.parent / "logs" / "recover.log").open("a") as log:
+            print(time.strftime("%F %T"), result.returncode, result.stderr.strip(), file=log)
         return not self._catalog_is_lost
 
     @contextlib.contextmanager
