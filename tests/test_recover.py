@@ -1,14 +1,19 @@
 """A catalog that is lost or rolled back answers nothing and deletes nothing until it is recovered."""
 
 import shutil
+import socket
+import time
 from pathlib import Path
 
 import pytest
 from commands import shardline
 from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
+from intruder import authenticated, frame
+from msgspec.msgpack import encode
 
 from shardline import CatalogLostError, UnavailableError
 from shardline.wire import operator
+from shardline.wire.operator_api import Recover
 
 
 def catalog_holders(cluster: Cluster) -> list[str]:
@@ -126,3 +131,17 @@ def test_force_gives_up_on_nodes_that_are_gone_for_good(cluster: Cluster) -> Non
 
 def test_recovering_a_healthy_store_changes_nothing(healthy: Cluster) -> None:
     assert shardline(healthy, "recover") == "Serving.\n"
+
+
+def test_a_busy_leader_carries_out_a_recovery_though_the_command_has_given_up_waiting(cluster: Cluster) -> None:
+    with cluster.launch("run", 1) as job:
+        job.commit(1)
+    cluster.restart("coordinator-0", emptied=True)
+    assert_stopped(cluster)
+    port = cluster.local.process("coordinator-0").port
+    with authenticated(port, cluster.token) as sock, cluster.frozen("coordinator-0"):
+        sock.sendall(frame(encode(Recover(force=False))))
+        sock.shutdown(socket.SHUT_WR)
+        time.sleep(1)
+    eventually(lambda: "Recovered the catalog" in cluster.log("coordinator-0"), 30)
+    cluster.assert_restores("run", 1)

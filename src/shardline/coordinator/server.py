@@ -44,7 +44,8 @@ Request = reign.Request | Diagnose | GetProfile | WhichStore | Heartbeat | Relay
 def _require_waiting(request: Request, connection: Connection) -> None:
     """A client that has timed out hangs up and asks again. Serving both would make a busy leader ever busier."""
     is_late = connection.has_hung_up() and connection.idle_seconds() > RETRY_SECONDS
-    if is_late and not isinstance(request, Recount):  # which is never sent again
+    # A `Recount` is never sent again. Only a `Recover` ends the load of a leader whose catalog is lost.
+    if is_late and not isinstance(request, Recount | Recover):
         raise ConnectionResetError("the client has hung up")
 
 
