@@ -34,6 +34,7 @@ class Launch:
     """When one of its ranks first heard so."""
     has_restored: bool = False
     keep_every: int = 0
+    save_deadline: float = math.inf
 
     def __str__(self) -> str:
         return self.name

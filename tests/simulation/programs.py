@@ -85,7 +85,7 @@ class Job:
         self._cluster, self._history, self._model, self._program = cluster, history, model, program
         name, size, random = f"launch{len(history.launches)}", program.world_size, cluster.random
         self.launch = Launch(model.run, name, size, program.overwrite, program.keep_last, cluster.loop.now)
-        self.launch.keep_every = program.keep_every
+        self.launch.keep_every, self.launch.save_deadline = program.keep_every, program.save_deadline
         self._axes = program.axes or (random.randrange(2), random.randrange(2))
         history.launches.append(self.launch)
         powered = [host for host in cluster.hosts if host not in cluster.network.dark]
