@@ -158,14 +158,15 @@ class Progress:
             return False
         # A restore must wait for an older save until that save's deadline, so only an overdue one is an excuse.
         asked = min(each.began for each in self._history.restores if each.launch is job.launch)
-        overdue = {
-            each.step
-            for each in self._history.versions.values()
-            if each.launch.run == job.launch.run
-            and any(call.began + each.launch.save_deadline < asked for call in each.calls)
-        }
         steps = {each.step for each in self._auditor.runs[job.launch.run].checkpoints}
-        return bool(steps) and steps <= overdue
+        deadlines = [
+            min(call.began for call in calls) + each.launch.save_deadline
+            for each in self._history.versions.values()
+            if each.launch.run == job.launch.run and each.step in steps
+            if (calls := [call for call in each.calls if call.status not in ("skipped", "failed")])
+            if len({call.rank for call in calls}) == each.launch.world_size
+        ]
+        return bool(deadlines) and max(deadlines) < asked
 
     def _start(self, actions: list[Action], read_only: bool) -> Job:
         for action in actions[1:]:
