@@ -434,7 +434,7 @@ With seed 1, three damaged fragments were never mended. The checker destroyed th
 where the old count was 459 calls. It is not a strict subset, as a copy that overruns without being held up counts too; 1 of the 315 did. With the reasons blanked, all 18 records fail both floors, so a reworded message
 cannot pass unseen. No named test covers it. **Its margin is thin:** the poorest swift runs had 3 and 4 against a floor of 3, so a sound store may fail it on a slow machine.
 
-## The check repeated on f23ed6f: no wrong answer, but one outage that did not end
+## The check repeated on f3317ea: no wrong answer, but one outage that did not end
 
 By somebody who wrote none of the store, once, as part of `make faults`. The 32 cores were shared, at a load of about 140. With seed 1, six stores met 1,015 faults and made 3,718 commits. There were two violations.
 
@@ -462,3 +462,17 @@ Only etcd members ended by themselves, five times. No server or agent logged a t
 | Slow or hung disks, slow or lossy links, a slow etcd. | Its faults stop, cut, fill or corrupt. |
 | Bounds on memory, on reads from storage, and everything at 2,048 ranks. | It records none of them. |
 | Stores in older formats, misconfigured processes, and `docs/security.md`. | It has one release, and no stranger. |
+
+## `make faults` on 1b2a868
+
+That commit never drops a `recover`. The likely causes of the leader's slowness with a lost catalog remain, and so does the risk of missing the floor on bytes from memory. The run took 23 minutes on 32 cores,
+and shared them with the test suite for the first seven.
+
+| Check | Faults | Commits | Violations |
+|---|--:|--:|--:|
+| History, seed 1 | 1,026 | 3,578 | 0 |
+| History, seed 3 | 1,026 | 5,005 | 0 |
+| History, whole domains and low limits | 1,025 | 4,390 | 0 |
+| Simulator | 600,742 | 114,009 | 1, of [a check that was wrong](replaced-tests.md#the-probe-that-found-an-empty-run) |
+
+All three soaks were level after 1,000 saves.

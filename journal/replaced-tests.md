@@ -74,3 +74,11 @@ raises. In both cases below such a script committed step 1 over the run. Both ar
 
 Three more are beyond the store's sight, and are now limits in [the promises](../docs/promises.md): a `load_state_dict` that raises inside `dcp.load`, a rollback that does not
 go through the saving Checkpointer, and a rewind before a `StorageWriter`'s first save.
+
+## The probe that found an empty run
+
+In seed 7294 on 1b2a868, a dead job's save was past its deadline, so the probe's restore did not wait for it and found no checkpoint. That save then committed, and the store refused the probe's step 1, as it must.
+The probe now starts again once, within the same bound. Reviewers who had not written this rejected two versions: the first never took effect, and the second would have excused a restore that failed to wait.
+They accepted the third, which asks that every save that could be the committed one was overdue.
+
+They also noticed that a save can commit after its deadline, since the leader looks for a complete set of reports first. Its outcome is reported truly, but a restart does not wait for such a commit, and could.
