@@ -115,3 +115,8 @@ would be simpler, but would weaken it.
 - A `drain` that the operator had interrupted took effect after the check had undone all drains.
 - With a lost catalog and a copy's node about, the operator agreed to the deletions that `recover` listed. Now the operator stops that node first.
 - The fake disk let a write replace a folder, and refused to sync a file. The contract test, which gives both disks the same random calls, found that.
+
+## The full run
+
+`make simulate` on 391983f, on 32 idle cores: 10,000 seeds, 600,742 faults, 114,010 commits and no violation, in 9 minutes 25 seconds. 385b8d6 then narrowed
+one excuse in the checks. Only seed 7294 uses it, and that seed still passes.
