@@ -19,7 +19,7 @@ from harness import COMMITTED, PATIENCE, Cluster, eventually
 from shardline import Checkpointer, StagingError
 from shardline.limits import MIB
 from shardline.memory import available_bytes
-from shardline.worker import staging
+from shardline.worker import arenas, staging
 from shardline.worker.sideline import Sideline
 
 LIMIT = 400 * MIB
@@ -82,7 +82,7 @@ def test_ranks_that_ask_at_once_do_not_overrun_the_limit(healthy: Cluster, call:
     host = Host(8)
     with healthy.launch(secrets.token_hex(8), 8, 1) as job, contextlib.ExitStack() as stack:
         stack.callback(job.each, lambda ckpt: ckpt.wait(PATIENCE))
-        stack.enter_context(mock.patch.object(staging, "available_bytes", host.available_bytes))
+        stack.enter_context(mock.patch.object(arenas, "available_bytes", host.available_bytes))
         errors = [error for error in job.each(refusal) if error]
         assert host.used() <= (8 - len(errors)) * 121 * MIB, "a rank that was refused has kept its pages"
         assert host.peak <= LIMIT
@@ -93,7 +93,7 @@ def test_ranks_that_just_fit_are_not_refused(healthy: Cluster) -> None:
     host = Host(4)
     with (
         healthy.launch(secrets.token_hex(8), 4, 1) as job,
-        mock.patch.object(staging, "available_bytes", host.available_bytes),
+        mock.patch.object(arenas, "available_bytes", host.available_bytes),
     ):
         assert job.save(1, lambda rank: state_of(82)) == COMMITTED
 
@@ -106,7 +106,7 @@ def test_taking_memory_ends_at_the_stall_limit(healthy: Cluster) -> None:
 
     looks: list[None] = []
     with healthy.launch(secrets.token_hex(8), 1, stall_limit=0.5) as job:
-        with mock.patch.object(staging, "available_bytes", slow_look):
+        with mock.patch.object(arenas, "available_bytes", slow_look):
             assert "stall_limit" in job.save(1, lambda rank: state_of(300)).reason
         assert len(looks) <= 6
 
@@ -123,7 +123,7 @@ def prepare_in_process(pids: Any, rank: int, pauses: bool, results: Any) -> None
         return free
 
     pids[rank], stager = os.getpid(), staging.Stager(rank, 2, Sideline())
-    with mock.patch.object(staging, "available_bytes", available):
+    with mock.patch.object(arenas, "available_bytes", available):
         try:
             stager.prepare(state_of(250))
             results.send("prepared")

@@ -20,7 +20,7 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.wire.coordinator_api import LaunchId
 from shardline.wire.local import Arena, agent_traffic, stop_agent
-from shardline.worker import staging
+from shardline.worker import arenas
 
 WHOLE = tensor_of(1, (3000, 4000))
 LAUNCH, SAVE = LaunchId("run", "launch"), SaveId("run", 1)
@@ -139,7 +139,7 @@ def test_a_worker_that_is_short_of_memory_gets_what_the_agent_has_kept(cluster: 
     agent = cluster.agent("host-0")
     with cluster.launch("run", 1) as job:
         assert arenas_of(agent)
-        with mock.patch.object(staging, "available_bytes", lambda: 0 if arenas_of(agent) else 1 << 40):
+        with mock.patch.object(arenas, "available_bytes", lambda: 0 if arenas_of(agent) else 1 << 40):
             job.ranks[0].prepare({"w": WHOLE})
 
 

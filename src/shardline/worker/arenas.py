@@ -1,0 +1,130 @@
+"""The shared memory into which a rank copies its state, taken so that the host's ranks together never run it out."""
+
+import contextlib
+import math
+import mmap
+import time
+
+import numpy as np
+
+from shardline.errors import StagingError
+from shardline.limits import MIB
+from shardline.memory import available_bytes
+from shardline.wire.local import Arena
+from shardline.worker.sideline import Sideline
+
+_SPARE_BYTES = 64 * mmap.PAGESIZE
+"""Lets plain values grow."""
+_TOUCHED_AT_ONCE = 8 * MIB
+_RESERVE_BYTES = 64 * MIB
+"""Staging leaves this much of the host's memory free. It covers eight ranks that have looked and not yet touched."""
+_SHARES = 128
+"""After one look at the host's memory a rank takes at most one of this many shares, since others have looked too."""
+
+
+class ArenaSlot:
+    """Holds one arena, which it allocates on first use and replaces when the state outgrows it."""
+
+    def __init__(self, rank: int, sideline: Sideline) -> None:
+        self._rank = rank
+        self._arena: Arena | None = None
+        self._touched_bytes = 0
+        self._is_touching = False
+        self._sideline = sideline
+        self._has_own_sideline = False
+
+    def begin_preparing(self, size: int) -> None:
+        self._begin_touching(self._arena_of(size))
+
+    def prepare(self, size: int) -> None:
+        self._touch(self._arena_of(size), math.inf)
+
+    def reserve(self, size: int) -> None:
+        """Prepare an empty slot on a thread of its own, since the copies into other slots would queue behind it."""
+        if self._arena is None:
+            if not self._has_own_sideline:
+                self._sideline, self._has_own_sideline = Sideline(), True
+            with contextlib.suppress(StagingError):
+                self.begin_preparing(size)
+
+    def arena_for_copy(self, size: int, deadline: float) -> Arena:
+        arena = self._arena_of(size)
+        if (untouched := arena.capacity - self._touched_bytes) and untouched > available_bytes() / _SHARES:
+            self._touch(arena, deadline)
+        else:  # with so much to spare, the copy may touch the pages as it goes
+            self._touched_bytes = arena.capacity
+        return arena
+
+    def release(self) -> None:
+        self._is_touching, self._arena = False, None
+        if self._has_own_sideline:
+            self._sideline.close()
+
+    def _arena_of(self, size: int) -> Arena:
+        self._stop_touching()
+        if self._arena is None or self._arena.capacity < size:
+            self._arena = None
+            self._arena, self._touched_bytes = _allocate(size + _SPARE_BYTES, self._rank), 0
+        return self._arena
+
+    def _touch(self, arena: Arena, deadline: float) -> None:
+        shortage = self._begin_touching(arena, deadline)
+        self._sideline.finish()
+        self._is_touching = False
+        if shortage:
+            raise StagingError(shortage[0])
+
+    def _begin_touching(self, arena: Arena, deadline: float = math.inf) -> list[str]:
+        """Take the arena's pages, since the first write to one costs many times the copy.
+
+        The host's other ranks are taking theirs too, so look again before each step. No rank waits for another, and
+        one that has died leaves nothing to clear away. If memory runs short, the returned list gets the reason.
+        """
+        shortage: list[str] = []
+
+        def is_wanted() -> bool:
+            return self._is_touching and arena is self._arena and time.monotonic() <= deadline
+
+        def touch() -> None:
+            try:
+                while is_wanted() and (start := self._touched_bytes) < arena.capacity:
+                    share = min(_require_room(arena.capacity, start, self._rank) / _SHARES, _TOUCHED_AT_ONCE)
+                    stop = min(start + int(share) // mmap.PAGESIZE * mmap.PAGESIZE, arena.capacity)
+                    np.asarray(arena.view)[start : stop : mmap.PAGESIZE] = 0
+                    self._touched_bytes = stop
+            except (StagingError, OSError) as error:
+                self._arena = None
+                arena.free_pages()  # now, since a traceback can keep the arena alive
+                shortage.append(str(error))
+
+        self._is_touching = True
+        self._sideline.run(touch)
+        return shortage
+
+    def _stop_touching(self) -> None:
+        if self._is_touching:
+            self._is_touching = False
+            self._sideline.finish()
+
+
+def _allocate(size: int, rank: int) -> Arena:
+    _require_room(size, 0, rank)
+    try:
+        return Arena.create("arena", size)
+    except OSError as error:
+        raise StagingError(f"{_describe_need(size, rank)}, and cannot get that memory: {error.strerror}.") from error
+
+
+def _require_room(size: int, touched: int, rank: int) -> float:
+    """Return the available bytes. The kernel would grant any size, and kill a process once the pages were touched."""
+    available = available_bytes()
+    if size > (room := touched + available - _RESERVE_BYTES):
+        raise StagingError(
+            f"{_describe_need(size, rank)}, and only {max(room, 0) / MIB:,.0f} MiB of memory are available to it. "
+            "Each rank of the host needs its own. Give the job more memory, or declare its replicas."
+        )
+    return available
+
+
+def _describe_need(size: int, rank: int) -> str:
+    return f"Rank {rank} needs {size / MIB:,.0f} MiB of shared memory for staging"
