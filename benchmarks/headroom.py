@@ -25,9 +25,9 @@ import typer
 from shardline.agent import calls
 from shardline.agent.launch import HostLaunch
 from shardline.agent.link import Call, Link
+from shardline.agent.save.upload import Staging
 from shardline.agent.services import Services
 from shardline.agent.source import Source, look_up
-from shardline.agent.upload import Staging
 from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import own_store, unwind_on_signals

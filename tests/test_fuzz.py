@@ -27,8 +27,8 @@ from mutants import PATH_TRICKS, bytes_like, table_like
 from shardline import InvalidInputError, ShardlineError
 from shardline.bench.meters import peak_memory_bytes
 from shardline.coordinator import exchange
-from shardline.coordinator.gathering import Gathering
-from shardline.coordinator.saves import prepare
+from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.saves import prepare
 from shardline.format.manifest import Manifest, pack_manifest, read_tensor_pages, unpack_manifest
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.segments import Segment
@@ -319,7 +319,7 @@ def hostile_tell(run: str, layout: bytes) -> api.Tell:
     attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
     account = Account("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
     save = api.HostSave(attempt, [0], 5.0, 0, False, b"digest", account=account)
-    (gathering := Gathering(attempt, 1, {}, 0, 0)).add(save, 0)
+    (gathering := SaveBarrier(attempt, 1, {}, 0, 0)).add(save, 0)
     upload = api.Upload(attempt, 1, gathering.plan_digest())
     save.report = api.Report(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")
     refusal, member = Verdict(Attempt(2, 0), "failed", "why"), api.Member(1, 0, 1, False, 1)

@@ -15,8 +15,8 @@ import pytest
 from harness import PATIENCE
 
 from shardline.agent.home import Home
-from shardline.agent.keeper import Keeper
 from shardline.agent.peers import Peers
+from shardline.agent.save.warm_cache import WarmCache
 from shardline.agent.services import Services
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import SaveId
@@ -311,7 +311,7 @@ def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run
     async def serve() -> None:
         client = cast(Client, SimpleNamespace(call=call))
         reader = SegmentReader(client)
-        home = Home("own", client, reader, Keeper(), AgentTraffic())
+        home = Home("own", client, reader, WarmCache(), AgentTraffic())
         with reader.counting(SAVE, Tally()):
             await serve_after(home, 0)
             await serve_after(home, 100)

@@ -16,7 +16,7 @@ from hypothesis import strategies as st
 from layouts import Case, cases, tiling
 
 from shardline import Shard
-from shardline.agent.packing import Packing
+from shardline.agent.save.host_layout import HostLayout
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.strips import Cutter
@@ -44,7 +44,7 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     """Two ranks to a host. Return the index, and the segments by number."""
     copies = [Stager(rank, len(states), SIDELINE).plan(state, step=1) for rank, state in enumerate(states)]
     hosts = [list(range(len(states)))[first : first + 2] for first in range(0, len(states), 2)]
-    packings = [Packing(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
+    packings = [HostLayout(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
     plan = plan_save([unpack_layout(packing.layout) for packing in packings])
     segments, samples = {}, b""
     for ranks, packing, share in zip(hosts, packings, plan.shares, strict=True):

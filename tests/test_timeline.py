@@ -15,7 +15,7 @@ from harness import PATIENCE, Cluster, State, eventually, in_background, outcome
 from proxy import GET, PUT, before_nodes, holding
 
 from shardline.coordinator.chronicle import Chronicle, Diary
-from shardline.coordinator.gathering import Gathering
+from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.errors import UnavailableError
 from shardline.format import FORMAT_VERSION
 from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
@@ -39,7 +39,7 @@ def told(ranks: list[int], is_whole: bool = True, has_uploaded: bool = False) ->
 
 
 def test_a_save_in_flight_names_the_hosts_that_it_waits_for() -> None:
-    gathering = Gathering(ATTEMPT, 6, dict(enumerate("aabbcc")), 100, 600)
+    gathering = SaveBarrier(ATTEMPT, 6, dict(enumerate("aabbcc")), 100, 600)
     gathering.add(told([0, 1]), 100)
     gathering.add(told([2], is_whole=False), 101)
     assert gathering.slowest_hosts(103) == [
@@ -52,7 +52,7 @@ def test_a_save_in_flight_names_the_hosts_that_it_waits_for() -> None:
     gathering.add(told([0, 1], has_uploaded=True), 106)
     gathering.add(told([4, 5], has_uploaded=True), 106)
     assert gathering.slowest_hosts(107) == [SlowHost("b", "ranks 2, 3", "uploading", 2)]
-    assert len(Gathering(ATTEMPT, 99, {rank: str(rank) for rank in range(99)}, 0, 600).slowest_hosts(1)) == 8
+    assert len(SaveBarrier(ATTEMPT, 99, {rank: str(rank) for rank in range(99)}, 0, 600).slowest_hosts(1)) == 8
 
 
 def account(

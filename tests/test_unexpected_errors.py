@@ -64,9 +64,9 @@ def fails_and_then_commits(cluster: Cluster, run: str, switch: Path) -> None:
     "function",
     [
         "wire.local:Arena.of",
-        "agent.packing:Packing.__init__",
-        "agent.packing:Packing.segments",
-        "agent.upload:PendingSave.describe",
+        "agent.save.host_layout:HostLayout.__init__",
+        "agent.save.host_layout:HostLayout.segments",
+        "agent.save.upload:HostSaveState.describe",
         "agent.launch:HostLaunch._start_upload",
         "storage.writer:SegmentWriter.write",
     ],
@@ -77,7 +77,12 @@ def test_in_an_agent_it_fails_the_save(healthy: Cluster, tmp_path: Path, functio
 
 
 @pytest.mark.parametrize(
-    "function", ["coordinator.saves:Saves.hear", "coordinator.saves:Saves.advance", "coordinator.library:Library.store"]
+    "function",
+    [
+        "coordinator.launch.saves:Saves.hear",
+        "coordinator.launch.saves:Saves.advance",
+        "coordinator.library:Library.store",
+    ],
 )
 def test_in_the_leader_it_fails_the_save(cluster: Cluster, tmp_path: Path, function: str) -> None:
     with buggy_coordinator(cluster, function, tmp_path / "on"):

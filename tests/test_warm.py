@@ -15,7 +15,7 @@ from proxy import PUT, before_nodes, holding
 from trainer import Trainer
 
 from shardline.agent import keeper as keeper_module
-from shardline.agent.keeper import Keeper, StagedSegment
+from shardline.agent.save.warm_cache import StagedSegment, WarmCache
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.wire.coordinator_api import LaunchId
@@ -143,8 +143,8 @@ def test_a_worker_that_is_short_of_memory_gets_what_the_agent_has_kept(cluster: 
             job.ranks[0].prepare({"w": WHOLE})
 
 
-def kept_save() -> tuple[Keeper, Arena, Segment]:
-    keeper, arena, segment = Keeper(), Arena.create("test", 200_000), Segment(1, 100_000, 1, 1)
+def kept_save() -> tuple[WarmCache, Arena, Segment]:
+    keeper, arena, segment = WarmCache(), Arena.create("test", 200_000), Segment(1, 100_000, 1, 1)
     arena.view[: segment.size] = random.randbytes(segment.size)
     staged = StagedSegment(spans_of(arena.view[: segment.size]), np.zeros(2, np.uint64))
     keeper.keep(LAUNCH, SAVE, [arena], {segment: staged})

@@ -18,13 +18,13 @@ class Bug(NamedTuple):
 _STORED = "kept.segments[segment].checksums[list(blocks)].tobytes()"
 _FRESH = "_checksum_anew(segment, kept.segments[segment].spans)[list(blocks)].tobytes()"
 _CHECKSUM_ANEW = {
-    "class Keeper:": """def _checksum_anew(segment, spans):
+    "class WarmCache:": """def _checksum_anew(segment, spans):
     from shardline.format.segments import checksums_in, encode
     fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
     encode(segment, spans, fragments)
     return checksums_in(segment, fragments[0])
 
-class Keeper:"""
+class WarmCache:"""
 }
 
 BUGS = {
@@ -59,7 +59,7 @@ BUGS = {
     ),
     "overwritten-memory": Bug(
         "bytes",
-        "agent/keeper.py",
+        "agent/save/warm_cache.py",
         _CHECKSUM_ANEW
         | {
             " and kept.is_unchanged": "",
@@ -67,7 +67,7 @@ BUGS = {
             "if kept.is_unchanged else None": f"if kept.is_unchanged else {_FRESH}",
         },
     ),
-    "rotten-memory": Bug("bytes", "agent/keeper.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
+    "rotten-memory": Bug("bytes", "agent/save/warm_cache.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
     "blend-after-rollback": Bug("final", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}),
     "restore-leaves-partial-save": Bug(
         "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker)": "True"}

@@ -14,7 +14,7 @@ BUGS = {
     "no-pin": planted.BUGS["no-pin"]._replace(breaks="^pin"),
     "no-fsync": planted.BUGS["no-fsync"]._replace(breaks="unsafe commit|survives"),
     "no-redundancy-check": Bug(
-        "unsafe commit", "coordinator/saves.py", {"await self._confirm(save, [*segments, *manifest])": "pass"}
+        "unsafe commit", "coordinator/launch/saves.py", {"await self._confirm(save, [*segments, *manifest])": "pass"}
     ),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",

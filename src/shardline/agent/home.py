@@ -10,7 +10,7 @@ from itertools import pairwise
 import numpy as np
 
 from shardline import runtime
-from shardline.agent.keeper import Keeper
+from shardline.agent.save.warm_cache import WarmCache
 from shardline.agent.shelf import KEEP_SECONDS, Held, Shelf
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.parsing import require
@@ -41,7 +41,7 @@ _Parts = list[tuple[int, memoryview]]
 
 
 class Home:
-    def __init__(self, address: str, client: Client, reader: SegmentReader, keeper: Keeper, traffic: AgentTraffic):
+    def __init__(self, address: str, client: Client, reader: SegmentReader, keeper: WarmCache, traffic: AgentTraffic):
         self._address = address
         self._client = client
         self._reader = reader

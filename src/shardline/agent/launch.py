@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 
 from shardline import runtime
 from shardline.agent.link import Link
-from shardline.agent.packing import Packing
+from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.save.upload import HostSaveState, Staging, Uploader
 from shardline.agent.services import Services
-from shardline.agent.upload import PendingSave, Staging, Uploader
 from shardline.errors import InternalError, ShardlineError
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.timeline import NAME_LENGTH_MAX, Account
@@ -72,8 +72,8 @@ class HostLaunch:
         self._services = services
         self._uploader = Uploader(services, launch, lambda: self.view.nodes if self.view else NodeSet((), 0))
         self._background, self._concluding = Background(), Background()
-        self._saves: dict[Attempt, PendingSave] = {}
-        self._packing: Packing | None = None
+        self._saves: dict[Attempt, HostSaveState] = {}
+        self._packing: HostLayout | None = None
         self.refusals: list[Verdict] = []
         self._refusals_told = 0
         self._told = Told(session=0, epoch=0)
@@ -117,7 +117,7 @@ class HostLaunch:
 
     def stage(self, worker: Worker, staging: Staging) -> None:
         attempt = staging.staged.attempt
-        save = self._saves.setdefault(attempt, PendingSave(attempt))
+        save = self._saves.setdefault(attempt, HostSaveState(attempt))
         save.add(worker.member.rank, staging)
         self.tell(urgently=self._has_everyone(save))
         self._act()
@@ -173,7 +173,7 @@ class HostLaunch:
         if told.unknown_layouts or self._refusals_told < refusals:
             self.tell(urgently=True)
 
-    def _pack(self, save: PendingSave) -> None:
+    def _pack(self, save: HostSaveState) -> None:
         try:
             self._packing = save.pack(self._packing)
         except Exception as error:
@@ -204,7 +204,7 @@ class HostLaunch:
             host=self._services.host[:NAME_LENGTH_MAX],
         )
 
-    def _account(self, save: PendingSave) -> Account | None:
+    def _account(self, save: HostSaveState) -> Account | None:
         return save.account(
             self._services.host, {each.member.rank for each in self.workers.values() if each.member.epoch}
         )
@@ -262,7 +262,7 @@ class HostLaunch:
             elif view.upload and view.upload.attempt == attempt and save.packing is not None:
                 self._start_upload(save, view.upload, save.packing)
 
-    def _start_upload(self, save: PendingSave, upload: Upload, packing: Packing) -> None:
+    def _start_upload(self, save: HostSaveState, upload: Upload, packing: HostLayout) -> None:
         async def run(stagings: list[Staging]) -> None:
             try:
                 save.report = await self._uploader.upload(upload, packing, stagings, save.stopwatch)
@@ -283,13 +283,13 @@ class HostLaunch:
             if self.trouble and runtime.now() > save.deadline and not save.may_have_reported:
                 self._fail(save, f"Step {save.attempt.step} passed its deadline. {self.trouble}")
 
-    def _fail(self, save: PendingSave, reason: str) -> None:
+    def _fail(self, save: HostSaveState, reason: str) -> None:
         verdict, save.is_refused = Verdict(save.attempt, "failed", reason), True
         self.refuse(verdict)
         if not save.may_have_reported:  # otherwise only the coordinator can know
             self._conclude(save, verdict)
 
-    def _conclude(self, save: PendingSave, verdict: Verdict) -> None:
+    def _conclude(self, save: HostSaveState, verdict: Verdict) -> None:
         async def hand_arenas_back() -> None:
             await cancel_all(save.tasks)
             if save.report:
@@ -308,7 +308,7 @@ class HostLaunch:
             log.info("Step %d of %r: %s. %s", save.attempt.step, self.id.run, verdict.status, verdict.reason)
             self._concluding.spawn(hand_arenas_back())
 
-    def _has_everyone(self, save: PendingSave) -> bool:
+    def _has_everyone(self, save: HostSaveState) -> bool:
         return all(worker.member.rank in save.stagings for worker in self.present() if worker.member.epoch)
 
     def _is_finished(self) -> bool:

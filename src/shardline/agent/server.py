@@ -13,8 +13,8 @@ from shardline.agent import calls, handover
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.link import Call, Link, Messages
 from shardline.agent.restore import Reader
+from shardline.agent.save.upload import Staging
 from shardline.agent.services import Services
-from shardline.agent.upload import Staging
 from shardline.errors import AuthenticationError, UnavailableError
 from shardline.format.records import SaveId, Verdict
 from shardline.limits import RETRY_SECONDS

@@ -4,7 +4,7 @@ import contextlib
 import socket
 
 from shardline.agent.home import Home
-from shardline.agent.keeper import Keeper
+from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import coding_buffers
@@ -23,7 +23,7 @@ class Services:
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
         self.keeper_address = peer_address if is_warm else ""
-        self.keeper = Keeper()
+        self.keeper = WarmCache()
         self.client = Client(token)
         self.leader = Leader(self.client, store)
         self.reader = SegmentReader(self.client)

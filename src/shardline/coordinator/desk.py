@@ -12,11 +12,11 @@ from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.drain import set_draining
+from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.ledger import copy_of
 from shardline.coordinator.overview import Overview
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
-from shardline.coordinator.session import Session
 from shardline.errors import NotFoundError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, check_run_name
 from shardline.format.timeline import pack_timeline
@@ -52,7 +52,7 @@ class Desk:
         self._services = services
         self._ledger, self._fleet, self._library = services.ledger, services.fleet, services.library
         self._pin_seconds = pin_seconds
-        self._sessions: dict[api.LaunchId, Session] = {}
+        self._sessions: dict[api.LaunchId, LaunchState] = {}
         self._crashes: dict[api.LaunchId, Failure] = {}
         self.overview = Overview(services, repair, self._sessions, address)
 
@@ -153,16 +153,16 @@ class Desk:
         gathering = session.saves.gatherings.get(attempt) if session else None
         return gathering.chronicle if gathering else None
 
-    def _session(self, launch: api.LaunchId) -> Session:
+    def _session(self, launch: api.LaunchId) -> LaunchState:
         if crash := self._crashes.get(launch):
             raise crash.error()
         if launch not in self._sessions:
             check_run_name(launch.run)
-            self._sessions[launch] = session = Session(launch, self._sessions, self._services, self._pin_seconds)
+            self._sessions[launch] = session = LaunchState(launch, self._sessions, self._services, self._pin_seconds)
             self._services.background.spawn(self._run_session(launch, session))
         return self._sessions[launch]
 
-    async def _run_session(self, launch: api.LaunchId, session: Session) -> None:
+    async def _run_session(self, launch: api.LaunchId, session: LaunchState) -> None:
         try:
             with contextlib.suppress(UnavailableError):  # the mandate has ended, and the reign is about to
                 await session.run()

@@ -5,10 +5,10 @@ from typing import get_args
 
 from shardline import runtime
 from shardline.coordinator import problems, witnesses
+from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.node_state import NodeState, count_domains
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
-from shardline.coordinator.session import Session
 from shardline.format import records
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.wire.coordinator_api import LaunchId
@@ -20,7 +20,9 @@ _UNHEARD = Inventory("", Origin(), {}, Page(), Traffic(), 0, 0)
 
 
 class Overview:
-    def __init__(self, services: Services, repair: Repair, sessions: Mapping[LaunchId, Session], address: str) -> None:
+    def __init__(
+        self, services: Services, repair: Repair, sessions: Mapping[LaunchId, LaunchState], address: str
+    ) -> None:
         self._services = services
         self._ledger, self._fleet = services.ledger, services.fleet
         self._repair = repair

@@ -8,8 +8,8 @@ import logging
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from shardline.coordinator.gathering import Gathering
-from shardline.coordinator.saves import Saves
+from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.saves import Saves
 from shardline.format.records import Verdict
 from shardline.plan.ranks import name_ranks
 
@@ -21,12 +21,12 @@ _LAST_WORD_SECONDS = 0.5
 
 class _Awaited(NamedTuple):
     saves: Saves
-    gathering: Gathering
+    gathering: SaveBarrier
     deadline: float
     """As it was when the wait began, since an import puts its deadline off for as long as it runs."""
 
 
-class Handover:
+class Rescue:
     def __init__(self, others: Iterable[Saves], step: int | None, is_read_only: bool, now: float) -> None:
         """A read-only launch is usually an evaluator beside a live job, so it waits only for a job that has ended."""
         self._began = now

@@ -10,8 +10,8 @@ import numpy as np
 
 from shardline import runtime
 from shardline.coordinator import rules
-from shardline.coordinator.gathering import Gathering
-from shardline.coordinator.roster import Roster
+from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.services import Services
 from shardline.errors import DataLossError, InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.manifest import Index, Manifest, build_index, head_size
@@ -36,7 +36,7 @@ _NAMES_MAX = 16
 
 
 @dataclass(frozen=True)
-class Prepared:
+class CachedPlan:
     """All that can be worked out from layouts alone. It serves every save until one of them changes."""
 
     digest: bytes
@@ -46,21 +46,21 @@ class Prepared:
     index: Index
 
 
-def prepare(digest: bytes, layouts: dict[bytes, bytes]) -> Prepared:
+def prepare(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
     plan = plan_save(map(unpack_layout, layouts.values()))
     shares = dict(zip(layouts, plan.shares, strict=True))
-    return Prepared(digest, shares, plan.tensors, plan.twins, build_index(plan.tensors, plan.chunks))
+    return CachedPlan(digest, shares, plan.tensors, plan.twins, build_index(plan.tensors, plan.chunks))
 
 
 class Saves:
-    def __init__(self, launch: LaunchId, roster: Roster, services: Services) -> None:
-        self.gatherings: dict[Attempt, Gathering] = {}
+    def __init__(self, launch: LaunchId, roster: Membership, services: Services) -> None:
+        self.gatherings: dict[Attempt, SaveBarrier] = {}
         self._launch = launch
         self._roster = roster
         self._services = services
         self._ledger = services.ledger
         self._layouts: dict[bytes, bytes] = {}
-        self._prepared: Prepared | None = None
+        self._prepared: CachedPlan | None = None
         self._aborts: dict[Attempt, Verdict] = {}
         self._news: deque[Verdict] = deque(maxlen=32)
 
@@ -130,7 +130,7 @@ class Saves:
                 if verdict:
                     await self._abort(verdict.abridged())
 
-    async def _advance(self, gathering: Gathering, launch: Launch) -> Verdict | None:
+    async def _advance(self, gathering: SaveBarrier, launch: Launch) -> Verdict | None:
         if reason := rules.why_rewound(launch, gathering.attempt):
             return Verdict(gathering.attempt, "failed", reason)
         if gathering.needs_plan():
@@ -141,7 +141,7 @@ class Saves:
         hopeless = gathering.why_hopeless(runtime.now(), self._roster.departed, launch.restores)
         return hopeless or gathering.why_crossed(self.gatherings.values())
 
-    async def _open(self, gathering: Gathering) -> None:
+    async def _open(self, gathering: SaveBarrier) -> None:
         if reason := self._services.fleet.why_saves_are_refused():
             raise RefusedError(reason)
         if not gathering.has_layouts_among(self._layouts.keys()):
@@ -159,7 +159,7 @@ class Saves:
             del self.gatherings[superseded]
         gathering.open(Upload(attempt, serial, plan_digest), runtime.now())
 
-    async def _commit(self, gathering: Gathering, reports: list[Report]) -> None:
+    async def _commit(self, gathering: SaveBarrier, reports: list[Report]) -> None:
         prepared, upload, token = self._prepared, gathering.upload, self._launch.token
         launch = rules.find_launch(self._ledger.run(self._launch.run), token)
         if not (prepared and upload and launch) or prepared.digest != upload.plan_digest:
@@ -230,9 +230,9 @@ class Saves:
             self._services.diary.keep(occasion, gathering.chronicle)
         self._remember(verdict)
 
-    def _gathering(self, attempt: Attempt, launch: Launch, now: float, seconds_left: float) -> Gathering:
+    def _gathering(self, attempt: Attempt, launch: Launch, now: float, seconds_left: float) -> SaveBarrier:
         if attempt not in self.gatherings:
-            self.gatherings[attempt] = Gathering(attempt, launch.world_size, self._roster.hosts, now, seconds_left)
+            self.gatherings[attempt] = SaveBarrier(attempt, launch.world_size, self._roster.hosts, now, seconds_left)
         return self.gatherings[attempt]
 
     def _remember(self, verdict: Verdict) -> None:

@@ -18,7 +18,7 @@ from shardline.plan.save import segment_starts
 from shardline.wire.local import Arena
 
 
-class Packing:
+class HostLayout:
     """Made from the workers' layouts, in order of rank, and kept for as long as those stay the same."""
 
     def __init__(self, ranks: list[int], layouts: list[bytes]) -> None:

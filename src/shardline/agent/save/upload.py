@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 
 from shardline import runtime
-from shardline.agent.keeper import StagedSegment
 from shardline.agent.link import Link
-from shardline.agent.packing import Packing
+from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.save.warm_cache import StagedSegment
 from shardline.agent.services import Services
 from shardline.agent.stopwatch import Stopwatch
 from shardline.errors import CatalogLostError, UnavailableError
@@ -31,12 +31,12 @@ class Staging(NamedTuple):
     arena: Arena
 
 
-class PendingSave:
+class HostSaveState:
     def __init__(self, attempt: Attempt) -> None:
         self.attempt = attempt
         self.stagings: dict[int, Staging] = {}
-        self.packing: Packing | None = None
-        self.uploading: tuple[Upload, Packing] | None = None
+        self.packing: HostLayout | None = None
+        self.uploading: tuple[Upload, HostLayout] | None = None
         self.tasks: list[asyncio.Task[None]] = []
         self.report: Report | None = None
         self.stopwatch = Stopwatch()
@@ -53,10 +53,10 @@ class PendingSave:
         self.packing = None
         self.may_have_reported |= staging.staged.repeated
 
-    def pack(self, last: Packing | None) -> Packing:
+    def pack(self, last: HostLayout | None) -> HostLayout:
         layouts = [staging.staged.layout for staging in self.stagings.values()]
         is_same = last is not None and (last.ranks, last.worker_layouts) == (list(self.stagings), layouts)
-        self.packing = last if last is not None and is_same else Packing(list(self.stagings), layouts)
+        self.packing = last if last is not None and is_same else HostLayout(list(self.stagings), layouts)
         return self.packing
 
     def account(self, host: str, ranks: set[int]) -> Account | None:
@@ -81,7 +81,9 @@ class Uploader:
         self._nodes = nodes
         self._last_share: tuple[GetShare, HostShare] | None = None
 
-    async def upload(self, upload: Upload, packing: Packing, stagings: list[Staging], stopwatch: Stopwatch) -> Report:
+    async def upload(
+        self, upload: Upload, packing: HostLayout, stagings: list[Staging], stopwatch: Stopwatch
+    ) -> Report:
         share = await self._share(GetShare(self._launch, upload.plan_digest, packing.digest))
         stopwatch.begin("uploading")
         uploads = _unpack_bits(share.uploads, len(packing))
@@ -107,7 +109,7 @@ class Uploader:
         return self._last_share[1]
 
 
-async def _fingerprints(packing: Packing, stagings: list[Staging], hashes: Mask, step: int) -> bytes:
+async def _fingerprints(packing: HostLayout, stagings: list[Staging], hashes: Mask, step: int) -> bytes:
     """To the workers' fingerprints, add those of the copies that nobody declared."""
     found = packing.samples([staging.staged.samples for staging in stagings])
     arenas = [staging.arena for staging in stagings]

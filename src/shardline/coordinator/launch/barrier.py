@@ -18,7 +18,7 @@ _SILENT_HOST_SECONDS = 10.0
 _SLOW_HOSTS_MAX = 8
 
 
-class Gathering:
+class SaveBarrier:
     def __init__(
         self, attempt: Attempt, world_size: int, names: Mapping[int, str], now: float, seconds_left: float
     ) -> None:
@@ -141,7 +141,7 @@ class Gathering:
         waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""
         return Verdict(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)
 
-    def why_crossed(self, others: Iterable["Gathering"]) -> Verdict | None:
+    def why_crossed(self, others: Iterable["SaveBarrier"]) -> Verdict | None:
         """A rank has one save in flight at most, so two saves that each hold a rank which the other lacks are stuck."""
         step, restores = self.attempt.step, self.attempt.restores
         later = (each for each in others if each.attempt.restores == restores and each.attempt.step > step)

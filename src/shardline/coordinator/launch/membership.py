@@ -9,7 +9,7 @@ from shardline.plan.ranks import name_absent
 from shardline.wire.coordinator_api import Member
 
 
-class Roster:
+class Membership:
     def __init__(self) -> None:
         self.members: dict[int, Member] = {}
         self.hosts: dict[int, str] = {}

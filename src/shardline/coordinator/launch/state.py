@@ -10,9 +10,9 @@ import msgspec
 from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.exchange import Exchange, linger_seconds
-from shardline.coordinator.handover import Handover
-from shardline.coordinator.roster import Roster
-from shardline.coordinator.saves import Saves
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.rescue import Rescue
+from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.services import Services
 from shardline.errors import LaunchError
 from shardline.format.records import Launch
@@ -26,22 +26,22 @@ _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
 
 
-class Session:
+class LaunchState:
     def __init__(
-        self, launch: LaunchId, sessions: Mapping[LaunchId, "Session"], services: Services, pin_seconds: float
+        self, launch: LaunchId, sessions: Mapping[LaunchId, "LaunchState"], services: Services, pin_seconds: float
     ) -> None:
         self._id = launch
         self._sessions = sessions
         self._ledger = services.ledger
         self._library = services.library
         self._pin_seconds = pin_seconds
-        self._roster = Roster()
+        self._roster = Membership()
         self.saves = Saves(launch, self._roster, services)
         self._exchanges: dict[int, Exchange] = {}
         self._background = Background()
         self._asked_steps: dict[int, int | None] = {}
         self._rewinds: set[int] = set()
-        self._handover: Handover | None = None
+        self._handover: Rescue | None = None
         self._agents_heard = self._workers_heard = runtime.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
@@ -171,7 +171,7 @@ class Session:
             return False
         if self._handover is None:
             others = [each for name, each in self._sessions.items() if name.run == self._id.run and each is not self]
-            self._handover = Handover([each.saves for each in others], self._asked_steps[number], launch.read_only, now)
+            self._handover = Rescue([each.saves for each in others], self._asked_steps[number], launch.read_only, now)
         if self._handover.is_over(now):
             self._handover = None
         return self._handover is not None

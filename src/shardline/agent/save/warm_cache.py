@@ -35,7 +35,7 @@ class _Kept:
         return all(arena.generation == generation for arena, generation in self.generations.items())
 
 
-class Keeper:
+class WarmCache:
     """A save is kept from its upload on. Nobody asks for it unless it commits, so until then the last one stays."""
 
     def __init__(self) -> None:
