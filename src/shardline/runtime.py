@@ -39,7 +39,7 @@ def now() -> float:
 
 
 def calendar_time() -> float:
-    """Seconds since 1970, for people to read. No decision may rest on them."""
+    """Seconds since 1970, for people to read. No promise may rest on them."""
     return CURRENT.get().calendar_time()
 
 

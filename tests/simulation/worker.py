@@ -19,6 +19,7 @@ from shardline.wire.coordinator_api import LaunchId, Member
 from shardline.wire.local import SharedMemory
 from shardline.wire.messages import Failure, Message
 from shardline.wire.tasks import Pulse
+from shardline.worker.continuity import ProcessMemory
 from shardline.worker.filling import Filling
 from shardline.worker.outcome import Save
 from shardline.worker.protocol import WorkerProtocol
@@ -65,8 +66,16 @@ class _AgentEnd(Link):
 class Worker:
     """Has the calls of a `Checkpointer`. Make and use it inside its process."""
 
-    def __init__(self, cluster: Cluster, process: Process, launch: LaunchId, member: Member, timeout: float) -> None:
-        self.protocol = WorkerProtocol(launch, member, self._send)
+    def __init__(
+        self,
+        cluster: Cluster,
+        process: Process,
+        launch: LaunchId,
+        member: Member,
+        timeout: float,
+        memory: ProcessMemory | None = None,
+    ) -> None:
+        self.protocol = WorkerProtocol(launch, member, self._send, memory)
         self.on_news: Callable[[], None] = lambda: None
         self._cluster, self._process, self._timeout = cluster, process, timeout
         no_thread: Any = None
@@ -81,7 +90,7 @@ class Worker:
             process.spawn(job).add_done_callback(lambda task: task.result())
 
     async def join(self) -> None:
-        self.protocol.member.epoch = (await self._ask(partial(api.Join, timeout=self._timeout), api.Admitted)).epoch
+        self.protocol.admit(await self._ask(partial(api.Join, timeout=self._timeout), api.Admitted))
 
     async def save(self, save: Save, state: State, deadline_seconds: float, overruns: bool) -> None:
         started = runtime.now()
@@ -100,10 +109,11 @@ class Worker:
         await self._news.until(lambda: self.protocol.in_flight is None, seconds)
 
     async def restore(self, state: State, step: int | None, rewind: bool) -> int | None:
-        number, member, checkpoint = self.protocol.begin_restore(), self.protocol.member, None
+        number, member, point = self.protocol.begin_restore(), self.protocol.member, None
         try:
             resolve = partial(api.Resolve, number=number, step=step, rewind=rewind)
-            if found := (await self._ask(resolve, api.Resolved)).pin.checkpoint:
+            pin = (await self._ask(resolve, api.Resolved)).pin
+            if found := pin.checkpoint:
                 filling = Filling(state, member.rank, member.world_size, found.world_size)
                 layout = pack_layout(filling.layout)
                 read = partial(api.Read, number=number, serial=found.serial, layout=layout, timeout=self._timeout)
@@ -111,10 +121,10 @@ class Worker:
                 filling.finish()
             elif step is not None:
                 raise NotFoundError(f"The run has no committed step {step}.")
-            checkpoint = found
+            point = pin.point
         finally:
-            self.protocol.end_restore(checkpoint is not None)
-        return checkpoint.step if checkpoint else None
+            self.protocol.end_restore(point)
+        return found.step if found else None
 
     async def _ask(self, make: Callable[[int], api.Ask], kind: type[C], filling: Filling | None = None) -> C:
         self._calls += 1

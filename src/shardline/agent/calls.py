@@ -39,7 +39,7 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
         if str(why) != last_said:
             call.still_waiting(why)
             last_said = str(why)
-    call.answer(worker.refusal or Admitted(worker.member.epoch))
+    call.answer(worker.refusal or Admitted(worker.member.epoch, launch.run_has_checkpoints))
 
 
 async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resolve) -> None:

@@ -68,6 +68,7 @@ class HostLaunch:
         self.trouble: ShardlineError | None = None
         """Why the coordinator did not answer last time."""
         self.absent = ""
+        self.run_has_checkpoints = False
         self.changed = Pulse()
         self._services = services
         self._uploader = Uploader(services, launch, lambda: self.view.nodes if self.view else NodeSet((), 0))
@@ -164,6 +165,7 @@ class HostLaunch:
         self._asks_who_is_absent = False
         before, told = self._told, await self._services.leader.call(tell, Told)
         self._told, self.trouble, self.absent = told, None, told.absent or self.absent
+        self.run_has_checkpoints = told.run_has_checkpoints
         # A new session has heard none of the earlier refusals.
         self._refusals_told = refusals if told.session == before.session or not self._refusals_told else 0
         for nonce in told.admitted:

@@ -69,9 +69,9 @@ class PendingSave:
 
     def describe(self, account: Account | None) -> HostSave:
         late = sum(staging.staged.late for staging in self.stagings.values())
-        has_restored = all(staging.staged.has_restored for staging in self.stagings.values())
+        resumed = list(dict.fromkeys(staging.staged.resumed for staging in self.stagings.values()))
         digest, seconds = None if self.packing is None else self.packing.digest, self.deadline - runtime.now()
-        return HostSave(self.attempt, list(self.stagings), seconds, late, has_restored, digest, self.report, account)
+        return HostSave(self.attempt, list(self.stagings), seconds, late, resumed, digest, self.report, account)
 
 
 class Uploader:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Set
 
 from shardline.coordinator.chronicle import Chronicle
-from shardline.format.records import Attempt, Verdict
+from shardline.format.records import Attempt, ResumePoint, Verdict
 from shardline.plan.ranks import name_absent, name_ranks
 from shardline.wire.coordinator_api import HostSave, Report, SlowHost, Upload
 
@@ -29,8 +29,7 @@ class Gathering:
         self.upload: Upload | None = None
         self.refusal: Verdict | None = None
         self.has_latecomers = False
-        self.has_restored = True
-        """On every rank so far. A job whose restore raised on one rank may well have started afresh on all."""
+        self.resumed: set[tuple[ResumePoint, ...]] = set()
         self.chronicle = Chronicle("save", attempt.step, world_size, now)
         self._world_size = world_size
         self._names = names
@@ -50,7 +49,7 @@ class Gathering:
             self.chronicle.add(save.account, now)
         self._staged.update(save.ranks)
         self.has_latecomers |= save.latecomers > 0
-        self.has_restored &= save.has_restored
+        self.resumed.update(save.resumed)
         if save.latecomers < len(save.ranks):
             self._late_until = None
         digest = save.layout_digest

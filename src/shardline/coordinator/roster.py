@@ -1,10 +1,10 @@
 """Who the workers of a launch are. Pure, and rebuilt from what agents tell after a change of leader."""
 
 import math
-import sys
+from collections.abc import Callable, Collection, Iterable
 
-from shardline.coordinator.rules import Retention
-from shardline.format.records import Launch
+from shardline.coordinator.rules import Intent
+from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.plan.ranks import name_absent
 from shardline.wire.coordinator_api import Member
 
@@ -57,13 +57,21 @@ class Roster:
     def may_overwrite(self) -> bool:
         return bool(self.members) and all(each.overwrite for each in self.members.values())
 
-    def retention(self, has_restored: bool) -> Retention:
-        """If the ranks disagree, err on the side of keeping."""
+    def intent(self, resumed: Collection[tuple[ResumePoint, ...]]) -> Intent:
+        """If the ranks disagree about retention, err on the side of keeping."""
         everyone = self.members.values()
-        last = max((each.keep_last for each in everyone), default=sys.maxsize)
-        return Retention(
-            last, math.gcd(*(each.keep_every for each in everyone)), not has_restored and not self.may_overwrite()
+        retention = RetentionChange(
+            _agree(max, (each.keep_last for each in everyone)),
+            _agree(lambda named: math.gcd(*named), (each.keep_every for each in everyone)),
+            _agree(max, (each.keep_hourly for each in everyone)),
+            _agree(max, (each.keep_daily for each in everyone)),
         )
+        return Intent(resumed, self.may_overwrite(), any(each.is_import for each in everyone), retention)
+
+
+def _agree(choose: Callable[[set[int]], int], values: Iterable[int | None]) -> int | None:
+    named = {each for each in values if each is not None}
+    return choose(named) if named else None
 
 
 def _misfit(member: Member, launch: Launch, is_taken: bool) -> str:

@@ -6,29 +6,51 @@
 A save's bytes live exactly as long as its serial is in `live_serials`, and serials are never used again.
 
 Joining and restoring change nothing for other launches. A launch takes the run over, and fences the older ones, only
-when it opens a save or rewinds.
+when it opens a save or rewinds. Its first save must continue the run (`require_continuation`).
 """
 
 from collections.abc import Collection
 from typing import NamedTuple
 
+import msgspec
+
+from shardline.coordinator import retention
 from shardline.errors import InvalidInputError, LaunchError, NotFoundError, RefusedError
-from shardline.format.records import Attempt, Checkpoint, Launch, OpenSave, Pin, Run, Verdict
+from shardline.format.records import (
+    Attempt,
+    Checkpoint,
+    Launch,
+    OpenSave,
+    Pin,
+    ResumePoint,
+    RetentionChange,
+    Run,
+    Turn,
+    Verdict,
+)
+from shardline.format.resuming import STALE_COMMITS, why_not_continuing
 
 _LAUNCHES_KEPT = 64
 _FAILURES_KEPT = 8
 _PINS_MAX = 64
 _REWINDS_KEPT = 64
+_TURNS_KEPT = 16
 _KEPT_STEPS_MAX = 1000
 """Each is part of its run's record, and etcd takes 1.5 MiB at most."""
 
 
-class Retention(NamedTuple):
-    last: int
-    every: int
-    """Steps that are multiples of it are kept, also under later launches that do not ask for that. 0 for none."""
-    spares_others: bool = False
-    """The job has not restored, and so may not know of the checkpoints that other jobs left. It must harm none."""
+class Intent(NamedTuple):
+    """What the ranks of a launch bring to a save."""
+
+    resumed: Collection[tuple[ResumePoint, ...]] = ((),)
+    """What each rank has resumed from. Ranks that agree need only one entry."""
+    overwrite: bool = False
+    is_import: bool = False
+    retention: RetentionChange = RetentionChange()
+
+
+class NotContinuingError(InvalidInputError):
+    """A launch's first save would not continue the run."""
 
 
 def find_launch(run: Run, token: str) -> Launch | None:
@@ -60,19 +82,15 @@ def why_rewound(launch: Launch, attempt: Attempt) -> str:
     return f"The launch rewound the run before step {attempt.step} had committed." if is_undone else ""
 
 
-def begin_launch(
-    run: Run, token: str, world_size: int, read_only: bool, active: Collection[str], follows: str = ""
-) -> None:
-    """`follows` names an earlier launch of the same job. The new one is then no newer than that to other jobs."""
+def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active: Collection[str]) -> None:
     if find_launch(run, token):
         return
-    job = _job_of(_unfenced(run, follows)) if follows else 0
     # A launch is remembered while anyone may yet ask what became of its saves or restores.
     needed = {run.writer_epoch, *(checkpoint.epoch for checkpoint in run.checkpoints)}
     run.launches[:-_LAUNCHES_KEPT] = [
         old for old in run.launches[:-_LAUNCHES_KEPT] if old.epoch in needed or old.pins or old.token in active
     ]
-    run.launches.append(Launch(token, run.next_epoch, world_size, read_only, job=job))
+    run.launches.append(Launch(token, run.next_epoch, world_size, read_only))
     run.next_epoch += 1
 
 
@@ -80,21 +98,49 @@ def complete_launch(run: Run, token: str, roster: int) -> None:
     _unfenced(run, token).roster = roster
 
 
-def open_save(run: Run, token: str, attempt: Attempt, deadline_seconds: float, spares_others: bool = False) -> int:
-    """Accept a save that every rank has staged, and return the serial to store it under."""
+def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) -> None:
+    """Raise unless the launch's first save or snapshot continues the run. It changes nothing.
+
+    Every rank must pass, because a job whose restore raised on one rank may well have started afresh on all.
+    """
+    if launch.is_accepted or intent.overwrite or not run.checkpoints:
+        return
+    if intent.is_import:  # the command has checked this too, but a job may have committed since
+        if step <= (highest := max(each.step for each in run.checkpoints)):
+            raise NotContinuingError(f"Run {run.name!r} has reached step {highest}. Choose a higher --step.")
+        return
+    for points in sorted(intent.resumed, key=len):
+        judged = [msgspec.structs.replace(each, is_stale=_is_stale(run, launch, each.serial)) for each in points]
+        if reason := why_not_continuing(run.name, step, judged):
+            raise NotContinuingError(reason)
+
+
+def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
+    """Let a save or a snapshot take the run over, or raise.
+
+    Return False if the launch has taken over the age of a job that is fenced. That is no exception, because the record
+    must keep it, so that the workers hear of the fence.
+    """
     launch = _unfenced(run, token)
     _require_not_rewound(launch, attempt)
-    if (
-        spares_others
-        and (highest := max(_steps_of_others(run, launch), default=None)) is not None
-        and attempt.step <= highest
-    ):
-        raise InvalidInputError(
-            f"Run {run.name!r} has step {highest} from another job, and this job saves step {attempt.step} without "
-            "having restored. Call `restore` first, choose another run name, or pass `overwrite=True` to begin again "
-            "and let retention delete the old checkpoints."
-        )
+    if not launch.is_accepted:
+        # A checkpoint that a process remembers of a run which is empty now was of an earlier run with this name.
+        points = (each for points in intent.resumed for each in points if run.checkpoints or not each.serial)
+        launch.job = min([_job_of(launch), *(each.job for each in points if each.job)])
+        if why_fenced(run, launch):
+            return False
+    require_continuation(run, launch, attempt.step, intent)
+    launch.is_accepted = True
     _take_over(run, launch.job, launch.epoch)
+    return True
+
+
+def open_save(run: Run, token: str, attempt: Attempt, deadline_seconds: float, intent: Intent) -> int | None:
+    """Accept a save that every rank has staged. Return the serial to store it under, or None as `accept` explains."""
+    if not accept(run, token, attempt, intent):
+        return None
+    _require_replaceable(run, attempt.step, intent)
+    launch = _unfenced(run, token)
     if launch.open and launch.open.attempt != attempt:
         # Every rank has staged a later attempt, so each has given this one up.
         abort_save(run, token, Verdict(launch.open.attempt, "failed", "The ranks went on to another save."))
@@ -104,23 +150,24 @@ def open_save(run: Run, token: str, attempt: Attempt, deadline_seconds: float, s
     return launch.open.serial
 
 
-def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[str, ...], retention: Retention) -> None:
+def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[str, ...], intent: Intent) -> None:
     launch = _unfenced(run, token)
     if launch.open is None or launch.open.serial != checkpoint.serial:
         raise LaunchError("The save was aborted before it could commit.")
     _require_not_rewound(launch, launch.open.attempt)
-    if retention.spares_others and launch.last_commit is None:
-        for step in _steps_of_others(run, launch):
-            _keep(run, step)
-    if retention.every and checkpoint.step % retention.every == 0:
-        try:
-            _keep(run, checkpoint.step)
-        except RefusedError as error:
-            warnings += (f"`keep_every` was not obeyed. {error}",)
-    launch.last_commit = Verdict(launch.open.attempt, "committed", warnings=warnings).abridged()
+    _require_replaceable(run, step := checkpoint.step, intent)
+    if run.checkpoints and run.checkpoints[-1].step < step:  # it was trained anew, so no rewind has been to it yet
+        run.rewinds.pop(step, None)
+    _note_turn(run, Turn(checkpoint.serial))
+    run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
+    if not intent.is_import:
+        run.retention = retention.changed(run.retention, intent.retention)
+        warnings += _keep_if_periodic(run, step)
+        run.checkpoints = retention.survivors(run)
+    run.abandoned = sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned))
+    point = ResumePoint(step, checkpoint.serial, _job_of(launch))
+    launch.last_commit = Verdict(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
     launch.open = None
-    ordered, kept = [*(old for old in run.checkpoints if old.step != checkpoint.step), checkpoint], set(run.kept_steps)
-    run.checkpoints = [*(old for old in ordered[: -retention.last] if old.step in kept), *ordered[-retention.last :]]
 
 
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
@@ -129,6 +176,8 @@ def set_kept(run: Run, step: int, is_kept: bool) -> None:
         _keep(run, step)
     elif step in run.kept_steps:
         run.kept_steps.remove(step)
+    if step in run.periodic_steps:
+        run.periodic_steps.remove(step)
 
 
 def remove_checkpoints(run: Run, serials: Collection[int]) -> None:
@@ -169,7 +218,10 @@ def pin_restore(
         return
     checkpoint = find_step(run, step)
     refusal = _rewind_launch(run, launch, number, checkpoint, overwrite) if rewinds else ""
-    launch.pins = [*launch.pins, Pin(number, step, None if refusal else checkpoint, rewinds, refusal)][-_PINS_MAX:]
+    found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
+    point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
+    pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point)
+    launch.pins = [*launch.pins, pin][-_PINS_MAX:]
     unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
     launch.restores = max(launch.restores, number + 1)
@@ -177,7 +229,7 @@ def pin_restore(
 
 def rewind(run: Run, step: int, overwrite: bool) -> None:
     """An operator's rewind. It takes an epoch of its own, which fences every launch so far."""
-    _make_latest(run, require_step(run, step), overwrite)
+    _make_latest(run, require_step(run, step), run.next_epoch, overwrite)
     _take_over(run, 0, run.next_epoch)
     run.next_epoch += 1
 
@@ -210,7 +262,7 @@ def _rewind_launch(run: Run, launch: Launch, number: int, checkpoint: Checkpoint
         return "The launch has gone on since it asked for this rewind."
     if checkpoint:
         try:
-            _make_latest(run, checkpoint, overwrite)
+            _make_latest(run, checkpoint, _job_of(launch), overwrite)
         except RefusedError as error:
             return str(error)
         _take_over(run, launch.job, launch.epoch)
@@ -218,7 +270,7 @@ def _rewind_launch(run: Run, launch: Launch, number: int, checkpoint: Checkpoint
     return ""
 
 
-def _make_latest(run: Run, checkpoint: Checkpoint, overwrite: bool) -> None:
+def _make_latest(run: Run, checkpoint: Checkpoint, job: int, overwrite: bool) -> None:
     step = checkpoint.step
     progress = [each.step for each in run.checkpoints if each.serial >= run.rewinds.get(step, run.next_serial)]
     if progress and not overwrite:
@@ -227,7 +279,15 @@ def _make_latest(run: Run, checkpoint: Checkpoint, overwrite: bool) -> None:
             "A script that rewinds at every start would discard its progress each time. Take the rewind out, or "
             "if you do want to go back again, pass `overwrite=True` (to `shardline rewind`, --overwrite)."
         )
+    _note_turn(run, Turn(checkpoint.serial, job))
     run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]
+    # A rewind to an abandoned checkpoint undoes an earlier one, so the steps that led up to it count again.
+    before = set() if checkpoint.serial in run.abandoned else set(run.abandoned)
+    run.abandoned = [
+        each.serial
+        for each in run.checkpoints
+        if each.serial > checkpoint.serial or each.step > step or each.serial in before
+    ]
     others = [each for each in run.rewinds.items() if each[0] != step]
     run.rewinds = dict([*others, (step, run.next_serial)][-_REWINDS_KEPT:])
 
@@ -252,9 +312,49 @@ def _seniority(launch: Launch) -> tuple[int, int]:
     return _job_of(launch), launch.epoch
 
 
-def _steps_of_others(run: Run, launch: Launch) -> list[int]:
-    own_epochs = {each.epoch for each in run.launches if _job_of(each) == _job_of(launch)}
-    return [each.step for each in run.checkpoints if each.epoch not in own_epochs]
+def _turns(run: Run) -> list[Turn]:
+    """A run begins with no checkpoint, which has serial 0. Older records have only the order of their checkpoints."""
+    return run.turns if run.turns and run.checkpoints else [Turn(0), *(Turn(each.serial) for each in run.checkpoints)]
+
+
+def _note_turn(run: Run, turn: Turn) -> None:
+    """A script that rewinds to the latest step again and again must not push the other turns out."""
+    run.turns = [*(each for each in _turns(run) if each != turn), turn][-_TURNS_KEPT:]
+
+
+def _is_stale(run: Run, launch: Launch, serial: int) -> bool:
+    """Whether the run has had too many commits, or somebody else's rewind, since this checkpoint was its latest.
+
+    Rescued commits count too. A job that is preempted more often than it commits makes all its progress by them.
+    """
+    commits = 0
+    for turn in reversed(_turns(run)):
+        if turn.serial == serial:
+            return False
+        commits += not turn.rewound_by
+        if commits >= STALE_COMMITS or turn.rewound_by not in (0, _job_of(launch)):
+            break
+    return True
+
+
+def _require_replaceable(run: Run, step: int, intent: Intent) -> None:
+    is_protected = step in run.kept_steps and step not in run.periodic_steps and not intent.overwrite
+    if is_protected and (old := find_step(run, step)) and old.serial not in run.abandoned:
+        raise RefusedError(
+            f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. "
+            "To allow that, release it with `shardline keep --undo`, or rewind to an earlier step."
+        )
+
+
+def _keep_if_periodic(run: Run, step: int) -> tuple[str, ...]:
+    """Return the warnings for the save."""
+    if run.retention.keep_every and step % run.retention.keep_every == 0 and step not in run.kept_steps:
+        try:
+            _keep(run, step)
+        except RefusedError as error:
+            return (f"`keep_every` was not obeyed. {error}",)
+        run.periodic_steps.append(step)
+    return ()
 
 
 def _keep(run: Run, step: int) -> None:

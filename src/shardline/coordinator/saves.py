@@ -122,11 +122,10 @@ class Saves:
                 try:
                     verdict = gathering.refusal or await self._advance(gathering, launch)
                 except Exception as error:
-                    reason, is_invalid = (
-                        str(as_shardline_error(error, "coordinator")),
-                        isinstance(error, InvalidInputError),
-                    )
-                    verdict = Verdict(gathering.attempt, "failed", reason, is_invalid=is_invalid)
+                    reason = str(as_shardline_error(error, "coordinator"))
+                    is_refused = isinstance(error, rules.NotContinuingError)
+                    is_invalid = isinstance(error, InvalidInputError) and not is_refused
+                    verdict = Verdict(gathering.attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)
                 if verdict:
                     await self._abort(verdict.abridged())
 
@@ -151,10 +150,12 @@ class Saves:
             self._layouts = {digest: self._layouts[digest] for digest in digests}
             self._prepared = await in_thread(prepare, plan_digest, dict(self._layouts))
         token, attempt, seconds = self._launch.token, gathering.attempt, gathering.deadline - runtime.now()
-        spares_others = self._roster.retention(gathering.has_restored).spares_others
+        intent = self._roster.intent(gathering.resumed)
         serial = await self._ledger.update(
-            self._launch.run, lambda run: rules.open_save(run, token, attempt, seconds, spares_others)
+            self._launch.run, lambda run: rules.open_save(run, token, attempt, seconds, intent)
         )
+        if serial is None:  # the launch is fenced now, so the session abandons this save
+            return
         for superseded in [each.attempt for each in self.gatherings.values() if each.upload and each is not gathering]:
             del self.gatherings[superseded]
         gathering.open(Upload(attempt, serial, plan_digest), runtime.now())
@@ -198,8 +199,8 @@ class Saves:
             runtime.calendar_time(),
             head_size(segments),
         )
-        retention = self._roster.retention(gathering.has_restored)
-        await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, retention))
+        intent = self._roster.intent(gathering.resumed)
+        await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, intent))
         self._services.outcomes[save.run, "committed"] += 1
         self.gatherings.pop(gathering.attempt, None)
         log.info("Run %r committed step %d", save.run, checkpoint.step)

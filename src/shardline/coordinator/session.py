@@ -62,12 +62,13 @@ class Session:
             active = {other.token for other in self._sessions if other.run == self._id.run}
             await self._ledger.update(
                 self._id.run,
-                lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active, first.follows),
+                lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
             )
         self._is_known_to_hosts = True
         self._has_news.set()
         launch, fenced = self._launch, self._why_fenced()
         told = Told(self._view.session, launch.epoch if launch else tell.epoch)
+        told.run_has_checkpoints = bool(self._ledger.run(self._id.run).checkpoints)
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(tell.members, key=lambda member: not member.epoch)
         misfits = {member.nonce: self._roster.add(member, launch, tell.host) for member in members if launch}

@@ -5,6 +5,7 @@ import contextlib
 from typing import NamedTuple
 
 from shardline import runtime
+from shardline.coordinator import retention
 from shardline.coordinator.census import Census
 from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.ledger import Ledger
@@ -50,14 +51,23 @@ class Tolerances:
         began = runtime.now()
         await self._fleet.refresh()
         while True:
-            kept = [(run, each) for _, run in sorted(self._ledger.runs.items()) for each in run.checkpoints]
+            runs = sorted(self._ledger.runs.items())
+            kept = [(run, each) for _, run in runs for each in run.checkpoints]
             saves = [SaveId(run.name, each.serial) for run, each in kept]
             counts = await self._count_all(saves[::-1], began + _ANSWER_SECONDS)
             is_retiring = any(self._fleet.is_dead(save) for save in saves if save not in counts)
             if not is_retiring or runtime.now() - began > CONTROL_SECONDS:
+                reasons = {name: retention.reasons(run) for name, run in runs}
                 return [
                     CheckpointInfo(
-                        run.name, each.step, each.size, each.world_size, counts.get(save), each.step in run.kept_steps
+                        run.name,
+                        each.step,
+                        each.size,
+                        each.world_size,
+                        counts.get(save),
+                        each.step in run.kept_steps,
+                        each.is_rescue,
+                        reasons[run.name][each.serial],
                     )
                     for (run, each), save in zip(kept, saves, strict=True)
                 ]

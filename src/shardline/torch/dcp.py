@@ -16,7 +16,7 @@ from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
-from shardline.errors import InvalidInputError, NotSavedError
+from shardline.errors import InvalidInputError, NotFoundError, NotSavedError
 from shardline.format.records import check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.group import identity
@@ -86,6 +86,8 @@ class StorageWriter(dcp.StorageWriter):
                 raise
             save = launch.checkpointer.save(self.step, state)
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
+        if refusal := launch.checkpointer._protocol.continuity.refusal:
+            raise InvalidInputError(refusal)
         if outcome.status != "committed":
             raise NotSavedError(f"Step {self.step} is not saved ({outcome.status}). {outcome.reason}")
         return _done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
@@ -100,16 +102,15 @@ class StorageWriter(dcp.StorageWriter):
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
 
-    def __getstate__(self) -> tuple[dict[str, Any], torch.Tensor, bool]:
-        """`async_save` is sending this to its background process. Each must know when the other begins a launch."""
+    def __getstate__(self) -> tuple[dict[str, Any], torch.Tensor]:
+        """`async_save` is sending this to its background process. Each must know what the other has done."""
         job = job_of(self._store, self._run)
         job.leave_all()
-        return vars(self), job.latest_cell, job.has_restored
+        return vars(self), job.share_memory()
 
-    def __setstate__(self, state: tuple[dict[str, Any], torch.Tensor, bool]) -> None:
+    def __setstate__(self, state: tuple[dict[str, Any], torch.Tensor]) -> None:
         vars(self).update(state[0])
-        job = job_of(self._store, self._run)
-        job.latest_cell, job.has_restored = state[1:]
+        job_of(self._store, self._run).share_memory(state[1])
 
 
 class StorageReader(dcp.StorageReader):
@@ -151,17 +152,19 @@ class StorageReader(dcp.StorageReader):
             tensors = [self._aim(item, planner, state) for item in plan.items if item.type == LoadItemType.TENSOR]
             values = [item for item in plan.items if item.type == LoadItemType.BYTE_IO]
             state.update((item.storage_index.fqn, None) for item in values)
-            self.step = checkpointer.restore(state, self._asked_step)
-        for name, branch in branches:
-            refuse_reordered_groups(name, branch, state)
-        for item, target, filled in tensors:
-            if filled is not target:
-                target.copy_(filled)
-            planner.commit_tensor(item, target)
-        for item in values:
-            _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
-        job = job_of(self._store, self._run)
-        job.has_restored = job.has_loaded = True
+            with checkpointer._pinning(self._asked_step) as pinned:  # it counts as a restore only if nothing raises
+                if pinned is None:
+                    raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
+                checkpointer._fill(pinned, state)
+                for name, branch in branches:
+                    refuse_reordered_groups(name, branch, state)
+                for item, target, filled in tensors:
+                    if filled is not target:
+                        target.copy_(filled)
+                    planner.commit_tensor(item, target)
+                for item in values:
+                    _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
+        self.step = pinned.checkpoint.step
         return _done(None)
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:

@@ -59,9 +59,7 @@ class Importer:
             )
         solo, attempt = Solo(leader, run, read_only=False, overwrite=overwrite), Attempt(step, 0)
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
-        save = HostSave(
-            attempt, [0], _SILENCE_SECONDS, latecomers=0, has_restored=False, layout_digest=digest, renews=True
-        )
+        save = HostSave(attempt, [0], _SILENCE_SECONDS, latecomers=0, resumed=[()], layout_digest=digest, renews=True)
 
         async def until(condition: Callable[[View], object]) -> View:
             while True:

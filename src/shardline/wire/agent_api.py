@@ -2,7 +2,7 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Pin, Verdict
+from shardline.format.records import Attempt, Pin, ResumePoint, Verdict
 from shardline.plan.boxes import Tensor
 from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.wire.messages import Done, Failure, Message
@@ -35,7 +35,7 @@ class Staged(Message):
     deadline: float
     """On the host's monotonic clock."""
     late: bool
-    has_restored: bool
+    resumed: tuple[ResumePoint, ...]
     repeated: bool = False
     """An earlier agent was given it too, and may have reported it."""
     copied: tuple[float, float] | None = None
@@ -102,6 +102,7 @@ class RestoreDone(Message):
 
 class Admitted(Message):
     epoch: int
+    run_has_checkpoints: bool = False
 
 
 class Decided(Message):

@@ -15,14 +15,13 @@ from shardline.wire.tasks import cancel_all
 T = TypeVar("T")
 
 _HOLD_SECONDS = 0.2
-_KEEP_ALL = 1 << 62
 
 
 class Solo:
     """Put what is true in `news`, and keep calling `exchange`."""
 
     def __init__(self, leader: Leader, run: str, read_only: bool, overwrite: bool = False) -> None:
-        self._member = Member(runtime.new_id(), 0, 1, read_only, keep_last=_KEEP_ALL, overwrite=overwrite)
+        self._member = Member(runtime.new_id(), 0, 1, read_only, overwrite=overwrite, is_import=not read_only)
         self.news = Tell(LaunchId(check_run_name(run), runtime.new_name(8)), 0, [self._member])
         self.unknown_layouts: list[bytes] = []
         self._leader = leader

@@ -37,6 +37,8 @@ _VERDICT_SECONDS = 2.0
 """How long after a save's deadline `close` still waits to hear of it."""
 _STEPS_SECONDS_MAX = 30.0
 _INT64 = range(-(1 << 63), 1 << 63)
+_PERIODS = range(1001)
+"""Each checkpoint is part of its run's record, and etcd takes 1.5 MiB at most."""
 
 
 @dataclass
@@ -73,9 +75,11 @@ class Checkpointer:
     launch: equal on all workers of one start, and new for each start. Its first save fences older launches.
     host: which agent to use; by default, the machine's name.
     read_only: restores only, and fences nobody.
-    overwrite: lets a job that has not restored begin again under a name that has checkpoints.
-    keep_last: how many checkpoints remain after each commit of this launch.
+    overwrite: lets the first save do something other than continue the run, such as begin it again.
+    keep_last: how many checkpoints remain after each commit. A new run has 3.
     keep_every: steps that are multiples of it remain too, until an operator releases them.
+    keep_hourly, keep_daily: so does the last checkpoint of each of that many hours, and days. These three are off at 0.
+        All four belong to the run, so a launch that leaves one out follows what the run was last given.
     may_differ: glob patterns for the tensors of which one rank's copy will do. Other copies that differ fail the save.
     stall_limit: a local copy that takes longer is given up, and the save has failed.
     save_deadline: a save that is not complete by then is aborted.
@@ -93,29 +97,30 @@ class Checkpointer:
         host: str | None = None,
         read_only: bool = False,
         overwrite: bool = False,
-        keep_last: int = 3,
+        keep_last: int | None = None,
         keep_every: int | None = None,
+        keep_hourly: int | None = None,
+        keep_daily: int | None = None,
         may_differ: Iterable[str] = (),
         stall_limit: float = 30,
         save_deadline: float = 600,
         timeout: float = 600,
-        _follows: str = "",
     ) -> None:
         parse_store(store)
         self.run = check_run_name(run)
         self.world_size = _integer("world_size", world_size, range(1, WORLD_SIZE_MAX + 1))
         self.rank = _integer("rank", rank, range(self.world_size))
-        keep_last = _integer("keep_last", keep_last, range(1, _INT64.stop))
         if not isinstance(launch, str) or not 0 < len(launch) <= LAUNCH_CHARACTERS_MAX:
             raise InvalidInputError(f"`launch` must be 1 to {LAUNCH_CHARACTERS_MAX} characters, and is {launch!r}.")
         self._stall_limit = _seconds("stall_limit", stall_limit)
         self._save_deadline = _seconds("save_deadline", save_deadline)
         self._timeout = timeout = _seconds("timeout", timeout)
 
-        member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), keep_last)
-        member.overwrite, member.follows = bool(overwrite), _follows
-        if keep_every is not None:
-            member.keep_every = _integer("keep_every", keep_every, range(1, _INT64.stop))
+        member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), overwrite=bool(overwrite))
+        member.keep_last = _if_named("keep_last", keep_last, range(1, _INT64.stop))
+        member.keep_every = _if_named("keep_every", keep_every, range(_INT64.stop))
+        member.keep_hourly = _if_named("keep_hourly", keep_hourly, _PERIODS)
+        member.keep_daily = _if_named("keep_daily", keep_daily, _PERIODS)
         patterns = Patterns("may_differ", may_differ)
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
@@ -127,7 +132,7 @@ class Checkpointer:
         self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member)
         self._protocol = self._link.protocol
         try:
-            member.epoch = self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout).epoch
+            self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
         except BaseException:
             self.close()
             raise
@@ -228,7 +233,7 @@ class Checkpointer:
         else:
             self._close(waits=False)
 
-    # The next five are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
+    # The next four are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
 
     def _prepare_if_possible(self, state: State) -> None:
         try:
@@ -240,22 +245,22 @@ class Checkpointer:
     def _pinning(self, step: int | None, rewind: bool = False) -> Iterator[Pinned | None]:
         """Counts as one restore, however much is read within it."""
         self._require_writer("rewind") if rewind else self._require_open()
-        step, has_restored = None if step is None else _integer("step", step, _INT64), False
+        step, point = _if_named("step", step, _INT64), None
         try:
             number = self._protocol.begin_restore()
             self.wait_staged()
             resolve = partial(api.Resolve, number=number, step=step, rewind=bool(rewind))
-            checkpoint = self._link.ask_for(resolve, api.Resolved, self._timeout).pin.checkpoint
-            if checkpoint is None and step is not None:
+            pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+            if (checkpoint := pin.checkpoint) is None and step is not None:
                 raise NotFoundError(
                     f"Run {self.run!r} has no committed step {step}. Omit `step` to restore the latest, "
                     "or call `steps()` to see what is kept."
                 )
             yield Pinned(checkpoint, number, self._link, self._timeout) if checkpoint else None
-            has_restored = checkpoint is not None
+            point = pin.point
         finally:
             with self._link.lock:
-                self._protocol.end_restore(has_restored)
+                self._protocol.end_restore(point)
 
     def _fill(self, pinned: Pinned, state: State) -> None:
         filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
@@ -269,10 +274,6 @@ class Checkpointer:
         self._require_writer("save")
         with self._link.lock:
             self._protocol.decline(Save(_integer("step", step, _INT64)), error, isinstance(error, InvalidInputError))
-
-    def _count_as_restored(self) -> None:
-        """For a caller whose job has restored by way of another launch."""
-        self._protocol.has_restored = True
 
     def _prepare(self, state: State) -> None:
         self._require_open()
@@ -361,6 +362,10 @@ def _integer(name: str, value: object, allowed: range) -> int:
     if not isinstance(value, numbers.Integral) or int(value) not in allowed:
         raise InvalidInputError(f"`{name}` must be an integer from {allowed[0]} to {allowed[-1]}, and is {value!r}.")
     return int(value)
+
+
+def _if_named(name: str, value: object, allowed: range) -> int | None:
+    return None if value is None else _integer(name, value, allowed)
 
 
 def _seconds(name: str, value: object) -> float:

@@ -23,6 +23,7 @@ from shardline.wire import agent_api as api
 from shardline.wire.coordinator_api import LaunchId, Member
 from shardline.wire.local import Channel, SharedMemory
 from shardline.wire.messages import Failure, Message
+from shardline.worker.continuity import memory_of
 from shardline.worker.outcome import log_trouble
 from shardline.worker.protocol import WorkerProtocol
 from shardline.worker.spawn import AgentFinder
@@ -43,7 +44,7 @@ class _Received(NamedTuple):
 
 class AgentLink:
     def __init__(self, store: str, host: str, token: str, launch: LaunchId, member: Member) -> None:
-        self.protocol = WorkerProtocol(launch, member, self.send)
+        self.protocol = WorkerProtocol(launch, member, self.send, memory_of(store, launch.run))
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._finder = AgentFinder(store, host, token)

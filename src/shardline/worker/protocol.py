@@ -14,12 +14,13 @@ from dataclasses import dataclass
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
-from shardline.format.records import Attempt, Verdict
+from shardline.format.records import Attempt, ResumePoint, Verdict
 from shardline.wire import agent_api as api
 from shardline.wire.coordinator_api import LaunchId, Member
 from shardline.wire.local import SharedMemory
 from shardline.wire.messages import Message
 from shardline.worker.attempts import Attempts
+from shardline.worker.continuity import Continuity, ProcessMemory
 from shardline.worker.outcome import Commit, Save
 
 Send = Callable[[Message, SharedMemory | None], bool]
@@ -41,13 +42,13 @@ class _InFlight:
 
 
 class WorkerProtocol:
-    def __init__(self, launch: LaunchId, member: Member, send: Send) -> None:
+    def __init__(self, launch: LaunchId, member: Member, send: Send, memory: ProcessMemory | None = None) -> None:
         self.member = member
         self.fenced = ""
         """Why the launch can commit nothing more, once the agent has said so."""
         self.no_agent = ""
         """Why no agent can be had. The owner sets this once saves should fail, and no longer wait for one."""
-        self.has_restored = False
+        self.continuity = Continuity(launch.run, member.overwrite, memory or ProcessMemory())
         self.last_commit: Commit | None = None
         self.last_not_skipped: Save | None = None
         """Of the saves that have an outcome."""
@@ -64,9 +65,13 @@ class WorkerProtocol:
     def in_flight(self) -> Save | None:
         return flight.save if (flight := self._in_flight) else None
 
+    def admit(self, admitted: api.Admitted) -> None:
+        self.member.epoch = admitted.epoch
+        self.continuity.note_joined(admitted.epoch, not self.member.read_only, admitted.run_has_checkpoints)
+
     def begin_save(self, save: Save) -> Verdict | None:
         """Put the save in flight, or skip it and return that verdict. Raise if the program must be stopped."""
-        if error := self._why_not_to_save():
+        if error := self._why_not_to_save(save.step):
             self._last_invalid = None
             # The other ranks have had their own word of the cause, and must not raise for it a second time.
             self.decline(save, error, is_invalid=False)
@@ -75,6 +80,7 @@ class WorkerProtocol:
         self._last_save, self._last_invalid = save, None
         if self._in_flight is None:
             self._in_flight = _InFlight(save, attempt, is_late)
+            self.continuity.note_save()
             return None
         reason = f"On rank {self.member.rank}, the save of step {self._in_flight.save.step} was still in flight."
         save._settle(verdict := self._refuse(Verdict(attempt, "skipped", reason)))
@@ -94,7 +100,7 @@ class WorkerProtocol:
         """The copy of the save in flight is complete, and the arena is the agent's until the verdict."""
         if flight := self._in_flight:
             staged = api.Staged(
-                flight.attempt, layout, samples, deadline, flight.is_late, self.has_restored, copied=copied
+                flight.attempt, layout, samples, deadline, flight.is_late, self.continuity.points, copied=copied
             )
             flight.staged = staged, arena
             flight.is_sent = not self.no_agent and self._send(staged, arena)
@@ -136,9 +142,10 @@ class WorkerProtocol:
         self._is_restoring = True
         return self.member.restores_done
 
-    def end_restore(self, has_restored: bool) -> None:
+    def end_restore(self, point: ResumePoint | None) -> None:
+        """The point is None if the restore raises."""
         self.member.restores_done += 1
-        self.has_restored |= has_restored
+        self.continuity.note_restore(point)
         self._attempts, self._is_restoring = self._attempts.after_restore(), False
         self._send(api.RestoreDone(self.member.restores_done), None)
 
@@ -170,11 +177,13 @@ class WorkerProtocol:
     def blame(self, error: BaseException) -> str:
         return f"On rank {self.member.rank}: {str(error) or type(error).__name__}"
 
-    def _why_not_to_save(self) -> Exception | None:
+    def _why_not_to_save(self, step: int) -> Exception | None:
         if self.fenced:
             return LaunchError(self.fenced)
         if self._is_restoring:  # only a signal handler gets here
             return InvalidInputError("A restore is still filling the state, so a save would mix two steps.")
+        if reason := self.continuity.why_not_to_save(step):
+            return InvalidInputError(reason)
         if (failed := self._last_invalid) and failed._outcome and not failed._is_read:
             return InvalidInputError(
                 f"The save of step {failed.step} failed, and this one would too. {failed._outcome.reason}"
@@ -189,6 +198,8 @@ class WorkerProtocol:
     def _conclude(self, verdict: Verdict) -> None:
         """In one step, so that a save is skipped exactly while the one before has no outcome."""
         if (flight := self._in_flight) and flight.attempt == verdict.attempt:
+            if flight.staged:
+                self.continuity.note_verdict(verdict, flight.staged[0].resumed)
             if verdict.status != "skipped":
                 self.last_not_skipped = flight.save
             self._in_flight, self._last_invalid = None, flight.save if verdict.is_invalid else None

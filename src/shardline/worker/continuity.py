@@ -1,0 +1,102 @@
+"""What a rank has resumed from, which its launch's first save must continue (format/resuming.py). No I/O."""
+
+import os
+
+import msgspec
+import numpy as np
+
+from shardline.format.records import ResumePoint, Verdict
+from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
+from shardline.wire.config import parse_store
+
+
+class ProcessMemory:
+    """What one process has last done in one run. It lets a program load with one object and save with another."""
+
+    def __init__(self) -> None:
+        self.cells = np.zeros(5, np.int64)
+        """An array, so that DCP's background process can share it. It has `last_writer` and then `point`."""
+
+    @property
+    def last_writer(self) -> int:
+        """The epoch of the last launch that joined and may save."""
+        return int(self.cells[0])
+
+    @last_writer.setter
+    def last_writer(self, epoch: int) -> None:
+        self.cells[0] = epoch
+
+    @property
+    def point(self) -> ResumePoint | None:
+        """The last restore that returned, or the last commit."""
+        step, serial, job, is_stale = self.cells[1:].tolist()
+        return ResumePoint(step, serial, job, bool(is_stale)) if job else None
+
+    def remember(self, point: ResumePoint) -> None:
+        self.cells[1:] = np.array(msgspec.structs.astuple(point), np.int64)
+
+
+class Continuity:
+    """One rank's side of the rule. It refuses only what the leader would refuse too."""
+
+    def __init__(self, run: str, overwrite: bool, memory: ProcessMemory) -> None:
+        self._run = run
+        self._overwrite = overwrite
+        self._memory = memory
+        self._own: dict[int, ResumePoint] | None = None
+        """By serial. None until the rank calls `restore`, since until then it takes over its process's point."""
+        self._run_has_checkpoints = False
+        self._may_be_accepted = False
+        self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
+
+    @property
+    def points(self) -> tuple[ResumePoint, ...]:
+        if self._own is not None:
+            return tuple(self._own.values())
+        return (point,) if (point := self._memory.point) else ()
+
+    @property
+    def refusal(self) -> str:
+        """Why the leader has refused a save, unless the rank has resumed from something else since."""
+        return self._refusal[1] if self._refusal and self._refusal[0] == self.points else ""
+
+    def why_not_to_save(self, step: int) -> str:
+        if self._overwrite or self._may_be_accepted or not self._run_has_checkpoints:
+            return self.refusal
+        return self.refusal or why_not_continuing(self._run, step, self.points)
+
+    def note_joined(self, epoch: int, is_writer: bool, run_has_checkpoints: bool) -> None:
+        self._run_has_checkpoints = run_has_checkpoints
+        if is_writer:
+            self._memory.last_writer = epoch
+
+    def note_restore(self, point: ResumePoint | None) -> None:
+        """The point is None if the restore has raised."""
+        self._own = self._own or {}
+        if point:
+            self._own[point.serial], self._refusal = point, None
+            self._run_has_checkpoints |= bool(point.serial)
+            self._memory.remember(point)
+        if len(self._own) > RESUME_POINTS_MAX:
+            del self._own[min(self._own.values(), key=lambda each: (not each.is_stale, each.serial)).serial]
+
+    def note_save(self) -> None:
+        self._may_be_accepted = True
+
+    def note_verdict(self, verdict: Verdict, points: tuple[ResumePoint, ...]) -> None:
+        """The points are those that the save was staged with."""
+        if verdict.is_refused:
+            self._may_be_accepted, self._refusal = False, (points, verdict.reason)
+        elif verdict.point:
+            self._own = {verdict.point.serial: verdict.point}
+            self._memory.remember(verdict.point)
+
+
+_memories: dict[tuple[frozenset[str], str], ProcessMemory] = {}
+
+
+def memory_of(store: str, run: str) -> ProcessMemory:
+    return _memories.setdefault((frozenset(parse_store(store)), run), ProcessMemory())
+
+
+os.register_at_fork(after_in_child=_memories.clear)
