@@ -18,7 +18,7 @@ class LaunchError(ShardlineError):
 
 
 class NotSavedError(ShardlineError):
-    """A save was skipped or has failed, and its caller has no `Outcome` to learn that from."""
+    """A save was skipped or has failed, and the program has not learnt that from an `Outcome`."""
 
 
 class RefusedError(ShardlineError):

@@ -202,6 +202,7 @@ class Conversation:
                 case api.Join():
                     await calls.join(launch, self._worker, call, ask.timeout)
                 case api.Resolve():
+                    self._worker.member.restores_begun = ask.number + 1
                     await calls.resolve(launch, self._worker, call, ask)
                 case api.Read():
                     member, self._worker.last_read = self._worker.member, ask.number

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping, Set
 from shardline.coordinator.chronicle import Chronicle
 from shardline.format.records import Attempt, Verdict
 from shardline.plan.ranks import name_absent, name_ranks
-from shardline.wire.coordinator_api import HostSave, Report, SlowHost, Upload
+from shardline.wire.coordinator_api import HostSave, Member, Report, SlowHost, Upload
 
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
@@ -37,6 +37,7 @@ class Gathering:
         self._late_until: float | None = now + _LATE_SECONDS
         self._staged: set[int] = set()
         self._restored_until: float | None = None
+        self._unequal_until: float | None = None
         self._was_opened = False
         self._hosts: dict[bytes, list[int]] = {}
         """Ranks by the digest of their host's layout, which names the host whichever agent serves it."""
@@ -123,7 +124,8 @@ class Gathering:
         """`restores` is how many the launch has begun."""
         step = self.attempt.step
         if gone := departed - self._staged:
-            return Verdict(self.attempt, "failed", f"Step {step} lacks {name_ranks(gone)}, which closed or died.")
+            reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
+            return Verdict(self.attempt, "failed", reason, is_invalid=True)
         if restores > self.attempt.restores and not self._was_opened and len(self._staged) < self._world_size:
             self._restored_until = self._restored_until or now + _RESTORED_SECONDS
             if now >= self._restored_until:
@@ -148,8 +150,37 @@ class Gathering:
         for other in () if self.is_whole else later:
             if (ahead := other._staged - self._staged) and self._staged - other._staged:
                 reason = f"Step {step} lacks {name_ranks(ahead)}, which went on to step {other.attempt.step}."
-                return Verdict(self.attempt, "failed", reason, overdue=True)
+                return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=True)
         return None
+
+    def why_restores_differ(self, now: float, members: Mapping[int, Member], failures: list[Verdict]) -> Verdict | None:
+        """Fail a save whose ranks have made another number of restores than the rest, since the two can never meet.
+
+        The ranks that are behind are failed first. Those that are ahead may only be quicker than the others, so they
+        are failed only if the others have saved this same step and still have not begun to restore.
+        """
+        if self.is_whole:
+            return None
+        step, own = self.attempt.step, self.attempt.restores
+        counts = {rank: max(member.restores_done, member.restores_begun) for rank, member in members.items()}
+        others = {rank for rank, count in counts.items() if count > own} - self._staged
+        if not others and any(each.has_unequal_restores and each.attempt.step == step for each in failures):
+            others = {rank for rank, count in counts.items() if count < own}
+        if not others or not any(counts.get(rank) == own for rank in self._staged):
+            self._unequal_until = None
+            return None
+        self._unequal_until = self._unequal_until or now + _RESTORED_SECONDS
+        if now < self._unequal_until:
+            return None
+        groups = (
+            f"{count} on {name_ranks(rank for rank in counts if counts[rank] == count)}"
+            for count in sorted(set(counts.values()))
+        )
+        reason = (
+            f"Step {step} was saved after different numbers of restores: {'; '.join(groups)}. Every call to `restore` "
+            "counts, also one that raised, so after an error all ranks must try again, or none."
+        )
+        return Verdict(self.attempt, "failed", reason, is_invalid=True, has_unequal_restores=True)
 
     def slowest_hosts(self, now: float) -> list[SlowHost]:
         """Some of the hosts that the save is waiting for, with the ranks that it lacks of each."""

@@ -138,6 +138,8 @@ class Saves:
         if reports := gathering.reports():
             await self._commit(gathering, reports)
             return None
+        if unequal := gathering.why_restores_differ(runtime.now(), self._roster.members, launch.failures):
+            return unequal
         hopeless = gathering.why_hopeless(runtime.now(), self._roster.departed, launch.restores)
         return hopeless or gathering.why_crossed(self.gatherings.values())
 

@@ -2,10 +2,12 @@
 
 import contextlib
 import logging
+import math
 import numbers
 import os
 import secrets
 import socket
+import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -13,7 +15,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Self
 
-from shardline.errors import InvalidInputError, NotFoundError, NotSavedError, StagingError, UnavailableError
+from shardline.errors import (
+    InvalidInputError,
+    NotFoundError,
+    NotSavedError,
+    ShardlineError,
+    StagingError,
+    UnavailableError,
+)
 from shardline.format.records import check_run_name
 from shardline.limits import CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.wire import agent_api as api
@@ -22,6 +31,7 @@ from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.wire.messages import Done
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
+from shardline.worker.exits import is_crash, note_exceptions_in_progress
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
@@ -34,7 +44,7 @@ from shardline.worker.state import State
 log = logging.getLogger("shardline")
 
 _VERDICT_SECONDS = 2.0
-"""How long after a save's deadline `close` still waits to hear of it."""
+"""How long after a save's deadline `commit` and `close` still wait to hear of it."""
 _STEPS_SECONDS_MAX = 30.0
 _INT64 = range(-(1 << 63), 1 << 63)
 
@@ -64,8 +74,7 @@ class Checkpointer:
                 train(state)
                 if step % 100 == 0:
                     ckpt.save(step, state)
-            ckpt.wait()  # so that the last save is not skipped
-            ckpt.save(end, state)
+            ckpt.commit(end, state)
 
     The constructor returns when all ranks have joined. Times are seconds.
 
@@ -122,6 +131,7 @@ class Checkpointer:
         self._sideline = Sideline()
         self._stager = Stager(self.rank, self.world_size, self._sideline, patterns)
         self._copying: _Copying | None = None
+        self._last_save_began = -math.inf
         self._is_closed = False
         self._pid = os.getpid()
         self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member)
@@ -145,12 +155,14 @@ class Checkpointer:
         """Copy the state and return. Trouble in the store is an outcome, and never raises.
 
         It raises `LaunchError` if the launch is fenced, and `InvalidInputError` if the state cannot be saved. Some
-        faults of a state show only once all ranks have saved. If nobody has read that outcome, the next call raises.
+        faults of a program show only once all ranks have saved. After two of those in a row, the next call raises,
+        unless the program has looked at the `status` of either.
 
         With `overlap` it does not wait for the copy. Plain values are taken now, but leave the arrays alone until
         `Save.wait_staged()` has returned.
         """
-        started = time.monotonic()
+        started = self._last_save_began = time.monotonic()
+        note_exceptions_in_progress(started)
         self._require_writer("save")
         copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
         try:
@@ -174,10 +186,30 @@ class Checkpointer:
             raise
         return save
 
+    def commit(self, step: int, state: State) -> None:
+        """For a save that must not be missed, such as a job's last. All ranks call this.
+
+        Wait for a save in flight, save, and return when the step is committed. Otherwise raise `NotSavedError`.
+        """
+        self._require_writer("commit")
+        self._wait_within_deadline()
+        with self._link.lock:
+            self._protocol.forget_failures()  # this save may succeed where they failed, and it raises for itself
+        try:
+            save = self.save(step, state)
+        except ShardlineError as error:
+            raise NotSavedError(f"Step {step} did not commit (failed). {error}") from error
+        if save is self._protocol.in_flight:
+            self._wait_within_deadline()
+        if why := save._why_not_committed():
+            save._has_raised = True
+            raise NotSavedError(f"Step {step} {why}")
+
     def restore(self, state: State, step: int | None = None, *, rewind: bool = False) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
 
-        All ranks call this, and all get the same step. If it raises, the arrays hold no usable state.
+        All ranks call this, and all get the same step. If it raises, the arrays hold no usable state. Every call
+        counts, also one that raised, so after an error all ranks try again, or none does.
 
         With `rewind` the step also becomes the run's latest, so that a crash does not undo the rollback. That aborts
         the run's uncommitted saves, and fences older launches.
@@ -213,20 +245,23 @@ class Checkpointer:
     def close(self) -> None:
         """Wait, within its deadline, for a save in flight.
 
-        Raise `NotSavedError` if the last save did not commit, and the program has not read that outcome.
+        Raise `NotSavedError` if the last save's step is not committed, and the program has not looked at its `status`.
+
+        While an exception other than `sys.exit(0)` is on its way, do neither, unless the last save was made after it
+        was raised. A rank that has failed must exit at once, or its launcher cannot restart the job. The agent goes on.
         """
-        if error := self._close(waits=True):
-            raise error
+        self._finish(sys.exception())
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        """A rank that has failed must exit at once, or its launcher cannot restart the job. The agent goes on."""
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, *_: object) -> None:
         if kind is None:
             self.close()
-        else:
+        elif error is None:
             self._close(waits=False)
+        else:
+            self._finish(error)
 
     # The next five are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
 
@@ -239,10 +274,13 @@ class Checkpointer:
     @contextlib.contextmanager
     def _pinning(self, step: int | None, rewind: bool = False) -> Iterator[Pinned | None]:
         """Counts as one restore, however much is read within it."""
-        self._require_writer("rewind") if rewind else self._require_open()
-        step, has_restored = None if step is None else _integer("step", step, _INT64), False
+        self._require_open()
+        has_restored = False
         try:
             number = self._protocol.begin_restore()
+            if rewind:
+                self._require_writer("rewind")
+            step = None if step is None else _integer("step", step, _INT64)
             self.wait_staged()
             resolve = partial(api.Resolve, number=number, step=step, rewind=bool(rewind))
             checkpoint = self._link.ask_for(resolve, api.Resolved, self._timeout).pin.checkpoint
@@ -303,7 +341,8 @@ class Checkpointer:
             if verdict:
                 log_trouble(verdict)
         except Exception as error:
-            self._give_up(f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}.", error)
+            # The store has no part in the copy, so a job whose copies keep failing or overrunning must be told.
+            self._give_up(f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}.", is_invalid=True)
         finally:
             copying.save._copy_is_over.set()
 
@@ -311,31 +350,38 @@ class Checkpointer:
         """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
         if isinstance(error, StagingError):
             self._link.send(api.LetGo(call=0))
-        copying.save._is_read = True
+        copying.save._note_raising(error)
         if copying is self._copying_in_flight():
             if copying.copier.acquire(blocking=False):
                 copying.save._copy_is_over.set()
-                self._give_up(self._protocol.blame(error), error)
+                self._give_up(self._protocol.blame(error), isinstance(error, InvalidInputError))
             copying.has_returned = True
             copying.save._copy_is_over.wait()
 
-    def _give_up(self, reason: str, cause: BaseException) -> None:
-        if verdict := self._protocol.failure(reason, isinstance(cause, InvalidInputError)):
+    def _give_up(self, reason: str, is_invalid: bool) -> None:
+        if verdict := self._protocol.failure(reason, is_invalid):
             log_trouble(verdict)
             with self._link.lock:
                 self._protocol.give_up(verdict)
+
+    def _wait_within_deadline(self) -> None:
+        """Wait for the save in flight, if there is one. Its outcome may still be unknown afterwards."""
+        if (copying := self._copying_in_flight()) and copying.can_be_waited_for:
+            copying.save.wait_staged()
+            copying.save._until_over(copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic())
+
+    def _finish(self, leaving: BaseException | None) -> None:
+        if is_crash(leaving, self._last_save_began):
+            self._close(waits=False)
+        elif error := self._close(waits=True):
+            raise error
 
     def _close(self, waits: bool) -> NotSavedError | None:
         if self._is_closed or os.getpid() != self._pid:  # a forked child has nothing to close
             return None
         self._is_closed = True
         try:
-            if (copying := self._copying_in_flight()) and copying.can_be_waited_for:
-                copying.save.wait_staged()
-                if waits:
-                    copying.save._until_over(
-                        copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic()
-                    )
+            self._wait_within_deadline() if waits else self.wait_staged()
         finally:
             self._link.close()
             self._stager.release()

@@ -3,7 +3,6 @@
 import logging
 import os
 import threading
-from dataclasses import dataclass
 from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
@@ -15,13 +14,35 @@ log = logging.getLogger("shardline")
 _PAST = {"skipped": "was skipped", "failed": "failed"}
 
 
-@dataclass(frozen=True)
 class Outcome:
-    """Final: a save that is skipped or failed never becomes visible."""
+    """Final: a save that is skipped or failed never becomes visible.
 
-    status: Status
-    reason: str = ""
-    warnings: tuple[str, ...] = ()
+    A program that looks at `status` takes charge of a failure. If it only waits for the outcome, or prints it, a later
+    `save` or `close` still raises. Comparing two outcomes looks at both, and leaves their steps out.
+    """
+
+    __match_args__ = "status", "reason", "warnings"
+
+    def __init__(self, status: Status, reason: str = "", warnings: tuple[str, ...] = (), *, step: int = 0) -> None:
+        self.step, self.reason, self.warnings = step, reason, warnings
+        self._status = status
+        self._is_looked_at = False
+
+    @property
+    def status(self) -> Status:
+        self._is_looked_at = True
+        return self._status
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, Outcome):
+            return NotImplemented
+        return (self.status, self.reason, self.warnings) == (other.status, other.reason, other.warnings)
+
+    def __hash__(self) -> int:
+        return hash((self._status, self.reason, self.warnings))
+
+    def __repr__(self) -> str:
+        return f"Outcome(status={self._status!r}, reason={self.reason!r}, warnings={self.warnings}, step={self.step})"
 
 
 class Commit(NamedTuple):
@@ -36,8 +57,8 @@ class Save:
         self._copy_is_over = Latch()
         self._outcome: Outcome | None = None
         self._is_over = threading.Event()
-        self._is_read = False
-        """Whether the program has learnt the outcome. A failure that it has not learnt is raised later."""
+        self._has_raised = False
+        """Whether the call that made this save has told the program of its failure, by an exception."""
         self._pid = os.getpid()
 
     def wait_staged(self) -> None:
@@ -50,8 +71,22 @@ class Save:
         self._until_over(timeout)
         if self._outcome is None:
             raise TimeoutError(f"The outcome of step {self.step} is not known yet.")
-        self._is_read = True
         return self._outcome
+
+    @property
+    def _is_handled(self) -> bool:
+        """A failure that the program has not handled makes a later `save` or `close` raise."""
+        return self._has_raised or (self._outcome is not None and self._outcome._is_looked_at)
+
+    def _note_raising(self, error: BaseException) -> None:
+        """A signal handler's `sys.exit(0)` that lands in `save` says nothing of a failure, so `close` still must."""
+        self._has_raised = not isinstance(error, SystemExit)
+
+    def _why_not_committed(self) -> str:
+        """Empty if it is committed. This does not count as looking at the outcome."""
+        if (outcome := self._outcome) is None:
+            return "has no outcome yet. It may or may not commit."
+        return "" if outcome._status == "committed" else f"did not commit ({outcome._status}). {outcome.reason}"
 
     def _until_over(self, timeout: float | None) -> bool:
         if self._outcome is None:
@@ -62,7 +97,7 @@ class Save:
     def _settle(self, verdict: Verdict | None) -> None:
         """None means that this worker has closed, and will never know."""
         if verdict:
-            self._outcome = Outcome(verdict.status, verdict.reason, verdict.warnings)
+            self._outcome = Outcome(verdict.status, verdict.reason, verdict.warnings, step=self.step)
         self._is_over.set()
 
 

@@ -29,6 +29,9 @@ It returns False if no agent can have received the message.
 """
 
 _REFUSALS_REPEATED = 256
+_FAULTS_MAX = 2
+"""One failure may have a passing cause, such as an overflow in one step, so only the second in a row stops a job."""
+_COMMITS_REMEMBERED = 10_000
 
 
 @dataclass
@@ -57,7 +60,12 @@ class WorkerProtocol:
         self._is_restoring = False
         self._in_flight: _InFlight | None = None
         self._last_save: Save | None = None
-        self._last_invalid: Save | None = None
+        self._faults: deque[Save] = deque(maxlen=_FAULTS_MAX)
+        """The last saves that failed through the program's fault, since the last commit or restore."""
+        self._unequal_restores = ""
+        """Names the ranks, if the last save failed because they had made different numbers of restores."""
+        self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
+        """Since the last restore."""
         self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
 
     @property
@@ -67,12 +75,12 @@ class WorkerProtocol:
     def begin_save(self, save: Save) -> Verdict | None:
         """Put the save in flight, or skip it and return that verdict. Raise if the program must be stopped."""
         if error := self._why_not_to_save():
-            self._last_invalid = None
+            self.forget_failures()
             # The other ranks have had their own word of the cause, and must not raise for it a second time.
             self.decline(save, error, is_invalid=False)
             raise error
         attempt, is_late = self._attempts.begin(save.step)
-        self._last_save, self._last_invalid = save, None
+        self._last_save = save
         if self._in_flight is None:
             self._in_flight = _InFlight(save, attempt, is_late)
             return None
@@ -83,7 +91,8 @@ class WorkerProtocol:
     def decline(self, save: Save, error: BaseException, is_invalid: bool) -> None:
         """The call to `save` raises before it is in flight. The other ranks must not wait for this one."""
         attempt, _ = self._attempts.begin(save.step)
-        self._last_save, save._is_read = save, True
+        self._last_save = save
+        save._note_raising(error)
         save._settle(self._refuse(Verdict(attempt, "failed", self.blame(error), is_invalid=is_invalid)))
         if self._in_flight is None:
             self.last_not_skipped = save
@@ -131,6 +140,11 @@ class WorkerProtocol:
         else:
             self._attempts.learn(verdict.attempt)
 
+    def forget_failures(self) -> None:
+        """The next `save` will not raise for any save before it."""
+        self._faults.clear()
+        self._unequal_restores = ""
+
     def begin_restore(self) -> int:
         """Return its number. Every call counts, also one that raises, so that all ranks count alike."""
         self._is_restoring = True
@@ -140,6 +154,8 @@ class WorkerProtocol:
         self.member.restores_done += 1
         self.has_restored |= has_restored
         self._attempts, self._is_restoring = self._attempts.after_restore(), False
+        self.forget_failures()
+        self._committed_steps.clear()
         self._send(api.RestoreDone(self.member.restores_done), None)
 
     def repeat(self) -> None:
@@ -156,16 +172,14 @@ class WorkerProtocol:
         if flight := self._in_flight:
             self._in_flight = None
             flight.save._settle(None)
-        if (save := self._last_save) is None or save._is_read:
+        save = self._last_save
+        if save is None or save._is_handled or save.step in self._committed_steps:
             return None
-        if (outcome := save._outcome) is None:
-            return NotSavedError(f"The last save, of step {save.step}, has no outcome yet. It may or may not commit.")
-        if outcome.status == "committed":
-            return None
-        advice = " Call `wait()` on every rank before a save that must not be skipped." * (outcome.status == "skipped")
-        return NotSavedError(
-            f"The last save, of step {save.step}, did not commit ({outcome.status}). {outcome.reason}{advice}"
-        )
+        if why := save._why_not_committed():
+            return NotSavedError(
+                f"The last save, of step {save.step}, {why} Use `commit` for a save that must not be missed."
+            )
+        return None
 
     def blame(self, error: BaseException) -> str:
         return f"On rank {self.member.rank}: {str(error) or type(error).__name__}"
@@ -175,9 +189,13 @@ class WorkerProtocol:
             return LaunchError(self.fenced)
         if self._is_restoring:  # only a signal handler gets here
             return InvalidInputError("A restore is still filling the state, so a save would mix two steps.")
-        if (failed := self._last_invalid) and failed._outcome and not failed._is_read:
+        if self._unequal_restores:
+            return InvalidInputError(self._unequal_restores)
+        if len(self._faults) == _FAULTS_MAX and not any(save._is_handled for save in self._faults):
+            first, last = self._faults
             return InvalidInputError(
-                f"The save of step {failed.step} failed, and this one would too. {failed._outcome.reason}"
+                f"The saves of steps {first.step} and {last.step} both failed, and the program has looked at the "
+                f"`status` of neither. Step {last.step} {last._why_not_committed()}"
             )
         return None
 
@@ -191,5 +209,17 @@ class WorkerProtocol:
         if (flight := self._in_flight) and flight.attempt == verdict.attempt:
             if verdict.status != "skipped":
                 self.last_not_skipped = flight.save
-            self._in_flight, self._last_invalid = None, flight.save if verdict.is_invalid else None
+            if verdict.attempt.restores == self.member.restores_done:  # a restore has replaced any older state
+                self._count(flight.save, verdict)
+            self._in_flight = None
             flight.save._settle(verdict)
+
+    def _count(self, save: Save, verdict: Verdict) -> None:
+        """A skip, or trouble in the store, neither counts against the program nor shows that its state is sound."""
+        if verdict.status == "committed":
+            self.forget_failures()
+            self._committed_steps.append(save.step)
+        elif verdict.has_unequal_restores:
+            self._unequal_restores = verdict.reason
+        elif verdict.is_invalid:
+            self._faults.append(save)
