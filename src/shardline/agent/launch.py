@@ -212,10 +212,12 @@ class HostLaunch:
     async def _keep_watching(self) -> None:
         while True:
             old = self.view
-            are_alive = any(runtime.now() - each.link.last_heard < _ALIVE_SECONDS for each in self.present())
+            live = [
+                each.member.rank for each in self.present() if runtime.now() - each.link.last_heard < _ALIVE_SECONDS
+            ]
             hold = self._hold_seconds()
             saving = next((save.packing.digest for save in self._saves.values() if save.packing is not None), None)
-            watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, are_alive, saving)
+            watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, bool(live), saving, live)
             try:
                 view = (await self._services.leader.call(watch, Watched, held_seconds=hold)).view
                 self.view, self.trouble = view or old, None

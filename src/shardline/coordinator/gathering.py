@@ -44,6 +44,7 @@ class Gathering:
         self._host_of: dict[int, bytes] = {}
         self._reports: dict[bytes, Report] = {}
         self._heard: dict[bytes, float] = {}
+        self._last_live: dict[int, float] = {}
 
     def add(self, save: HostSave, now: float) -> None:
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
@@ -72,6 +73,9 @@ class Gathering:
         """An agent that has only some of a host's ranks has another digest, and cannot upload that host's share."""
         if digest in self._hosts:
             self._heard[digest] = at
+
+    def note_live_ranks(self, ranks: Iterable[int], now: float) -> None:
+        self._last_live.update(dict.fromkeys(ranks, now))
 
     def open(self, upload: Upload, now: float) -> None:
         self.upload, self._opened = upload, now
@@ -138,7 +142,10 @@ class Gathering:
             return None
         if absent := name_absent(self._staged, self._world_size):
             reason = f"Step {step} passed its deadline without a word from {absent}."
-            return Verdict(self.attempt, "failed", reason, overdue=True)
+            # A rank that is paused or cut off is no fault of the program's. One that is in touch has not called `save`.
+            live = {rank for rank, at in self._last_live.items() if now - at < _SILENT_HOST_SECONDS}
+            is_left_out = len(live | self._staged) >= self._world_size
+            return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=is_left_out)
         slow = self._unreported() if self.upload else self._staged - self._host_of.keys()
         waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""
         return Verdict(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)

@@ -93,8 +93,9 @@ class Session:
         if watch.workers_are_alive:
             self._workers_heard = self._agents_heard
         hold = min(watch.hold_seconds, _HOLD_SECONDS_MAX)
-        if watch.saving_layout is not None:
-            for gathering in self.saves.gatherings.values():
+        for gathering in self.saves.gatherings.values():
+            gathering.note_live_ranks(watch.live_ranks, self._agents_heard)
+            if watch.saving_layout is not None:
                 gathering.hear_from(watch.saving_layout, self._agents_heard + hold)
 
         def differs() -> bool:
