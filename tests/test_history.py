@@ -154,10 +154,15 @@ def unlike(statuses: tuple[str, ...]) -> Story:
     return Story().launch(program="saves copies that differ").save(1, 3, statuses, reason=UNLIKE, differs=True)
 
 
-def unread(status: str | None) -> Story:
-    """The save after the one whose copies differ returns, and the program reads the failure only then."""
-    after = record.Saving(1, 0, 4, True, unread=True), record.Returned(1, 0, 4, 0, False, status)
-    return unlike(()).add(*after, record.Decided(1, 0, 3, "failed", UNLIKE))
+def unlike_twice() -> Story:
+    return unlike(()).add(*(record.Saving(1, rank, 4, True, differs=True, unread=True) for rank in RANKS))
+
+
+def unread(status: str | None, failures: int = 2) -> Story:
+    """The save after those whose copies differ returns, and the program reads the failures only then."""
+    story, step = unlike_twice() if failures == 2 else unlike(()), 3 + failures
+    story.add(record.Saving(1, 0, step, True, unread=True), record.Returned(1, 0, step, 0, False, status))
+    return story.add(*(record.Decided(1, 0, each, "failed", UNLIKE) for each in range(3, step)))
 
 
 def outside(exit_code: int = 0, story: Story | None = None, overwrite: bool = False) -> Story:
@@ -282,8 +287,10 @@ STORIES |= {
     "copies that differ and fail": ("", unlike(FAILED)),
     "copies that differ and commit": ("copies", unlike(("committed",) * 2)),
     "copies that are alike and fail": ("copies", Story().save(0, 3, FAILED, reason=UNLIKE)),
-    "an unread failure that raises": ("", unlike(()).refuse(1, 4, "InvalidInputError", unread=True)),
-    "an unread failure that passes": ("told", unread(None)),
+    "two unread failures that raise": ("", unlike_twice().refuse(1, 5, "InvalidInputError", unread=True)),
+    "two unread failures that pass": ("told", unread(None)),
+    "one unread failure that raises": ("errors", unlike(()).refuse(1, 4, "InvalidInputError", unread=True)),
+    "one unread failure that passes": ("", unread(None, failures=1)),
     "a failure that is not yet known": ("", unread("skipped")),
     "a failure that was read and raises": ("errors", unlike(FAILED).refuse(1, 4, "InvalidInputError")),
     "a close that tells of a skip": ("", Story().add(record.Closed(0, 0, True, True, "skipped"))),

@@ -154,8 +154,8 @@ class _Rank:
         self._calls: list[record.Saving] = []
         self._outcomes: list[record.Decided] = []
         self._knows_of_fence = False
-        self._must_have_raised: Save | None = None
-        """The save before, if the program did not read it and a later call found it over."""
+        self._must_have_raised: list[Save] = []
+        """Two saves in a row that the program did not read, and that the next call found over and let pass."""
 
     def judge(self, event: record.OfRank) -> Iterator[tuple[str, str]]:
         match event:
@@ -167,8 +167,11 @@ class _Rank:
             case record.Returned():
                 if self._knows_of_fence:
                     yield "fence", f"step {event.step} did not raise, though an outcome had told of the fence"
-                if self._calls and self._calls[-1].unread and event.status not in ("skipped", "unread"):
-                    self._must_have_raised = self._model.save_of(self._calls[-2])
+                if [each.unread for each in self._calls[-2:]] == [True] * 2 and event.status not in (
+                    "skipped",
+                    "unread",
+                ):
+                    self._must_have_raised = [self._model.save_of(each) for each in self._calls[-3:-1]]
             case record.Refused():
                 yield from self._of_refusal(event)
             case record.Decided():
@@ -193,8 +196,9 @@ class _Rank:
         if FENCED in event.reason:
             self._knows_of_fence = True
             yield from self._of_fence(event, event.reason)
-        if save is self._must_have_raised and COPIES_DIFFER in event.reason:
-            yield "told", f"{save} failed for its state and was not read, but the next `save` did not raise"
+        unlike = [self._model.save_of(each) for each in self._outcomes if COPIES_DIFFER in each.reason]
+        if save in self._must_have_raised and all(each in unlike for each in self._must_have_raised):
+            yield "told", f"{save} and the save before failed for their state, unread, but the next did not raise"
 
     def _of_refusal(self, event: record.Refused) -> Iterator[tuple[str, str]]:
         if event.error == "LaunchError":
@@ -202,7 +206,9 @@ class _Rank:
             return
         heard = {self._model.save_of(each) for each in self._outcomes}
         unheard = {self._model.save_of(each) for each in self._calls[:-1]} - heard if self._calls[-1].busy else ()
-        has_cause = any(each.differs or each.failed_for(NEEDS_OVERWRITE) for each in unheard)
+        has_cause = sum(each.differs for each in unheard) >= 2 or any(
+            each.failed_for(NEEDS_OVERWRITE) for each in unheard
+        )
         if not (event.error == "InvalidInputError" and has_cause):
             yield "errors", f"step {event.step} raised {event.error}: {event.text}"
 

@@ -94,7 +94,7 @@ BUGS = {
     "silent-close": Bug(
         "told", "worker/checkpointer.py", {"error := self._close(waits=True):": "self._close(True) and False:"}
     ),
-    "unread-failure": Bug("told", "worker/protocol.py", {"failed._outcome and not failed._is_read:": "False:"}),
+    "unread-failure": Bug("told", "worker/protocol.py", {"len(self._faults) == _FAULTS_MAX": "False"}),
     # Only a store with several nodes in a domain shows this one.
     "no-domains": Bug("survives", "node/server.py", {"self._domain = domain or name": "self._domain = name"}),
     # Only a real power cut shows this one.

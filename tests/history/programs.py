@@ -78,19 +78,20 @@ class SlippingRank(Rank):
         self._resume(ckpt, len(self._launch.saves) + 1)
 
     def _save_copies_that_differ(self, ckpt: Checkpointer) -> None:
-        """Given four steps, it reads the first such failure and goes on. It leaves one unread, so `save` must raise."""
-        *heard, unread, last = self._launch.saves
+        """Given five steps, it reads one such failure and goes on. It leaves two unread, so `save` must raise."""
+        *heard, first, second, last = self._launch.saves
         odd_one = self._together.randrange(len(self._launch.hosts))
         for step in heard:
             self._call(ckpt, step, differs=step == heard[-1] and self._rank == odd_one)
             self._hear(ckpt)
-        self._call(ckpt, unread, differs=self._rank == odd_one, looks=False)
-        time.sleep(1)
+        for step in (first, second):
+            self._call(ckpt, step, differs=self._rank == odd_one, looks=False)
+            ckpt.wait()
         self._call(ckpt, last)
         self._hear(ckpt)
 
     def _call(self, ckpt: Checkpointer, step: int, *, differs: bool = False, looks: bool = True) -> None:
-        """Asking whether a save is over counts as reading its outcome, so a program that must not read cannot ask."""
+        """`status_of` looks at an outcome, so a program that must not look cannot ask whether a save is over."""
         rollbacks, unread, tree = self._rollbacks, self._is_unread, self._state.tree
         self._state.write(self._launch.stamp(step, rollbacks))
         if self._launch.program == "saves copies that differ":

@@ -37,6 +37,7 @@ RUNS = {
     RESTARTED: Run(rows=8, keep_last=2, saves=range(6, 12), rest_seconds=0.3),
     REWOUND: Run(rows=8, keep_last=4, saves=range(3, 4), rest_seconds=1),
     **dict.fromkeys(_DRILLS, Run(rows=8, keep_last=2, saves=range(2, 3), rest_seconds=0.3)),
+    f"unread{DRILL}": Run(rows=8, keep_last=2, saves=range(3, 4), rest_seconds=0.3),
 }
 
 _WRITERS: dict[str, list[Program]] = {
@@ -105,8 +106,9 @@ def draw_slip(
             launch.restores, launch.saves = [None] * 4, saves[:2]
         case "saves copies that differ" | "reads no outcome" if run in _DRILLS:
             launch.restores, launch.overwrite = [], True
+            launch.saves = saves[:2] if launch.program == "reads no outcome" else saves
         case "saves copies that differ":
-            launch.saves = saves[:4]
+            launch.saves = saves[:5]
         case "reads no outcome":
             launch.saves = saves[: draw.choice([1, 2, 2, 2])]
         case "starts afresh":

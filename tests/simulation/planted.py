@@ -31,6 +31,7 @@ BUGS = {
         {"return lineage.outside(self.lineage, origin.terms)": "return []"},
     ),
     "stranger-elected": Bug("stranger", "coordinator/election.py", {"if not may_challenge():": "if False:"}),
+    "unread-failure": planted.BUGS["unread-failure"]._replace(breaks="silent failure"),
     "blend-after-rollback": Bug(
         "one step|final outcome", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
     ),

@@ -8,16 +8,17 @@ from typing import Any, Literal, NamedTuple
 
 import numpy as np
 
-from shardline import errors, runtime
+from shardline import Shard, errors, runtime
 from shardline.wire.coordinator_api import LaunchId, Member
 from shardline.wire.tasks import Pulse
 from shardline.worker.outcome import Save
 from simulation.cluster import Cluster
-from simulation.history import History, Launch, Restore, Rewind, SaveCall, box_of
+from simulation.history import History, Launch, Restore, Rewind, SaveCall, Version, box_of
 from simulation.loop import Process
 from simulation.worker import Worker
 
 _DEFAULT_SECONDS = 600.0
+_MISNUMBERED_BY = 1000
 
 
 class Model(NamedTuple):
@@ -41,6 +42,14 @@ class Action:
     left_out_by: int | None = None
     overrun_by: int | None = None
     """The rank whose local copy takes too long."""
+    spoilt_by: int | None = None
+    """The rank whose state has a tensor with a gap."""
+    misnumbered_by: int | None = None
+    """The rank that gives the save another step than the rest do."""
+    only_by: int | None = None
+    """The rank that makes this call alone, as one does that tries its restore again."""
+    ends: int | None = None
+    """The rank that closes in place of this call, as one does whose share of the data has run out."""
     step: int | None = None
     """For a restore by name. The first rank to get there chooses it for all."""
 
@@ -73,6 +82,7 @@ class _Rank:
     action: int = -1
     is_done: bool = False
     last_call: SaveCall | None = None
+    last_version: Version | None = None
     unheard: list[tuple[Save, SaveCall]] = field(default_factory=list)
 
 
@@ -158,11 +168,12 @@ class Job:
             await worker.join()
             self.launch.admitted = min(self.launch.admitted, cluster.loop.now)
             for number, action in enumerate(program.actions):
-                if not await self._get_ready(rank, number, action):
+                if not await self._get_ready(rank, number, action) or action.ends == rank.number:
                     break
-                await (self._save if action.verb.startswith("save") else self._restore)(rank, worker, action)
+                if action.only_by in (None, rank.number):
+                    await (self._save if action.verb.startswith("save") else self._restore)(rank, worker, action)
             await worker.wait(program.save_deadline + 2)
-            rank.is_done, is_saved = True, rank.last_call is None or rank.last_call.status == "committed"
+            rank.is_done, is_saved = True, self._is_last_step_saved(rank, worker)
             if is_saved != (worker.protocol.close() is None):
                 cluster.violate(
                     "safety", "close", f"closing is {'' if is_saved else 'not '}an error after {rank.last_call}"
@@ -171,6 +182,13 @@ class Job:
             cluster.note(f"exits with {error!r}")
             self.errors.append(repr(error))
         rank.process.kill()
+
+    def _is_last_step_saved(self, rank: _Rank, worker: Worker) -> bool:
+        """By its last save, or by an earlier save of that step with no restore since."""
+        if rank.last_call is None or rank.last_version is None or rank.last_call.status == "committed":
+            return True
+        has_committed = any(call.rank == rank.number and call.status == "committed" for call in rank.last_version.calls)
+        return has_committed and rank.last_version.restores == worker.protocol.member.restores_done
 
     async def _get_ready(self, rank: _Rank, number: int, action: Action) -> bool:
         rank.action = number
@@ -184,14 +202,17 @@ class Job:
         rank.step += action.verb == "save"
         if action.left_out_by == rank.number:
             return self._cluster.note(f"leaves out the save of step {rank.step}")
-        version = self._history.version(self.launch, worker.protocol.member.restores_done, rank.step)
-        save, call = Save(rank.step), SaveCall(rank.number, self._cluster.loop.now)
+        step = rank.step + _MISNUMBERED_BY * (action.misnumbered_by == rank.number)
+        rank.last_version = version = self._history.version(self.launch, worker.protocol.member.restores_done, step)
+        save, call = Save(step), SaveCall(rank.number, self._cluster.loop.now)
         version.calls.append(call)
         rank.last_call, is_one_in_flight = call, bool(rank.unheard)
         rank.unheard.append((save, call))
         self._cluster.note(f"saves {version}")
         try:
             state = self._state(self._axes[0], rank, version.number)
+            if action.spoilt_by == rank.number:
+                state["with a gap"] = Shard(np.zeros(1), (2,), (0,))
             await worker.save(save, state, self._program.save_deadline, action.overrun_by == rank.number)
         finally:
             self._hear_outcomes(rank)
@@ -201,9 +222,9 @@ class Job:
 
     def _hear_outcomes(self, rank: _Rank) -> None:
         for save, call in [each for each in rank.unheard if each[0]._outcome]:
-            assert save._outcome is not None  # looked at from outside: the program may or may not have read it
+            assert save._outcome is not None  # looking at `status` would handle a failure on the program's behalf
             rank.unheard.remove((save, call))
-            call.status, call.heard = save._outcome.status, self._cluster.loop.now
+            call.status, call.heard = save._outcome._status, self._cluster.loop.now
             self.outcomes.append(f"{call.status} {save._outcome.reason}".strip())
             self._cluster.note(f"hears of step {save.step}: {self.outcomes[-1]}")
 
@@ -294,6 +315,9 @@ class Scheduler:
         for _ in range(random.randint(2, 12)):
             save = Action("save", random.choice([0, 0.2, 1, 2]), waits=random.random() < 0.6)
             save.overrun_by = random.randrange(size) if random.random() < 0.03 else None
+            save.spoilt_by = random.randrange(size) if random.random() < 0.03 else None
+            if random.random() < 0.02:
+                actions += [Action("restore", only_by=random.randrange(size))]
             match random.choice(["save"] * 12 + ["leave out", "leave out and roll back", "again", "roll back"]):
                 case "leave out":
                     save.left_out_by, save.waits = random.randrange(size), False

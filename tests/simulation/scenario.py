@@ -19,6 +19,7 @@ from simulation.disk import Folder
 from simulation.faults import Storm
 from simulation.history import History
 from simulation.loop import Loop
+from simulation.mistakes import check_mistake
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program, Scheduler
 from simulation.progress import AFTERMATHS, Aftermath, Progress
@@ -81,6 +82,8 @@ async def _storm_and_check(
     await cancel_all(users)
     cluster.note("the storm is over")
     await progress.check([job for scheduler in schedulers for job in scheduler.jobs], aftermath)
+    if cluster.phase == "all healed" and not cluster.violations:
+        await check_mistake(cluster, history)
     for name, detail in history.check():
         cluster.violate("safety", name, detail)
     restores = len({(each.launch, each.number) for each in history.restores if each.version})

@@ -91,7 +91,7 @@ class Worker:
         samples = copy.make(math.inf)
         assert samples is not None
         await asyncio.sleep(self._cluster.random.expovariate(100))
-        if overruns and (verdict := self.protocol.failure("The copy overran.", False)):
+        if overruns and (verdict := self.protocol.failure("The copy overran.", is_invalid=True)):
             self.protocol.give_up(verdict)
         else:
             self.protocol.stage(copy.layout, samples, copy.arena, started + deadline_seconds, (started, runtime.now()))
