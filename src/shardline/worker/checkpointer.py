@@ -2,10 +2,12 @@
 
 import contextlib
 import logging
+import math
 import numbers
 import os
 import secrets
 import socket
+import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -13,7 +15,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Self
 
-from shardline.errors import InvalidInputError, NotFoundError, NotSavedError, StagingError, UnavailableError
+from shardline.errors import (
+    InvalidInputError,
+    NotFoundError,
+    NotSavedError,
+    ShardlineError,
+    StagingError,
+    UnavailableError,
+)
 from shardline.format.records import check_run_name
 from shardline.limits import CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.wire import agent_api as api
@@ -22,6 +31,7 @@ from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.wire.messages import Done
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
+from shardline.worker.exits import is_crash, note_exceptions_in_progress
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
@@ -34,9 +44,11 @@ from shardline.worker.state import State
 log = logging.getLogger("shardline")
 
 _VERDICT_SECONDS = 2.0
-"""How long after a save's deadline `close` still waits to hear of it."""
+"""How long after a save's deadline `commit` and `close` still wait to hear of it."""
 _STEPS_SECONDS_MAX = 30.0
 _INT64 = range(-(1 << 63), 1 << 63)
+_PERIODS = range(1001)
+"""Each checkpoint is part of its run's record, and etcd takes 1.5 MiB at most."""
 
 
 @dataclass
@@ -64,8 +76,7 @@ class Checkpointer:
                 train(state)
                 if step % 100 == 0:
                     ckpt.save(step, state)
-            ckpt.wait()  # so that the last save is not skipped
-            ckpt.save(end, state)
+            ckpt.commit(end, state)
 
     The constructor returns when all ranks have joined. Times are seconds.
 
@@ -73,9 +84,11 @@ class Checkpointer:
     launch: equal on all workers of one start, and new for each start. Its first save fences older launches.
     host: which agent to use; by default, the machine's name.
     read_only: restores only, and fences nobody.
-    overwrite: lets a job that has not restored begin again under a name that has checkpoints.
-    keep_last: how many checkpoints remain after each commit of this launch.
+    overwrite: lets the first save do something other than continue the run, such as begin it again.
+    keep_last: how many checkpoints remain after each commit. A new run has 3.
     keep_every: steps that are multiples of it remain too, until an operator releases them.
+    keep_hourly, keep_daily: so does the last checkpoint of each of that many hours, and days. These three are off at 0.
+        All four belong to the run, so a launch that leaves one out follows what the run was last given.
     may_differ: glob patterns for the tensors of which one rank's copy will do. Other copies that differ fail the save.
     stall_limit: a local copy that takes longer is given up, and the save has failed.
     save_deadline: a save that is not complete by then is aborted.
@@ -93,41 +106,43 @@ class Checkpointer:
         host: str | None = None,
         read_only: bool = False,
         overwrite: bool = False,
-        keep_last: int = 3,
+        keep_last: int | None = None,
         keep_every: int | None = None,
+        keep_hourly: int | None = None,
+        keep_daily: int | None = None,
         may_differ: Iterable[str] = (),
         stall_limit: float = 30,
         save_deadline: float = 600,
         timeout: float = 600,
-        _follows: str = "",
     ) -> None:
         parse_store(store)
         self.run = check_run_name(run)
         self.world_size = _integer("world_size", world_size, range(1, WORLD_SIZE_MAX + 1))
         self.rank = _integer("rank", rank, range(self.world_size))
-        keep_last = _integer("keep_last", keep_last, range(1, _INT64.stop))
         if not isinstance(launch, str) or not 0 < len(launch) <= LAUNCH_CHARACTERS_MAX:
             raise InvalidInputError(f"`launch` must be 1 to {LAUNCH_CHARACTERS_MAX} characters, and is {launch!r}.")
         self._stall_limit = _seconds("stall_limit", stall_limit)
         self._save_deadline = _seconds("save_deadline", save_deadline)
         self._timeout = timeout = _seconds("timeout", timeout)
 
-        member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), keep_last)
-        member.overwrite, member.follows = bool(overwrite), _follows
-        if keep_every is not None:
-            member.keep_every = _integer("keep_every", keep_every, range(1, _INT64.stop))
+        member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), overwrite=bool(overwrite))
+        member.keep_last = _if_named("keep_last", keep_last, range(1, _INT64.stop))
+        member.keep_every = _if_named("keep_every", keep_every, range(_INT64.stop))
+        member.keep_hourly = _if_named("keep_hourly", keep_hourly, _PERIODS)
+        member.keep_daily = _if_named("keep_daily", keep_daily, _PERIODS)
         patterns = Patterns("may_differ", may_differ)
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._sideline = Sideline()
         self._stager = Stager(self.rank, self.world_size, self._sideline, patterns)
         self._copying: _Copying | None = None
+        self._last_save_began = -math.inf
         self._is_closed = False
         self._pid = os.getpid()
         self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member)
         self._protocol = self._link.protocol
         try:
-            member.epoch = self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout).epoch
+            self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
         except BaseException:
             self.close()
             raise
@@ -145,12 +160,14 @@ class Checkpointer:
         """Copy the state and return. Trouble in the store is an outcome, and never raises.
 
         It raises `LaunchError` if the launch is fenced, and `InvalidInputError` if the state cannot be saved. Some
-        faults of a state show only once all ranks have saved. If nobody has read that outcome, the next call raises.
+        faults of a program show only once all ranks have saved. After two of those in a row, the next call raises,
+        unless the program has looked at the `status` of either.
 
         With `overlap` it does not wait for the copy. Plain values are taken now, but leave the arrays alone until
         `Save.wait_staged()` has returned.
         """
-        started = time.monotonic()
+        started = self._last_save_began = time.monotonic()
+        note_exceptions_in_progress(started)
         self._require_writer("save")
         copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
         try:
@@ -174,10 +191,30 @@ class Checkpointer:
             raise
         return save
 
+    def commit(self, step: int, state: State) -> None:
+        """For a save that must not be missed, such as a job's last. All ranks call this.
+
+        Wait for a save in flight, save, and return when the step is committed. Otherwise raise `NotSavedError`.
+        """
+        self._require_writer("commit")
+        self._wait_within_deadline()
+        with self._link.lock:
+            self._protocol.forget_failures()  # this save may succeed where they failed, and it raises for itself
+        try:
+            save = self.save(step, state)
+        except ShardlineError as error:
+            raise NotSavedError(f"Step {step} did not commit (failed). {error}") from error
+        if save is self._protocol.in_flight:
+            self._wait_within_deadline()
+        if why := save._why_not_committed():
+            save._has_raised = True
+            raise NotSavedError(f"Step {step} {why}")
+
     def restore(self, state: State, step: int | None = None, *, rewind: bool = False) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
 
-        All ranks call this, and all get the same step. If it raises, the arrays hold no usable state.
+        All ranks call this, and all get the same step. If it raises, the arrays hold no usable state. Every call
+        counts, also one that raised, so after an error all ranks try again, or none does.
 
         With `rewind` the step also becomes the run's latest, so that a crash does not undo the rollback. That aborts
         the run's uncommitted saves, and fences older launches.
@@ -213,22 +250,25 @@ class Checkpointer:
     def close(self) -> None:
         """Wait, within its deadline, for a save in flight.
 
-        Raise `NotSavedError` if the last save did not commit, and the program has not read that outcome.
+        Raise `NotSavedError` if the last save's step is not committed, and the program has not looked at its `status`.
+
+        While an exception other than `sys.exit(0)` is on its way, do neither, unless the last save was made after it
+        was raised. A rank that has failed must exit at once, or its launcher cannot restart the job. The agent goes on.
         """
-        if error := self._close(waits=True):
-            raise error
+        self._finish(sys.exception())
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        """A rank that has failed must exit at once, or its launcher cannot restart the job. The agent goes on."""
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, *_: object) -> None:
         if kind is None:
             self.close()
-        else:
+        elif error is None:
             self._close(waits=False)
+        else:
+            self._finish(error)
 
-    # The next five are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
+    # The next four are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
 
     def _prepare_if_possible(self, state: State) -> None:
         try:
@@ -239,23 +279,26 @@ class Checkpointer:
     @contextlib.contextmanager
     def _pinning(self, step: int | None, rewind: bool = False) -> Iterator[Pinned | None]:
         """Counts as one restore, however much is read within it."""
-        self._require_writer("rewind") if rewind else self._require_open()
-        step, has_restored = None if step is None else _integer("step", step, _INT64), False
+        self._require_open()
+        point = None
         try:
             number = self._protocol.begin_restore()
+            if rewind:
+                self._require_writer("rewind")
+            step = _if_named("step", step, _INT64)
             self.wait_staged()
             resolve = partial(api.Resolve, number=number, step=step, rewind=bool(rewind))
-            checkpoint = self._link.ask_for(resolve, api.Resolved, self._timeout).pin.checkpoint
-            if checkpoint is None and step is not None:
+            pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+            if (checkpoint := pin.checkpoint) is None and step is not None:
                 raise NotFoundError(
                     f"Run {self.run!r} has no committed step {step}. Omit `step` to restore the latest, "
                     "or call `steps()` to see what is kept."
                 )
             yield Pinned(checkpoint, number, self._link, self._timeout) if checkpoint else None
-            has_restored = checkpoint is not None
+            point = pin.point
         finally:
             with self._link.lock:
-                self._protocol.end_restore(has_restored)
+                self._protocol.end_restore(point)
 
     def _fill(self, pinned: Pinned, state: State) -> None:
         filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
@@ -269,10 +312,6 @@ class Checkpointer:
         self._require_writer("save")
         with self._link.lock:
             self._protocol.decline(Save(_integer("step", step, _INT64)), error, isinstance(error, InvalidInputError))
-
-    def _count_as_restored(self) -> None:
-        """For a caller whose job has restored by way of another launch."""
-        self._protocol.has_restored = True
 
     def _prepare(self, state: State) -> None:
         self._require_open()
@@ -303,7 +342,8 @@ class Checkpointer:
             if verdict:
                 log_trouble(verdict)
         except Exception as error:
-            self._give_up(f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}.", error)
+            # The store has no part in the copy, so a job whose copies keep failing or overrunning must be told.
+            self._give_up(f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}.", is_invalid=True)
         finally:
             copying.save._copy_is_over.set()
 
@@ -311,31 +351,38 @@ class Checkpointer:
         """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
         if isinstance(error, StagingError):
             self._link.send(api.LetGo(call=0))
-        copying.save._is_read = True
+        copying.save._note_raising(error)
         if copying is self._copying_in_flight():
             if copying.copier.acquire(blocking=False):
                 copying.save._copy_is_over.set()
-                self._give_up(self._protocol.blame(error), error)
+                self._give_up(self._protocol.blame(error), isinstance(error, InvalidInputError))
             copying.has_returned = True
             copying.save._copy_is_over.wait()
 
-    def _give_up(self, reason: str, cause: BaseException) -> None:
-        if verdict := self._protocol.failure(reason, isinstance(cause, InvalidInputError)):
+    def _give_up(self, reason: str, is_invalid: bool) -> None:
+        if verdict := self._protocol.failure(reason, is_invalid):
             log_trouble(verdict)
             with self._link.lock:
                 self._protocol.give_up(verdict)
+
+    def _wait_within_deadline(self) -> None:
+        """Wait for the save in flight, if there is one. Its outcome may still be unknown afterwards."""
+        if (copying := self._copying_in_flight()) and copying.can_be_waited_for:
+            copying.save.wait_staged()
+            copying.save._until_over(copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic())
+
+    def _finish(self, leaving: BaseException | None) -> None:
+        if is_crash(leaving, self._last_save_began):
+            self._close(waits=False)
+        elif error := self._close(waits=True):
+            raise error
 
     def _close(self, waits: bool) -> NotSavedError | None:
         if self._is_closed or os.getpid() != self._pid:  # a forked child has nothing to close
             return None
         self._is_closed = True
         try:
-            if (copying := self._copying_in_flight()) and copying.can_be_waited_for:
-                copying.save.wait_staged()
-                if waits:
-                    copying.save._until_over(
-                        copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic()
-                    )
+            self._wait_within_deadline() if waits else self.wait_staged()
         finally:
             self._link.close()
             self._stager.release()
@@ -361,6 +408,10 @@ def _integer(name: str, value: object, allowed: range) -> int:
     if not isinstance(value, numbers.Integral) or int(value) not in allowed:
         raise InvalidInputError(f"`{name}` must be an integer from {allowed[0]} to {allowed[-1]}, and is {value!r}.")
     return int(value)
+
+
+def _if_named(name: str, value: object, allowed: range) -> int | None:
+    return None if value is None else _integer(name, value, allowed)
 
 
 def _seconds(name: str, value: object) -> float:
