@@ -22,6 +22,9 @@ EXTENT_BLOCKS = EXTENT_BYTES // BLOCK_BYTES
 RESERVED_BYTES = 4 * MIB
 """What a node keeps free of fragments, so that a full disk can still take the notes that free it."""
 
+ARENAS = 3
+"""A rank's: one for the newest held snapshot, one for a snapshot that is being uploaded, and one for the next."""
+
 BULK_BYTES = 512 * KIB
 """From this size on, moving or checking bytes is worth a thread."""
 

@@ -30,7 +30,7 @@ async def is_answering(address: str) -> bool:
 
 def hand_over(launch: HostLaunch, address: str) -> None:
     """Move all the workers at once. If the service has just died, they see their sockets close, and connect again."""
-    refusals = launch.refusals
+    refusals = launch.saves.refusals
     for worker in launch.present():
         with contextlib.suppress(OSError), unix_socket() as sock:
             adopt = api.Adopt(api.Hello(launch.id, worker.member), refusals)

@@ -1,37 +1,21 @@
 """A launch's workers on this host: tells the coordinator about them, and acts on what it decides."""
 
 import asyncio
-import logging
 from dataclasses import dataclass, field
 
 from shardline import runtime
 from shardline.agent.link import Link
-from shardline.agent.save.host_layout import HostLayout
-from shardline.agent.save.upload import HostSaveState, Staging, Uploader
+from shardline.agent.save.saves import HostSaves
+from shardline.agent.save.state import Staging
 from shardline.agent.services import Services
 from shardline.errors import InternalError, ShardlineError
-from shardline.format.records import Attempt, SaveId, Verdict
-from shardline.format.timeline import NAME_LENGTH_MAX, Account
+from shardline.format.records import Attempt, SaveId
+from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import RETRY_SECONDS
-from shardline.plan.ranks import name_ranks
-from shardline.wire.agent_api import Decided, Fenced, Resolve
-from shardline.wire.coordinator_api import (
-    LaunchId,
-    Member,
-    NodeSet,
-    Occasion,
-    Recount,
-    Tell,
-    Told,
-    Upload,
-    View,
-    Watch,
-    Watched,
-)
+from shardline.wire.agent_api import Decided, Fenced, LaunchNews, Resolve
+from shardline.wire.coordinator_api import LaunchId, Member, Tell, Told, View, Watch, Watched
 from shardline.wire.messages import Failure, as_shardline_error
-from shardline.wire.tasks import Background, Pulse, cancel_all, wait_for_event
-
-log = logging.getLogger(__name__)
+from shardline.wire.tasks import Background, Pulse, wait_for_event
 
 _LINGER_SECONDS = 0.25
 """How long news of some workers waits for the same news of the others, to go in one message."""
@@ -39,6 +23,8 @@ _HOLD_SECONDS = 1.5
 _ALIVE_SECONDS = 3.0
 _REFUSALS_KEPT = 4096
 _ABANDON_SECONDS = 30.0
+_VIEWS_MISSED_MAX = 8
+"""A view lists only recent verdicts. A host that has missed more views than this asks for its own again."""
 
 
 @dataclass
@@ -47,7 +33,8 @@ class Worker:
     link: Link
     refusal: Failure | None = None
     fenced: str = ""
-    """What it has been told of that."""
+    news: LaunchNews = field(default_factory=LaunchNews)
+    """What it has been told of these two."""
     restore: Resolve | None = None
     """The restore that it waits to have resolved."""
     last_resolved: int = -1
@@ -71,12 +58,13 @@ class HostLaunch:
         self.run_has_checkpoints = False
         self.changed = Pulse()
         self._services = services
-        self._uploader = Uploader(services, launch, lambda: self.view.nodes if self.view else NodeSet((), 0))
-        self._background, self._concluding = Background(), Background()
-        self._saves: dict[Attempt, HostSaveState] = {}
-        self._packing: HostLayout | None = None
-        self.refusals: list[Verdict] = []
+        self._agent_id = runtime.new_id()
+        self.saves = HostSaves(launch, services, self._admitted, self.tell)
+        self._background = Background()
+        self._partner = ""
+        self._last_commit_at = runtime.now()
         self._refusals_told = 0
+        self._must_repeat_refusals = False
         self._told = Told(session=0, epoch=0)
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
@@ -92,10 +80,10 @@ class HostLaunch:
         is_busy = any(
             not each.member.epoch or not each.calls.is_idle or each.link.is_backed_up for each in self.present()
         )
-        return not (self._saves or is_busy or is_departure_untold) and self._concluding.is_idle
+        return not (self.saves.parts() or is_busy or is_departure_untold)
 
     async def run(self) -> None:
-        """Return once the workers have gone, their last save has a verdict, and the coordinator knows."""
+        """Return once the workers have gone, their saves and snapshots are over, and the coordinator knows."""
         self._background.spawn(self._keep_telling())
         self._background.spawn(self._keep_watching())
         self._background.spawn(self._services.leader.send_heartbeats(self._hold_seconds))
@@ -104,7 +92,7 @@ class HostLaunch:
 
     async def close(self) -> None:
         await self._background.close()
-        await self._concluding.close()
+        await self.saves.close()
 
     def add(self, member: Member, link: Link) -> Worker:
         self.workers[member.nonce] = worker = Worker(member, link)
@@ -116,21 +104,21 @@ class HostLaunch:
         self._last_worker_left = runtime.now()
         self.tell(urgently=not self.present())
 
-    def stage(self, worker: Worker, staging: Staging) -> None:
-        attempt = staging.staged.attempt
-        save = self._saves.setdefault(attempt, HostSaveState(attempt))
-        save.add(worker.member.rank, staging)
-        self.tell(urgently=self._has_everyone(save))
-        self._act()
+    def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
+        self.saves.stage(worker.member.rank, staging, trouble)
+        self.act()
 
     def has_unaccepted_save(self, worker: Worker) -> bool:
-        """Whether the worker has staged a save that the leader has neither accepted nor aborted yet."""
-        accepted = self.view.upload.attempt if self.view and self.view.upload else None
-        return any(worker.member.rank in save.stagings and attempt != accepted for attempt, save in self._saves.items())
+        """Whether the worker has staged something that a restore undoes, and that the leader has not ended yet."""
+        upload = self.view.upload if self.view else None
+        accepted = upload.attempt if upload and not upload.attempt.is_snapshot else None
+        own = self.saves.own.items()
+        return any(worker.member.rank in part.stagings and attempt != accepted for attempt, part in own)
 
-    def refuse(self, verdict: Verdict) -> None:
-        self.refusals.append(verdict)
-        self.tell(urgently=True)
+    def set_draining(self, is_draining: bool) -> None:
+        if self.saves.is_draining != is_draining:
+            self.saves.is_draining = is_draining
+            self.tell(urgently=True)
 
     def tell(self, urgently: bool, asking_who_is_absent: bool = False) -> None:
         self._asks_who_is_absent |= asking_who_is_absent
@@ -154,79 +142,71 @@ class HostLaunch:
             self.changed.fire()
 
     async def _tell_once(self) -> None:
-        if len(self.refusals) > _REFUSALS_KEPT:
-            self._refusals_told = max(0, self._refusals_told - len(self.refusals) + _REFUSALS_KEPT // 2)
-            del self.refusals[: -_REFUSALS_KEPT // 2]
-        for save in list(self._saves.values()):
-            if save.packing is None and not save.is_refused and self._has_everyone(save):
-                self._pack(save)
-        self._act()
-        tell, refusals = self._describe(), len(self.refusals)
+        if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
+            del self.saves.refusals[: excess + _REFUSALS_KEPT // 2]
+            self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
+        self.saves.pack()
+        self.act()
+        tell, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
         before, told = self._told, await self._services.leader.call(tell, Told)
         self._told, self.trouble, self.absent = told, None, told.absent or self.absent
         self.run_has_checkpoints = told.run_has_checkpoints
         # A new session has heard none of the earlier refusals.
-        self._refusals_told = refusals if told.session == before.session or not self._refusals_told else 0
+        self._must_repeat_refusals = told.session != before.session and tell.old_refusals < self._refusals_told
+        self._refusals_told = refusals
         for nonce in told.admitted:
             self.workers[nonce].member.epoch = told.epoch
         for nonce, failure in told.refused.items():
             self.workers[nonce].refusal = failure
-        if told.unknown_layouts or self._refusals_told < refusals:
+        if told.unknown_layouts or self._must_repeat_refusals:
             self.tell(urgently=True)
-
-    def _pack(self, save: HostSaveState) -> None:
-        try:
-            self._packing = save.pack(self._packing)
-        except Exception as error:
-            self._fail(save, f"The state of {name_ranks(save.stagings)} was not packed. {_explain(error)}")
 
     def _note_trouble(self, error: Exception) -> None:
         """An outage passes, so saves wait for it. An unexpected exception would only come again until the deadline."""
-        self.trouble = trouble = _explain(error)
+        self.trouble = trouble = as_shardline_error(error, "agent")
         if isinstance(trouble, InternalError):
-            for save in list(self._saves.values()):
-                if not save.may_have_reported:
-                    self._fail(save, f"Step {save.attempt.step} was given up. {trouble}")
+            self.saves.give_up_unreported(lambda attempt: f"Step {attempt.step} was given up. {trouble}")
 
     def _describe(self) -> Tell:
         members = [worker.member for worker in self.workers.values() if not worker.refusal]
-        packings = [save.packing for save in self._saves.values() if save.packing is not None]
+        layouts = [part.layout for part in self.saves.parts() if part.layout is not None]
         restores = {each.restore.number: each.restore for each in self.workers.values() if each.restore}
+        old_refusals = self._refusals_told if self._must_repeat_refusals else 0
         return Tell(
             self.id,
             max([self._told.epoch, *(member.epoch for member in members)]),
             members,
-            saves=[save.describe(self._account(save)) for save in self._saves.values()],
-            refusals=self.refusals[self._refusals_told :],
+            saves=self.saves.describe(),
+            refusals=self.saves.refusals[self._refusals_told - old_refusals :],
+            old_refusals=old_refusals,
             restores={number: each.step for number, each in restores.items()},
             rewinds={number for number, each in restores.items() if each.rewind},
-            layouts={each.digest: each.layout for each in packings if each.digest in self._told.unknown_layouts},
+            layouts={each.digest: each.layout for each in layouts if each.digest in self._told.unknown_layouts},
             asks_who_is_absent=self._asks_who_is_absent,
             host=self._services.host[:NAME_LENGTH_MAX],
+            agent=self._agent_id,
+            address=self._services.peer_address,
+            seconds_since_commit=runtime.now() - self._last_commit_at,
         )
 
-    def _account(self, save: HostSaveState) -> Account | None:
-        return save.account(
-            self._services.host, {each.member.rank for each in self.workers.values() if each.member.epoch}
-        )
+    def _admitted(self) -> list[Member]:
+        return [worker.member for worker in self.workers.values() if worker.member.epoch]
 
     async def _keep_watching(self) -> None:
         while True:
-            old = self.view
-            live = [
-                each.member.rank for each in self.present() if runtime.now() - each.link.last_heard < _ALIVE_SECONDS
-            ]
-            hold = self._hold_seconds()
-            saving = next((save.packing.digest for save in self._saves.values() if save.packing is not None), None)
-            watch = Watch(self.id, old.session if old else 0, old.version if old else 0, hold, bool(live), saving, live)
+            old, hold = self.view, self._hold_seconds()
+            silence = {each.member.rank: runtime.now() - each.link.last_heard for each in self.present()}
+            are_alive = any(seconds < _ALIVE_SECONDS for seconds in silence.values())
+            session, version = (old.session, old.version) if old else (0, 0)
+            watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence)
             try:
-                view = (await self._services.leader.call(watch, Watched, held_seconds=hold)).view
-                self.view, self.trouble = view or old, None
-                if view:
-                    self._pass_on_missed_attempts(old, view)
-                self._act()
-                if self._must_tell_again():
+                watched = await self._services.leader.call(watch, Watched, held_seconds=hold)
+                self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
+                if watched.view:
+                    self._take_news(old, watched.view)
+                self.act()
+                if self._must_tell_again(old):
                     self.tell(urgently=True)
             except Exception as error:
                 self._note_trouble(error)
@@ -237,91 +217,58 @@ class HostLaunch:
         """Large jobs hold longer, so that the coordinator's idle load stays the same."""
         return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
 
-    def _must_tell_again(self) -> bool:
-        view = self.view
+    def _must_tell_again(self, old: View | None) -> bool:
+        if (view := self.view) is None:
+            return False
         is_joining = any(not worker.member.epoch and not worker.refusal for worker in self.present())
-        is_new = view is not None and view.session != self._told.session
-        return (is_new and self._told.session != 0) or (view is not None and view.joining_is_over and is_joining)
+        is_new = view.session != self._told.session != 0
+        has_missed_views = old is not None and view.version > old.version + _VIEWS_MISSED_MAX
+        return is_new or (view.joining_is_over and is_joining) or (has_missed_views and bool(self.saves.parts()))
 
-    def _pass_on_missed_attempts(self, old: View | None, view: View) -> None:
-        for verdict in view.verdicts:
-            if verdict.overdue and (old is None or verdict not in old.verdicts):
-                save = self._saves.get(verdict.attempt)
+    def _take_news(self, old: View | None, view: View) -> None:
+        for verdict in (*view.verdicts, view.snapshot_commit):
+            if verdict is None or (old and (verdict in old.verdicts or verdict == old.snapshot_commit)):
+                continue
+            if verdict.point:
+                self._last_commit_at = runtime.now()
+                self._services.keeper.settle(SaveId(self.id.run, verdict.point.serial), verdict)
+            elif verdict.overdue:  # the ranks that missed this attempt must not use its number
+                part = self.saves.own.get(verdict.attempt)
                 for worker in self.present():
-                    if save is None or worker.member.rank not in save.stagings:
+                    if part is None or worker.member.rank not in part.stagings:
                         worker.link.send(Decided(verdict))
 
-    def _act(self) -> None:
-        view = self.view
-        if view is None:
+    def act(self) -> None:
+        """Do what the leader's last view asks of this host, as far as that is not done yet."""
+        if (view := self.view) is None:
             return
         for worker in self.present():
             if worker.fenced != view.fenced:
                 worker.fenced = view.fenced
                 worker.link.send(Fenced(view.fenced))
-        verdicts = {verdict.attempt: verdict for verdict in reversed(view.verdicts)}
-        for attempt, save in list(self._saves.items()):
-            if attempt in verdicts or view.fenced:
-                self._conclude(save, verdicts.get(attempt) or Verdict(attempt, "failed", view.fenced))
-            elif view.upload and view.upload.attempt == attempt and save.packing is not None:
-                self._start_upload(save, view.upload, save.packing)
-
-    def _start_upload(self, save: HostSaveState, upload: Upload, packing: HostLayout) -> None:
-        async def run(stagings: list[Staging]) -> None:
-            try:
-                save.report = await self._uploader.upload(upload, packing, stagings, save.stopwatch)
-            except Exception as error:
-                self._fail(save, f"The upload of {name_ranks(save.stagings)} failed. {_explain(error)}")
-            else:
-                save.may_have_reported = True
-                self.tell(urgently=True)
-
-        if save.uploading != (upload, packing):
-            for earlier in save.tasks:
-                earlier.cancel()
-            save.uploading, save.report = (upload, packing), None
-            save.tasks.append(self._background.spawn(run(list(save.stagings.values()))))
+        self.saves.conclude_saves(view)
+        successor = view.successor if self._services.keeper_address else None
+        news = LaunchNews(view.snapshot_commit, view.commit_failure, successor)
+        for worker in self.present():
+            if worker.news != news:
+                worker.news = news
+                worker.link.send(news)
+        self.saves.follow(view, self._partner)
 
     def _fail_stranded_saves(self) -> None:
-        for save in list(self._saves.values()):
-            if self.trouble and runtime.now() > save.deadline and not save.may_have_reported:
-                self._fail(save, f"Step {save.attempt.step} passed its deadline. {self.trouble}")
+        def reason(attempt: Attempt) -> str:
+            is_overdue = runtime.now() > self.saves.own[attempt].deadline
+            return f"Step {attempt.step} passed its deadline. {self.trouble}" if is_overdue else ""
 
-    def _fail(self, save: HostSaveState, reason: str) -> None:
-        verdict, save.is_refused = Verdict(save.attempt, "failed", reason), True
-        self.refuse(verdict)
-        if not save.may_have_reported:  # otherwise only the coordinator can know
-            self._conclude(save, verdict)
-
-    def _conclude(self, save: HostSaveState, verdict: Verdict) -> None:
-        async def hand_arenas_back() -> None:
-            await cancel_all(save.tasks)
-            if save.report:
-                self._services.keeper.settle(SaveId(self.id.run, save.report.upload.serial), verdict)
-            for staging in save.stagings.values():
-                staging.link.send(Decided(verdict))
-            self.changed.fire()  # a job that saves back to back is at rest only now
-            if verdict.status == "failed" and (account := self._account(save)):
-                occasion = Occasion(
-                    self.id, "failed save", save.attempt.step, save.attempt.number, save.attempt.restores
-                )
-                self._services.recount(Recount(occasion, account))
-
-        if self._saves.get(save.attempt) is save:
-            del self._saves[save.attempt]
-            log.info("Step %d of %r: %s. %s", save.attempt.step, self.id.run, verdict.status, verdict.reason)
-            self._concluding.spawn(hand_arenas_back())
-
-    def _has_everyone(self, save: HostSaveState) -> bool:
-        return all(worker.member.rank in save.stagings for worker in self.present() if worker.member.epoch)
+        if self.trouble:
+            self.saves.give_up_unreported(reason)
 
     def _is_finished(self) -> bool:
         if self.present():
             return False
-        last_hope = max([self._last_worker_left, *(save.deadline for save in self._saves.values())])
-        is_settled = not self._saves and not self._has_news.is_set() and not self._is_telling
+        parts, left = self.saves.parts(), self._last_worker_left
+        # A snapshot's commit begins only when the workers have gone, so its deadline runs from then.
+        patience = max((each.member.save_deadline for each in self.workers.values()), default=0)
+        last_hope = max([left, *(left + patience if part.attempt.is_snapshot else part.deadline for part in parts)])
+        is_settled = not parts and not self._has_news.is_set() and not self._is_telling
         return is_settled or runtime.now() > last_hope + _ABANDON_SECONDS
-
-
-def _explain(error: Exception) -> ShardlineError:
-    return as_shardline_error(error, "agent")

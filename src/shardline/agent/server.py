@@ -6,6 +6,7 @@ import errno
 import logging
 import os
 import socket
+from collections import deque
 from collections.abc import Iterator
 
 from shardline import runtime
@@ -13,25 +14,30 @@ from shardline.agent import calls, handover
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.link import Call, Link, Messages
 from shardline.agent.restore import Reader
-from shardline.agent.save.upload import Staging
+from shardline.agent.save.state import Staging
 from shardline.agent.services import Services
-from shardline.errors import AuthenticationError, UnavailableError
-from shardline.format.records import SaveId, Verdict
-from shardline.limits import RETRY_SECONDS
+from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
+from shardline.format.records import SaveId
+from shardline.limits import ARENAS, KIB, RETRY_SECONDS
 from shardline.wire import agent_api as api
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import LaunchId, RestoreId
 from shardline.wire.local import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
 from shardline.wire.messages import Done, Failure, Message, as_shardline_error
 from shardline.wire.metrics import Metric
-from shardline.wire.peer_api import GetBlocks, IsKept, Kept
+from shardline.wire.peer_api import BeginMirror, GetBlocks, IsKept, Kept, PutMirror
 from shardline.wire.server import accept_forever, admit, serve
 from shardline.wire.service import service_address
-from shardline.wire.tasks import Background
+from shardline.wire.tasks import Background, Pulse
 
 log = logging.getLogger(__name__)
 
-Request = GetBlocks | IsKept
+Request = GetBlocks | IsKept | BeginMirror | PutMirror
+
+_SAME_BYTES = 128 * KIB
+"""Arenas whose sizes differ by less are for one state, whose plain values have changed."""
+_STOP_SECONDS = 600.0
+"""How long an agent that is told to stop waits at most for its saves and snapshots to commit."""
 
 
 def claim_host(store: str, host: str, token: str, is_service: bool = False) -> socket.socket:
@@ -60,6 +66,18 @@ class Agent:
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = Background()
         self._last_busy = runtime.now()
+        self._stop_by: float | None = None
+        self._stopping = Pulse()
+        self._services.others_hold_memory = lambda own: any(
+            launch.saves.parts() for name, launch in self._launches.items() if name != own
+        )
+
+    def stop(self) -> None:
+        """Have `run` return once nothing would be lost. The newest snapshot is committed first."""
+        log.info("Stopping, as soon as the saves and snapshots of this host are committed")
+        self._stop_by = self._stop_by or runtime.now() + _STOP_SECONDS
+        self._drain_if_leaving()
+        self._stopping.fire()
 
     async def run(self, listener: socket.socket | None, idle_seconds: float, stays: bool) -> None:
         """With no `listener`, workers come only through `attend`, as the simulator's do."""
@@ -70,7 +88,8 @@ class Agent:
         if self._peer_listener:
             self._background.spawn(serve(self._peer_listener, self._token, Request, self._serve_peer, for_jobs=Request))
         while stays or self._launches or (runtime.now() - self._last_busy < idle_seconds and not self._is_relieved):
-            await asyncio.sleep(1)
+            if await self._stopping.until(self._may_stop, 1):
+                break
             self._services.home.forget_idle()
             self._services.keeper.forget_spent(idle_seconds)
             self._services.client.close_unused()
@@ -82,6 +101,15 @@ class Agent:
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
+
+    def _may_stop(self) -> bool:
+        if self._stop_by is None:
+            return False
+        return runtime.now() > self._stop_by or not any(launch.saves.parts() for launch in self._launches.values())
+
+    def _drain_if_leaving(self) -> None:
+        for launch in self._launches.values():
+            launch.set_draining(self._is_relieved or self._stop_by is not None)
 
     async def _take_host(self) -> None:
         """A service listens at its own address from the start, and at the workers' usual one once that is free."""
@@ -101,6 +129,7 @@ class Agent:
 
         while True:
             self._is_relieved = await handover.is_answering(address)
+            self._drain_if_leaving()  # the workers' sockets would not carry the snapshots in this agent's memory
             if self._is_relieved and (launches := [each for each in self._launches.values() if each.present()]):
                 await asyncio.gather(*map(move, launches))
             else:
@@ -109,8 +138,15 @@ class Agent:
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, IsKept):
             return Kept(self._services.keeper.has(request.save))
-        await self._services.home.serve(request, connection)
-        return None
+        if isinstance(request, GetBlocks):
+            await self._services.home.serve(request, connection)
+            return None
+        if (launch := self._launches.get(request.launch)) is None:
+            raise NotFoundError("The partner has no workers of this launch.")
+        mirrors = launch.saves.mirrors
+        if await (mirrors.begin(request) if isinstance(request, BeginMirror) else mirrors.put(request, connection)):
+            launch.tell(urgently=True)
+        return Done()
 
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(Link(sock)) as link:
@@ -127,7 +163,7 @@ class Agent:
             await self._converse(link, hello, messages)
         elif isinstance(hello, api.Adopt) and attached:
             for verdict in hello.refusals:
-                self._launch(hello.hello.launch).refuse(verdict)
+                self._launch(hello.hello.launch).saves.refuse(verdict)
             link.close()  # the other agent has hung up, and a socket at its end is always readable
             with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(Link(sock)) as adopted:
                 await self._converse(adopted, hello.hello, adopted.messages())
@@ -153,6 +189,7 @@ class Agent:
         if name not in self._launches:
             self._launches[name] = HostLaunch(name, self._services)
             self._background.spawn(run(self._launches[name]))
+            self._drain_if_leaving()
         return self._launches[name]
 
 
@@ -164,7 +201,8 @@ class Conversation:
         self._batches = batches
         self._launch = launch
         self._worker = worker
-        self._arena: Arena | None = None
+        self._arenas: deque[Arena] = deque(maxlen=ARENAS)
+        """The last that were used. A new mapping would fault every page again."""
         self._reader: Reader | None = None
         self._answering: asyncio.Task[None] | None = None
 
@@ -173,13 +211,15 @@ class Conversation:
         match message:
             case api.Staged():
                 try:
-                    arena = self._map(memory)
+                    arena, trouble = self._map(memory), None
                 except Exception as error:
-                    worker.calls.spawn(self._turn_down(message, error))
-                else:
-                    launch.stage(worker, Staging(worker.link, message, arena))
+                    arena, trouble = None, error
+                launch.stage(worker, Staging(worker.link, message, arena), trouble)
             case api.Refused(verdict):
-                launch.refuse(verdict)
+                launch.saves.refuse(verdict)
+            case api.Closing():
+                worker.member.is_closing = True
+                launch.tell(urgently=True)
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
             case api.RestoreDone(count):
@@ -222,25 +262,13 @@ class Conversation:
     def _map(self, memory: SharedMemory | None) -> Arena:
         if memory is None:  # the kernel drops a descriptor for which the receiver has no room
             raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
-        if self._arena is None or self._arena.inode != memory.inode:  # a new mapping faults every page again
-            self._arena = Arena.of(memory)
-        return self._arena
-
-    async def _turn_down(self, staged: api.Staged, error: Exception) -> None:
-        """Fail a save whose arena this agent cannot read."""
-        launch, link = self._launch, self._worker.link
-        reason = f"The copy of rank {self._worker.member.rank} cannot be read. {as_shardline_error(error, 'agent')}"
-        verdict = Verdict(staged.attempt, "failed", reason)
-        launch.refuse(verdict)
-
-        def decided() -> Verdict | None:
-            view = launch.view
-            known = (each for each in view.verdicts if each.attempt == staged.attempt) if view else iter(())
-            return next(known, verdict if view and view.fenced else None)
-
-        if staged.repeated:  # an earlier agent may have reported it, so only the coordinator can know
-            await launch.changed.until(lambda: decided() or not link.is_open, None)
-        link.send(api.Decided(decided() or verdict))
+        if arena := next((each for each in self._arenas if each.inode == memory.inode), None):
+            self._arenas.remove(arena)
+        elif self._arenas:  # a worker replaces an arena when the state outgrows it, and that memory must go
+            size = os.fstat(memory.fd).st_size
+            self._arenas = deque((each for each in self._arenas if len(each.view) >= size - _SAME_BYTES), ARENAS)
+        self._arenas.append(arena := arena or Arena.of(memory))
+        return arena
 
     def _stop_answering(self) -> None:
         if self._answering:

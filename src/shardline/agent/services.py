@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+from collections.abc import Callable
 
 from shardline.agent.home import Home
 from shardline.agent.save.warm_cache import WarmCache
@@ -11,7 +12,7 @@ from shardline.storage.writer import coding_buffers
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client, Leader
 from shardline.wire.config import family_of, parse_address, parse_store
-from shardline.wire.coordinator_api import Recount
+from shardline.wire.coordinator_api import LaunchId, Recount
 from shardline.wire.messages import Done
 from shardline.wire.server import listen
 from shardline.wire.tasks import Background
@@ -30,6 +31,8 @@ class Services:
         self.traffic = AgentTraffic()
         self.home = Home(peer_address, self.client, self.reader, self.keeper, self.traffic)
         self.coding_buffers = coding_buffers()
+        self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
+        """Whether another launch has snapshots on this host, whose memory may soon be free."""
         self._background = Background()
 
     def recount(self, recount: Recount) -> None:

@@ -24,6 +24,7 @@ _VERBS = (
     "rm",
     "keep",
     "rewind",
+    "flush",
     "drain",
     "import",
     "export",

@@ -1,6 +1,8 @@
 """`shardline agent`"""
 
+import asyncio
 import logging
+import signal
 import socket
 from typing import Annotated
 
@@ -39,7 +41,10 @@ def agent(
     metrics: Metrics = None,
     log_format: Logs = LogFormat.TEXT,
 ) -> None:
-    """Run a host's agent. Workers start one by themselves if there is none."""
+    """Run a host's agent. Workers start one by themselves if there is none.
+
+    On SIGTERM it first has the newest snapshot committed, and finishes any upload.
+    """
     begin_logging(log_format)
     token = job_token(token_from_environment())
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
@@ -49,4 +54,9 @@ def agent(
         except UnavailableError as error:  # sharing only ever saves time
             logging.warning("This host will read everything from storage. %s", error)
     role = Agent(store, token, peer_listener, warm, host)
-    run_server(lambda: role.run(listener, idle_seconds, stay), metrics, role.metrics)
+
+    async def run() -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
+        await role.run(listener, idle_seconds, stay)
+
+    run_server(run, metrics, role.metrics)

@@ -63,7 +63,7 @@ def begin_logging(log_format: LogFormat) -> None:
 def run_server(
     main: Callable[[], Coroutine[Any, Any, None]], metrics_address: str | None, describe: Callable[[], Iterable[Metric]]
 ) -> None:
-    """Servers have no orderly shutdown: being killed is the case that must work, so it is the only one."""
+    """Being killed is the case that must work. Only an agent, whose memory may hold a snapshot, also stops in order."""
     metrics_listener = listen(metrics_address) if metrics_address else None
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

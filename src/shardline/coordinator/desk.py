@@ -12,13 +12,14 @@ from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.drain import set_draining
+from shardline.coordinator.launch.rescue import flush
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.ledger import copy_of
 from shardline.coordinator.overview import Overview
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import Services
 from shardline.errors import NotFoundError, RefusedError, UnavailableError
-from shardline.format.records import Attempt, check_run_name
+from shardline.format.records import Attempt, Launch, Run, check_run_name
 from shardline.format.timeline import pack_timeline
 from shardline.wire import coordinator_api as api
 from shardline.wire import operator_api
@@ -37,6 +38,7 @@ _OfOperator = (
     | operator_api.Remove
     | operator_api.Keep
     | operator_api.Rewind
+    | operator_api.Flush
     | operator_api.Drain
 )
 
@@ -59,7 +61,7 @@ class Desk:
     def resume_launches(self) -> None:
         for run in self._ledger.runs.values():
             for launch in run.launches:
-                if launch.open or launch.pins:  # these must end in time even if no host ever asks again
+                if _needs_watching(run, launch):
                     self._session(api.LaunchId(run.name, launch.token))
 
     async def serve(self, request: Request) -> Message:
@@ -141,6 +143,9 @@ class Desk:
                 await self._ledger.update(run, lambda record: rules.rewind(record, step, overwrite))
                 await self._ledger.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
+            case operator_api.Flush(run):
+                launches = {name.token: each.saves for name, each in self._sessions.items() if name.run == run}
+                return flush(request, self._ledger.run(run), launches, runtime.now())
             case operator_api.Drain(node, is_draining):
                 if is_draining and (reason := self._fleet.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
@@ -150,8 +155,8 @@ class Desk:
     def _save_in_flight(self, occasion: api.Occasion) -> Chronicle | None:
         session = self._sessions.get(occasion.launch)
         attempt = Attempt(occasion.step, occasion.number, occasion.restores)
-        gathering = session.saves.gatherings.get(attempt) if session else None
-        return gathering.chronicle if gathering else None
+        save = session.saves.live.get(attempt) if session else None
+        return save.barrier.chronicle if save else None
 
     def _session(self, launch: api.LaunchId) -> LaunchState:
         if crash := self._crashes.get(launch):
@@ -173,9 +178,14 @@ class Desk:
         if launch in self._crashes:
             await asyncio.sleep(_CRASHED_SECONDS)
             del self._crashes[launch]
-            record = rules.find_launch(self._ledger.run(launch.run), launch.token)
-            if record and (record.open or record.pins):  # these must end in time even if no host ever asks again
+            run = self._ledger.run(launch.run)
+            if (record := rules.find_launch(run, launch.token)) and _needs_watching(run, record):
                 self._session(launch)
+
+
+def _needs_watching(run: Run, launch: Launch) -> bool:
+    """Saves and pins must end in time even if no host ever asks again, and a restart must wait for hosts that may."""
+    return bool(launch.open or launch.pins) or rules.may_have_staged_work(run, launch)
 
 
 def _pick(parts: list[T], numbers: list[int]) -> list[T]:

@@ -33,9 +33,9 @@ class Overview:
         now = runtime.now()
         nodes = [self._describe(node) for _, node in sorted(self._fleet.nodes.items())]
         saves = [
-            SaveInfo(launch.run, each.attempt.step, now - each.began, each.slowest_hosts(now))
+            SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
             for launch, session in self._sessions.items()
-            for each in session.saves.gatherings.values()
+            for each in session.saves.in_flight()
         ]
         writes, drained = self._services.mandate.writes, self._ledger.store.drained
         refused = self._fleet.admission.refused()
@@ -62,7 +62,7 @@ class Overview:
             for kind in get_args(DiskFaultKind)
         }
         writable = [node for node in self._fleet.staying() if node.is_writable]
-        in_flight = sum(len(session.saves.gatherings) for session in self._sessions.values())
+        in_flight = sum(len(session.saves.in_flight()) for session in self._sessions.values())
         committed_at = {run: each.committed_at for run, each in latest.items()}
 
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")

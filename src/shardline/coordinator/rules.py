@@ -77,9 +77,23 @@ def why_fenced(run: Run, launch: Launch | None) -> str:
     return ""
 
 
-def why_rewound(launch: Launch, attempt: Attempt) -> str:
-    is_undone = attempt.restores < launch.rewound
-    return f"The launch rewound the run before step {attempt.step} had committed." if is_undone else ""
+def why_undone(launch: Launch, attempt: Attempt) -> str:
+    """A launch's own restore is a rollback. It discards the launch's snapshots, and a rewind aborts its saves too."""
+    if attempt.restores < launch.rewound:
+        return f"The launch rewound the run before step {attempt.step} had committed."
+    if attempt.is_snapshot and attempt.restores < launch.restores:
+        return f"The launch restored, which discards its snapshot of step {attempt.step}."
+    return ""
+
+
+def may_have_staged_work(run: Run, launch: Launch) -> bool:
+    """Whether its hosts may hold a save or a snapshot that can still commit."""
+    return launch.roster is not None and not (launch.read_only or launch.has_ended or why_fenced(run, launch))
+
+
+def successors(run: Run, launch: Launch) -> list[Launch]:
+    """The launches of newer jobs that have joined, and that will fence this one when they save."""
+    return [each for each in run.launches if _job_of(each) > _job_of(launch) and may_have_staged_work(run, each)]
 
 
 def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active: Collection[str]) -> None:
@@ -122,7 +136,7 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
     must keep it, so that the workers hear of the fence.
     """
     launch = _unfenced(run, token)
-    _require_not_rewound(launch, attempt)
+    _require_not_undone(launch, attempt)
     if not launch.is_accepted:
         # A checkpoint that a process remembers of a run which is empty now was of an earlier run with this name.
         points = (each for points in intent.resumed for each in points if run.checkpoints or not each.serial)
@@ -135,17 +149,23 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
     return True
 
 
-def open_save(run: Run, token: str, attempt: Attempt, deadline_seconds: float, intent: Intent) -> int | None:
-    """Accept a save that every rank has staged. Return the serial to store it under, or None as `accept` explains."""
+def open_save(run: Run, token: str, wanted: OpenSave, intent: Intent) -> int | None:
+    """Let the upload of a save or a snapshot begin. Return the serial to store it under, or None as `accept` explains.
+
+    A launch has one open at a time, so this closes any other.
+    """
+    attempt = wanted.attempt
     if not accept(run, token, attempt, intent):
         return None
     _require_replaceable(run, attempt.step, intent)
     launch = _unfenced(run, token)
+    if launch.committed_sequence and wanted.sequence <= launch.committed_sequence:
+        raise RefusedError(f"Step {attempt.step} is not committed, since a later save or snapshot has been.")
     if launch.open and launch.open.attempt != attempt:
-        # Every rank has staged a later attempt, so each has given this one up.
+        # A save is opened only once every rank has staged it, so each has given any earlier save up.
         abort_save(run, token, Verdict(launch.open.attempt, "failed", "The ranks went on to another save."))
     if launch.open is None:
-        launch.open = OpenSave(attempt, run.next_serial, deadline_seconds)
+        launch.open = msgspec.structs.replace(wanted, serial=run.next_serial)
         run.next_serial += 1
     return launch.open.serial
 
@@ -154,7 +174,7 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     launch = _unfenced(run, token)
     if launch.open is None or launch.open.serial != checkpoint.serial:
         raise LaunchError("The save was aborted before it could commit.")
-    _require_not_rewound(launch, launch.open.attempt)
+    _require_not_undone(launch, launch.open.attempt)
     _require_replaceable(run, step := checkpoint.step, intent)
     if run.checkpoints and run.checkpoints[-1].step < step:  # it was trained anew, so no rewind has been to it yet
         run.rewinds.pop(step, None)
@@ -166,8 +186,12 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
         run.checkpoints = retention.survivors(run)
     run.abandoned = sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned))
     point = ResumePoint(step, checkpoint.serial, _job_of(launch))
-    launch.last_commit = Verdict(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
-    launch.open = None
+    verdict = Verdict(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
+    if verdict.attempt.is_snapshot:
+        launch.last_snapshot_commit = verdict
+    else:
+        launch.last_commit, launch.last_snapshot_commit = verdict, None
+    launch.committed_sequence, launch.open = launch.open.sequence, None
 
 
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
@@ -201,11 +225,17 @@ def abort_save(run: Run, token: str, verdict: Verdict) -> None:
         return
     if launch.open and launch.open.attempt == verdict.attempt:
         launch.open = None
-    launch.failures = [*launch.failures, verdict][-_FAILURES_KEPT:]
+    if not verdict.attempt.is_snapshot:  # a snapshot outlives a failed commit, and may be opened again
+        launch.failures = [*launch.failures, verdict][-_FAILURES_KEPT:]
+
+
+def set_ended(run: Run, token: str, has_ended: bool) -> None:
+    if launch := find_launch(run, token):
+        launch.has_ended = has_ended
 
 
 def verdicts(launch: Launch) -> list[Verdict]:
-    """Only the last commit is needed: no later one can happen until every rank has heard of it."""
+    """Those of its saves. Only the last commit is needed: no later save can commit until every rank has heard of it."""
     return [launch.last_commit, *launch.failures] if launch.last_commit else launch.failures
 
 
@@ -225,6 +255,8 @@ def pin_restore(
     unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
     launch.restores = max(launch.restores, number + 1)
+    if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
+        launch.open = None
 
 
 def rewind(run: Run, step: int, overwrite: bool) -> None:
@@ -257,7 +289,7 @@ def _rewind_launch(run: Run, launch: Launch, number: int, checkpoint: Checkpoint
     """Return the reason if the launch may not rewind."""
     if reason := "A read-only launch cannot rewind." if launch.read_only else why_fenced(run, launch):
         return reason
-    saves = [each.attempt for each in (launch.open, launch.last_commit) if each]
+    saves = [each.attempt for each in (launch.open, launch.last_commit, launch.last_snapshot_commit) if each]
     if number < launch.restores or any(attempt.restores > number for attempt in saves):
         return "The launch has gone on since it asked for this rewind."
     if checkpoint:
@@ -299,8 +331,8 @@ def _take_over(run: Run, job: int, epoch: int) -> None:
             launch.open, launch.failures = None, []
 
 
-def _require_not_rewound(launch: Launch, attempt: Attempt) -> None:
-    if reason := why_rewound(launch, attempt):
+def _require_not_undone(launch: Launch, attempt: Attempt) -> None:
+    if reason := why_undone(launch, attempt):
         raise LaunchError(reason)
 
 

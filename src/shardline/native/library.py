@@ -28,8 +28,14 @@ def isal() -> ctypes.CDLL:
     if path is None:
         raise ImportError("ISA-L is missing. Install pyeclib's wheel, or the system's libisal.")
     library = ctypes.CDLL(str(path))
+    library.crc64_ecma_refl.argtypes = [ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64]
+    library.crc64_ecma_refl.restype = ctypes.c_uint64
     kernels.bind_isal(library.crc64_ecma_refl, library.ec_encode_data)
     return library
+
+
+def crc64(memory: Memory) -> int:
+    return int(isal().crc64_ecma_refl(0, pointer_to(memory), len(memory)))
 
 
 def pointer_to(memory: Memory) -> int:

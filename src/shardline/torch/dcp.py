@@ -82,7 +82,7 @@ class StorageWriter(dcp.StorageWriter):
             try:
                 state = _state_to_save(plan, planner)
             except BaseException as error:
-                launch.checkpointer._decline(self.step, error)
+                launch.checkpointer._decline(self.step, False, error)
                 raise
             save = launch.checkpointer.save(self.step, state)
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))

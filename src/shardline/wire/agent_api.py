@@ -2,9 +2,9 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Pin, ResumePoint, Verdict
+from shardline.format.records import Attempt, Natural, Pin, ResumePoint, Verdict
 from shardline.plan.boxes import Tensor
-from shardline.wire.coordinator_api import LaunchId, Member, Steps
+from shardline.wire.coordinator_api import CommitFailure, LaunchId, Member, SnapshotStatus, Steps, Successor
 from shardline.wire.messages import Done, Failure, Message
 
 
@@ -40,12 +40,22 @@ class Staged(Message):
     """An earlier agent was given it too, and may have reported it."""
     copied: tuple[float, float] | None = None
     """When `save` was called and when its copy was done, on the same clock."""
+    sequence: Natural = 0
+    """How many saves and snapshots this rank has begun, this one included."""
+    generation: int = 0
+    """The arena's, after the copy. It moves on if a `save` finds no free arena and takes a snapshot's."""
+    status: SnapshotStatus | None = None
+    """What an earlier agent has said of this snapshot."""
 
 
 class Refused(Message):
     """This rank will never stage the attempt."""
 
     verdict: Verdict
+
+
+class Closing(Message):
+    """The worker wants the newest snapshot committed before it leaves."""
 
 
 class Alive(Message):
@@ -106,7 +116,23 @@ class Admitted(Message):
 
 
 class Decided(Message):
+    """The save or snapshot is over, and its arena is the worker's again."""
+
     verdict: Verdict
+
+
+class Whole(Message):
+    """Every rank has staged the snapshot. It may have its outcome too, but the agent still needs its arena."""
+
+    status: SnapshotStatus
+
+
+class LaunchNews(Message):
+    """What the leader does in the background. The agent sends it again whenever any of it changes."""
+
+    snapshot_commit: Verdict | None = None
+    commit_failure: CommitFailure | None = None
+    successor: Successor | None = None
 
 
 class Fenced(Message):
@@ -175,5 +201,6 @@ class AgentTraffic(Message):
 
 
 Question = Join | Resolve | Read | AskSteps | AskContents | LetGo
-FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Alive | Question | Copied | RestoreDone
-FromAgent = Greeting | Answer | Decided | Fenced
+FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
+News = Decided | Whole | LaunchNews | Fenced
+FromAgent = Greeting | Answer | News

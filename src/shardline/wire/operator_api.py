@@ -168,6 +168,24 @@ class Rewind(Message):
     overwrite: bool
 
 
+class Flush(Message):
+    """Commit the run's newest snapshot. Answered by `Flushed`, and sent again until that says it is done."""
+
+    run: str
+    target: tuple[str, int] | None = None
+    """From the last answer: the launch and the sequence of the snapshot that was newest when the operator asked."""
+
+
+class Flushed(Message):
+    is_done: bool
+    target: tuple[str, int] | None = None
+    step: int | None = None
+    """The run's latest, once that is done."""
+    failures: int = 0
+    """How often this leader has failed to commit a snapshot of the launch, and why it last did."""
+    reason: str = ""
+
+
 class Drain(Message):
     node: str
     is_draining: bool

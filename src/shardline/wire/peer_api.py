@@ -7,10 +7,11 @@ from typing import Annotated
 import msgspec
 
 from shardline.format.parsing import require
-from shardline.format.records import SaveId
+from shardline.format.records import Attempt, Natural, SaveId
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.plan.trips import Run
-from shardline.wire.coordinator_api import Placement, Seconds
+from shardline.wire.agent_api import Staged
+from shardline.wire.coordinator_api import LaunchId, Placement, Rank, Seconds, SnapshotStatus
 from shardline.wire.messages import Message
 
 RunList = Annotated[tuple[Run, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
@@ -77,6 +78,24 @@ class Served(Message):
     """The writer's for each block, or the home's for the strips."""
     gone: float = 0
     """How many readers of this save the home no longer waits for."""
+
+
+class BeginMirror(Message):
+    """All that a partner needs, besides the bytes, to upload this host's part of a snapshot. Answered by `Done`."""
+
+    launch: LaunchId
+    status: SnapshotStatus
+    ranks: Annotated[dict[Rank, Staged], msgspec.Meta(min_length=1)]
+
+
+class PutMirror(Message):
+    """One piece of a rank's arena is the payload. Answered by `Done` once the partner has checked it."""
+
+    launch: LaunchId
+    attempt: Attempt
+    rank: Rank
+    offset: Natural
+    checksum: int
 
 
 class IsKept(Message):

@@ -33,6 +33,10 @@ class ArenaSlot:
         self._sideline = sideline
         self._has_own_sideline = False
 
+    @property
+    def is_ready(self) -> bool:
+        return self._arena is not None and self._touched_bytes >= self._arena.capacity
+
     def begin_preparing(self, size: int) -> None:
         self._begin_touching(self._arena_of(size))
 

@@ -26,9 +26,9 @@ class Attempts:
             following.learn(aborted)
         return following
 
-    def begin(self, step: int) -> tuple[Attempt, bool]:
+    def begin(self, step: int, is_snapshot: bool = False) -> tuple[Attempt, bool]:
         """Return the next attempt, and whether this rank missed the one before."""
-        attempt, is_late = Attempt(step, self._number(step), self._restores), step in self._missed
+        attempt, is_late = Attempt(step, self._number(step), self._restores, is_snapshot), step in self._missed
         self._missed.discard(step)
         self._use(attempt)
         return attempt, is_late

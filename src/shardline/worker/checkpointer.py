@@ -23,8 +23,8 @@ from shardline.errors import (
     StagingError,
     UnavailableError,
 )
-from shardline.format.records import check_run_name
-from shardline.limits import CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
+from shardline.format.records import Verdict, check_run_name
+from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.wire import agent_api as api
 from shardline.wire.config import parse_store, token_from_environment
 from shardline.wire.coordinator_api import LaunchId, Member, Steps
@@ -33,6 +33,7 @@ from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
 from shardline.worker.exits import is_crash, note_exceptions_in_progress
 from shardline.worker.filling import Filling
+from shardline.worker.flights import Flight
 from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
 from shardline.worker.patterns import Patterns
@@ -89,6 +90,8 @@ class Checkpointer:
     keep_every: steps that are multiples of it remain too, until an operator releases them.
     keep_hourly, keep_daily: so does the last checkpoint of each of that many hours, and days. These three are off at 0.
         All four belong to the run, so a launch that leaves one out follows what the run was last given.
+    commit_every: how often a snapshot is committed while all is well.
+    mirror: whether each host's part of a snapshot is copied to a second host. That takes twice the memory.
     may_differ: glob patterns for the tensors of which one rank's copy will do. Other copies that differ fail the save.
     stall_limit: a local copy that takes longer is given up, and the save has failed.
     save_deadline: a save that is not complete by then is aborted.
@@ -110,6 +113,8 @@ class Checkpointer:
         keep_every: int | None = None,
         keep_hourly: int | None = None,
         keep_daily: int | None = None,
+        commit_every: float = 1200,
+        mirror: bool = True,
         may_differ: Iterable[str] = (),
         stall_limit: float = 30,
         save_deadline: float = 600,
@@ -130,16 +135,18 @@ class Checkpointer:
         member.keep_every = _if_named("keep_every", keep_every, range(_INT64.stop))
         member.keep_hourly = _if_named("keep_hourly", keep_hourly, _PERIODS)
         member.keep_daily = _if_named("keep_daily", keep_daily, _PERIODS)
+        member.commit_every, member.mirror = _seconds("commit_every", commit_every), bool(mirror)
+        member.save_deadline = self._save_deadline
         patterns = Patterns("may_differ", may_differ)
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._sideline = Sideline()
         self._stager = Stager(self.rank, self.world_size, self._sideline, patterns)
-        self._copying: _Copying | None = None
+        self._copyings: list[_Copying] = []
         self._last_save_began = -math.inf
         self._is_closed = False
         self._pid = os.getpid()
-        self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member)
+        self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager)
         self._protocol = self._link.protocol
         try:
             self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
@@ -166,30 +173,15 @@ class Checkpointer:
         With `overlap` it does not wait for the copy. Plain values are taken now, but leave the arrays alone until
         `Save.wait_staged()` has returned.
         """
-        started = self._last_save_began = time.monotonic()
-        note_exceptions_in_progress(started)
-        self._require_writer("save")
-        copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
-        try:
-            with self._link.lock:
-                earlier = self._copying_in_flight()
-                self._copying = earlier or copying
-                skip = self._protocol.begin_save(save)
-            if skip:
-                log_trouble(skip)
-                save._copy_is_over.set()
-                if earlier and earlier.has_returned:  # the state may be changed only when that one's copy is over
-                    save._copy_is_over = earlier.save._copy_is_over
-                return save
-            copy = self._stager.plan(state, save.step, started + self._stall_limit)
-            self._sideline.run(partial(self._stage, copying, copy))
-            if not overlap:
-                save._copy_is_over.wait()
-            copying.has_returned = True
-        except BaseException as error:
-            self._abandon(copying, error)
-            raise
-        return save
+        return self._save(step, state, overlap, is_snapshot=False)
+
+    def snapshot(self, step: int, state: State, *, overlap: bool = False) -> Save:
+        """Copy the state as `save` does, but leave it in the hosts' memory. This is cheap enough for every step.
+
+        The outcome is "held" once a second host has each host's part too, and otherwise "staged". Neither means saved.
+        The store commits the newest snapshot every `commit_every` seconds, at `close`, and when the job fails.
+        """
+        return self._save(step, state, overlap, is_snapshot=True)
 
     def commit(self, step: int, state: State) -> None:
         """For a save that must not be missed, such as a job's last. All ranks call this.
@@ -197,15 +189,15 @@ class Checkpointer:
         Wait for a save in flight, save, and return when the step is committed. Otherwise raise `NotSavedError`.
         """
         self._require_writer("commit")
-        self._wait_within_deadline()
+        self._wait_within_deadline(snapshots=False)
         with self._link.lock:
             self._protocol.forget_failures()  # this save may succeed where they failed, and it raises for itself
         try:
             save = self.save(step, state)
         except ShardlineError as error:
             raise NotSavedError(f"Step {step} did not commit (failed). {error}") from error
-        if save is self._protocol.in_flight:
-            self._wait_within_deadline()
+        if save._outcome is None:
+            self._wait_within_deadline(snapshots=False)
         if why := save._why_not_committed():
             save._has_raised = True
             raise NotSavedError(f"Step {step} {why}")
@@ -231,16 +223,18 @@ class Checkpointer:
         Once every rank has waited, the next save is not skipped. Raise `TimeoutError` while the outcome is unknown.
         """
         self._require_open()
-        if (copying := self._copying_in_flight()) and not (
-            copying.can_be_waited_for and copying.save._until_over(timeout)
-        ):
-            raise TimeoutError(f"The outcome of step {copying.save.step} is not known yet.")
+        deadline = None if timeout is None else time.monotonic() + timeout
+        for copying in self._copyings_in_flight():
+            seconds = None if deadline is None else max(deadline - time.monotonic(), 0)
+            if not (copying.can_be_waited_for and copying.save._until_over(seconds)):
+                raise TimeoutError(f"The outcome of step {copying.save.step} is not known yet.")
         return save.wait(0) if (save := self._protocol.last_not_skipped) else None
 
     def wait_staged(self) -> None:
-        """Return when no save is copying the state any more."""
-        if (copying := self._copying_in_flight()) and copying.can_be_waited_for:
-            copying.save.wait_staged()
+        """Return when no save or snapshot is copying the state any more."""
+        for copying in self._copyings_in_flight():
+            if copying.can_be_waited_for:
+                copying.save.wait_staged()
 
     def steps(self) -> list[int]:
         """The committed steps, latest last."""
@@ -248,12 +242,13 @@ class Checkpointer:
         return self._link.ask_for(api.AskSteps, Steps, min(self._timeout, _STEPS_SECONDS_MAX)).steps
 
     def close(self) -> None:
-        """Wait, within its deadline, for a save in flight.
+        """Wait, within its deadline, for a save in flight. Commit the newest snapshot if the last commit is older.
 
-        Raise `NotSavedError` if the last save's step is not committed, and the program has not looked at its `status`.
+        Raise `NotSavedError` if that fails. Also raise it if the last save's step is not committed, and the program
+        has not looked at its `status`.
 
-        While an exception other than `sys.exit(0)` is on its way, do neither, unless the last save was made after it
-        was raised. A rank that has failed must exit at once, or its launcher cannot restart the job. The agent goes on.
+        While an exception other than `sys.exit(0)` is on its way, do none of this, unless the last save was made after
+        it was raised. A rank that has failed must exit at once, so that the job can restart. The agent goes on.
         """
         self._finish(sys.exception())
 
@@ -307,11 +302,12 @@ class Checkpointer:
                 self._stager.begin_preparing(filling.layout)
         pinned.fill(filling)
 
-    def _decline(self, step: int, error: BaseException) -> None:
+    def _decline(self, step: int, is_snapshot: bool, error: BaseException) -> None:
         """For a caller that fails before it gets to `save`. The other ranks must not wait for this one."""
         self._require_writer("save")
         with self._link.lock:
-            self._protocol.decline(Save(_integer("step", step, _INT64)), error, isinstance(error, InvalidInputError))
+            save = Save(_integer("step", step, _INT64))
+            self._protocol.decline(save, is_snapshot, error, isinstance(error, InvalidInputError))
 
     def _prepare(self, state: State) -> None:
         self._require_open()
@@ -324,12 +320,50 @@ class Checkpointer:
                 self._stager.prepare(state)
 
     def _may_touch_arena(self) -> bool:
-        return not self._protocol.member.read_only and self._protocol.in_flight is None
+        return not self._protocol.member.read_only and self._protocol.flights.is_free(0)
 
-    def _copying_in_flight(self) -> _Copying | None:
-        return copying if (copying := self._copying) and copying.save is self._protocol.in_flight else None
+    def _save(self, step: int, state: State, overlap: bool, is_snapshot: bool) -> Save:
+        started = self._last_save_began = time.monotonic()
+        note_exceptions_in_progress(started)
+        self._require_writer("save")
+        copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
+        try:
+            with self._link.lock:
+                earlier = self._copyings_in_flight()
+                self._copyings = [*earlier, copying]
+                flight = self._protocol.begin_save(save, is_snapshot)
+            if isinstance(flight, Verdict):
+                log_trouble(flight)
+                save._copy_is_over.set()
+                if running := [each for each in earlier if each.has_returned]:  # the state may not be changed before
+                    save._copy_is_over = running[-1].save._copy_is_over
+                return save
+            copy = self._plan(state, flight, started + self._stall_limit)
+            self._sideline.run(partial(self._stage, copying, flight, copy))
+            if not overlap:
+                save._copy_is_over.wait()
+            copying.has_returned = True
+        except BaseException as error:
+            self._abandon(copying, error)
+            raise
+        return save
 
-    def _stage(self, copying: _Copying, copy: Copy) -> None:
+    def _plan(self, state: State, flight: Flight, deadline: float) -> Copy:
+        try:
+            return self._stager.plan(state, flight.attempt.step, deadline, flight.slot)
+        except StagingError as error:
+            if not flight.attempt.is_snapshot:
+                raise
+            raise StagingError(
+                f"{error} For snapshots a rank needs that {ARENAS} times, and its host as much again for the mirror, "
+                "which `mirror=False` turns off."
+            ) from None
+
+    def _copyings_in_flight(self) -> list[_Copying]:
+        saves = [flight.save for flight in self._protocol.flights.undecided()]
+        return [copying for copying in self._copyings if copying.save in saves]
+
+    def _stage(self, copying: _Copying, flight: Flight, copy: Copy) -> None:
         if not copying.copier.acquire(blocking=False):
             return
         try:
@@ -337,13 +371,14 @@ class Checkpointer:
                 raise TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
             deadline, copied = copying.started + self._save_deadline, (copying.started, time.monotonic())
             with self._link.lock:
-                self._protocol.stage(copy.layout, samples, copy.arena, deadline, copied)
-                verdict = self._protocol.fail_if_unsent()
-            if verdict:
+                self._protocol.stage(flight, copy.layout, samples, copy.arena, deadline, copied)
+                verdicts = self._protocol.fail_if_unsent()
+            for verdict in verdicts:
                 log_trouble(verdict)
         except Exception as error:
             # The store has no part in the copy, so a job whose copies keep failing or overrunning must be told.
-            self._give_up(f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}.", is_invalid=True)
+            reason = f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}."
+            self._give_up(flight, reason, is_invalid=True)
         finally:
             copying.save._copy_is_over.set()
 
@@ -352,24 +387,35 @@ class Checkpointer:
         if isinstance(error, StagingError):
             self._link.send(api.LetGo(call=0))
         copying.save._note_raising(error)
-        if copying is self._copying_in_flight():
-            if copying.copier.acquire(blocking=False):
-                copying.save._copy_is_over.set()
-                self._give_up(self._protocol.blame(error), isinstance(error, InvalidInputError))
-            copying.has_returned = True
-            copying.save._copy_is_over.wait()
+        for flight in self._protocol.flights.undecided():
+            if flight.save is copying.save:
+                if copying.copier.acquire(blocking=False):
+                    copying.save._copy_is_over.set()
+                    self._give_up(flight, self._protocol.blame(error), isinstance(error, InvalidInputError))
+                copying.has_returned = True
+                copying.save._copy_is_over.wait()
 
-    def _give_up(self, reason: str, is_invalid: bool) -> None:
-        if verdict := self._protocol.failure(reason, is_invalid):
-            log_trouble(verdict)
+    def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
+        """Once it is staged, a save is no longer this rank's to fail."""
+        if flight.is_copying:
+            log_trouble(verdict := Verdict(flight.attempt, "failed", reason, is_invalid=is_invalid))
             with self._link.lock:
                 self._protocol.give_up(verdict)
 
-    def _wait_within_deadline(self) -> None:
-        """Wait for the save in flight, if there is one. Its outcome may still be unknown afterwards."""
-        if (copying := self._copying_in_flight()) and copying.can_be_waited_for:
-            copying.save.wait_staged()
-            copying.save._until_over(copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic())
+    def _wait_within_deadline(self, snapshots: bool) -> None:
+        """Wait for the save in flight, and for snapshots if asked. Their outcomes may still be unknown afterwards."""
+        saves = [each.save for each in self._protocol.flights.undecided() if snapshots or not each.attempt.is_snapshot]
+        for copying in self._copyings_in_flight():
+            if copying.save in saves and copying.can_be_waited_for:
+                copying.save.wait_staged()
+                copying.save._until_over(copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic())
+
+    def _finish_saves(self) -> None:
+        self._wait_within_deadline(snapshots=True)
+        with self._link.lock:
+            closing = self._protocol.begin_closing()
+        if closing:
+            closing._until_over(self._save_deadline + _VERDICT_SECONDS)
 
     def _finish(self, leaving: BaseException | None) -> None:
         if is_crash(leaving, self._last_save_began):
@@ -382,13 +428,13 @@ class Checkpointer:
             return None
         self._is_closed = True
         try:
-            self._wait_within_deadline() if waits else self.wait_staged()
+            self._finish_saves() if waits else self.wait_staged()
         finally:
             self._link.close()
             self._stager.release()
             self._sideline.close()
-            if save := self._protocol.in_flight:
-                log.warning("Closed before the outcome of step %d was known.", save.step)
+            for flight in self._protocol.flights.undecided():
+                log.warning("Closed before the outcome of step %d was known.", flight.save.step)
             with self._link.lock:
                 error = self._protocol.close()
         return error

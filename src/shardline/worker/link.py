@@ -24,6 +24,7 @@ from shardline.wire.coordinator_api import LaunchId, Member
 from shardline.wire.local import Channel, SharedMemory
 from shardline.wire.messages import Failure, Message
 from shardline.worker.continuity import memory_of
+from shardline.worker.flights import Arenas
 from shardline.worker.outcome import log_trouble
 from shardline.worker.protocol import WorkerProtocol
 from shardline.worker.spawn import AgentFinder
@@ -43,8 +44,8 @@ class _Received(NamedTuple):
 
 
 class AgentLink:
-    def __init__(self, store: str, host: str, token: str, launch: LaunchId, member: Member) -> None:
-        self.protocol = WorkerProtocol(launch, member, self.send, memory_of(store, launch.run))
+    def __init__(self, store: str, host: str, token: str, launch: LaunchId, member: Member, arenas: Arenas) -> None:
+        self.protocol = WorkerProtocol(launch, member, self.send, arenas, memory_of(store, launch.run))
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._finder = AgentFinder(store, host, token)
@@ -150,8 +151,8 @@ class AgentLink:
                 content = failure if self._finder.is_hopeless else api.Waiting(failure)
                 self._answers.put(_Received(api.Answer(self._ask.call, content), None, None))
             self.protocol.no_agent = self._finder.trouble if self._finder.is_hopeless else ""
-            verdict = self.protocol.fail_if_unsent()
-        if verdict:
+            verdicts = self.protocol.fail_if_unsent()
+        for verdict in verdicts:
             log_trouble(verdict)
 
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
@@ -178,6 +179,9 @@ class AgentLink:
             return self._answers.put(_Received(message, memory, self._channel))
         if isinstance(message, api.Decided) and self.protocol.awaits(message.verdict):
             log_trouble(message.verdict)
+        elif isinstance(message, api.LaunchNews):
+            for verdict in self.protocol.unheard_commits(message):
+                log_trouble(verdict, "background commit")
         with self.lock:
             if isinstance(message, api.Greeting):
                 self.protocol.no_agent = ""

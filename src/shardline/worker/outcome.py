@@ -107,10 +107,11 @@ def require_process(pid: int) -> None:
         raise InvalidInputError(f"This Checkpointer belongs to process {pid}, and a forked child cannot use it.")
 
 
-def log_trouble(verdict: Verdict) -> None:
+def log_trouble(verdict: Verdict, kind: str = "") -> None:
     """A training loop seldom waits for its saves, so this is how it hears."""
     step = verdict.attempt.step
-    if verdict.status != "committed":
-        log.warning("The save of step %d %s: %s", step, _PAST[verdict.status], verdict.reason)
+    if verdict.status in _PAST:
+        kind = kind or ("snapshot" if verdict.attempt.is_snapshot else "save")
+        log.warning("The %s of step %d %s: %s", kind, step, _PAST[verdict.status], verdict.reason)
     for warning in verdict.warnings:
         log.warning("In the save of step %d, %s", step, warning)

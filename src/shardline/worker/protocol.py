@@ -1,26 +1,23 @@
 """One rank's side of the protocol, with no I/O, no clock and no waiting.
 
-    a save:  begun -> staged -> decided by the store
-                   -> failed on this rank
-             skipped, since the one before has no outcome yet
-
-The owner makes the copies, carries the messages and makes sure that calls do not overlap.
+The owner makes the copies, carries the messages and makes sure that calls do not overlap. flights.py has the states of
+a save, and the choice of its arena.
 """
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
-from shardline.format.records import Attempt, ResumePoint, Verdict
+from shardline.format.records import ResumePoint, Verdict
 from shardline.wire import agent_api as api
-from shardline.wire.coordinator_api import LaunchId, Member
-from shardline.wire.local import SharedMemory
+from shardline.wire.coordinator_api import LaunchId, Member, SnapshotStatus
+from shardline.wire.local import Arena, SharedMemory
 from shardline.wire.messages import Message
 from shardline.worker.attempts import Attempts
 from shardline.worker.continuity import Continuity, ProcessMemory
+from shardline.worker.flights import Arenas, Flight, Flights, State
 from shardline.worker.outcome import Commit, Save
 
 Send = Callable[[Message, SharedMemory | None], bool]
@@ -35,33 +32,31 @@ _FAULTS_MAX = 2
 _COMMITS_REMEMBERED = 10_000
 
 
-@dataclass
-class _InFlight:
-    save: Save
-    attempt: Attempt
-    is_late: bool
-    staged: tuple[api.Staged, SharedMemory] | None = None
-    is_sent: bool = False
-
-
 class WorkerProtocol:
-    def __init__(self, launch: LaunchId, member: Member, send: Send, memory: ProcessMemory | None = None) -> None:
+    def __init__(
+        self, launch: LaunchId, member: Member, send: Send, arenas: Arenas, memory: ProcessMemory | None = None
+    ) -> None:
         self.member = member
         self.fenced = ""
         """Why the launch can commit nothing more, once the agent has said so."""
         self.no_agent = ""
         """Why no agent can be had. The owner sets this once saves should fail, and no longer wait for one."""
         self.continuity = Continuity(launch.run, member.overwrite, memory or ProcessMemory())
+        self.flights = Flights(arenas)
         self.last_commit: Commit | None = None
-        self.last_not_skipped: Save | None = None
-        """Of the saves that have an outcome."""
         self._launch = launch
         self._send = send
         self._attempts = Attempts()
+        self._sequence = self._committed_sequence = 0
         self._is_restoring = False
-        self._in_flight: _InFlight | None = None
-        self._last_save: Save | None = None
-        self._faults: deque[Save] = deque(maxlen=_FAULTS_MAX)
+        self._last_save: Flight | None = None
+        self._last_not_skipped: Flight | None = None
+        """Of the saves and snapshots that have an outcome."""
+        self._last_whole: Flight | None = None
+        """The newest snapshot that was held or staged, since the last restore."""
+        self._closing: Save | None = None
+        self._news = api.LaunchNews()
+        self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
         """The last saves that failed through the program's fault, since the last commit or restore."""
         self._unequal_restores = ""
         """Names the ranks, if the last save failed because they had made different numbers of restores."""
@@ -70,81 +65,87 @@ class WorkerProtocol:
         self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
 
     @property
-    def in_flight(self) -> Save | None:
-        return flight.save if (flight := self._in_flight) else None
+    def last_not_skipped(self) -> Save | None:
+        return flight.save if (flight := self._last_not_skipped) else None
 
     def admit(self, admitted: api.Admitted) -> None:
         self.member.epoch = admitted.epoch
         self.continuity.note_joined(admitted.epoch, not self.member.read_only, admitted.run_has_checkpoints)
 
-    def begin_save(self, save: Save) -> Verdict | None:
+    def begin_save(self, save: Save, is_snapshot: bool = False) -> Flight | Verdict:
         """Put the save in flight, or skip it and return that verdict. Raise if the program must be stopped."""
         if error := self._why_not_to_save(save.step):
             self.forget_failures()
             # The other ranks have had their own word of the cause, and must not raise for it a second time.
-            self.decline(save, error, is_invalid=False)
+            self.decline(save, is_snapshot, error, is_invalid=False)
             raise error
-        attempt, is_late = self._attempts.begin(save.step)
-        self._last_save = save
-        if self._in_flight is None:
-            self._in_flight = _InFlight(save, attempt, is_late)
-            self.continuity.note_save()
-            return None
-        reason = f"On rank {self.member.rank}, the save of step {self._in_flight.save.step} was still in flight."
-        save._settle(verdict := self._refuse(Verdict(attempt, "skipped", reason)))
-        return verdict
+        flight = self._new_flight(save, is_snapshot)
+        if reason := self.flights.add(flight):
+            return self._end_unflown(
+                flight, Verdict(flight.attempt, "skipped", f"On rank {self.member.rank}, {reason}")
+            )
+        self.continuity.note_save()
+        return flight
 
-    def decline(self, save: Save, error: BaseException, is_invalid: bool) -> None:
+    def decline(self, save: Save, is_snapshot: bool, error: BaseException, is_invalid: bool) -> None:
         """The call to `save` raises before it is in flight. The other ranks must not wait for this one."""
-        attempt, _ = self._attempts.begin(save.step)
-        self._last_save = save
+        flight = self._new_flight(save, is_snapshot)
         save._note_raising(error)
-        save._settle(self._refuse(Verdict(attempt, "failed", self.blame(error), is_invalid=is_invalid)))
-        if self._in_flight is None:
-            self.last_not_skipped = save
+        self._end_unflown(flight, Verdict(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
+        if not self.flights.undecided():
+            self._last_not_skipped = flight
 
     def stage(
-        self, layout: bytes, samples: bytes, arena: SharedMemory, deadline: float, copied: tuple[float, float]
+        self, flight: Flight, layout: bytes, samples: bytes, arena: Arena, deadline: float, copied: tuple[float, float]
     ) -> None:
-        """The copy of the save in flight is complete, and the arena is the agent's until the verdict."""
-        if flight := self._in_flight:
-            staged = api.Staged(
-                flight.attempt, layout, samples, deadline, flight.is_late, self.continuity.points, copied=copied
-            )
+        """The copy is complete, and the arena is the agent's until it gives it back."""
+        if flight.state is State.COPYING:
+            points = self.continuity.points
+            staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
+            staged.sequence, staged.generation = flight.sequence, arena.generation
             flight.staged = staged, arena
+            self.flights.move(flight, State.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
 
-    def fail_if_unsent(self) -> Verdict | None:
+    def fail_if_unsent(self) -> list[Verdict]:
         """A staged save that no agent has been sent cannot commit, so this rank may fail it by itself."""
-        if self.no_agent and (flight := self._in_flight) and flight.staged and not flight.is_sent:
-            self.give_up(verdict := Verdict(flight.attempt, "failed", self.no_agent))
-            return verdict
-        return None
-
-    def failure(self, reason: str, is_invalid: bool) -> Verdict | None:
-        """The verdict for `give_up`, if the save in flight is still this rank's to fail."""
-        flight = self._in_flight
-        return (
-            Verdict(flight.attempt, "failed", reason, is_invalid=is_invalid) if flight and not flight.staged else None
-        )
+        unsent = [each for each in self.flights.undecided() if each.staged and not each.is_sent and self.no_agent]
+        verdicts = [Verdict(flight.attempt, "failed", self.no_agent) for flight in unsent]
+        for verdict in verdicts:
+            self.give_up(verdict)
+        return verdicts
 
     def give_up(self, verdict: Verdict) -> None:
         self._conclude(self._refuse(verdict))
 
     def awaits(self, verdict: Verdict) -> bool:
         """A save that is still being copied does not: it hears its verdict again once it is staged."""
-        flight = self._in_flight
-        return flight is not None and flight.staged is not None and flight.attempt == verdict.attempt
+        flight = self.flights.find(verdict.attempt)
+        return flight is not None and flight.staged is not None
 
-    def hear(self, news: api.Decided | api.Fenced, wall_time: float) -> None:
-        if isinstance(news, api.Fenced):
-            self.fenced = news.reason
-        elif self.awaits(verdict := news.verdict):
-            if verdict.status == "committed":
-                self.last_commit = Commit(verdict.attempt.step, wall_time)
-            self._conclude(verdict)
-        else:
-            self._attempts.learn(verdict.attempt)
+    def unheard_commits(self, news: api.LaunchNews) -> list[Verdict]:
+        """What the news says of commits in the background, as far as this rank has not heard it from any agent."""
+        commit, failure = news.snapshot_commit, news.commit_failure
+        unheard = [commit] if commit and commit != self._news.snapshot_commit else []
+        return unheard + ([failure.verdict] if failure and failure != self._news.commit_failure else [])
+
+    def hear(self, news: api.News, wall_time: float) -> None:
+        match news:
+            case api.Fenced(reason):
+                self.fenced = reason
+            case api.Whole(status):
+                self._hear_status(status)
+            case api.LaunchNews():
+                for verdict in self.unheard_commits(news):
+                    self._hear_background_commit(verdict, wall_time)
+                self._news = news
+                self.flights.expect_successor(news.successor)
+            case api.Decided(verdict) if self.awaits(verdict):
+                if verdict.status == "committed":
+                    self._note_commit(verdict, wall_time)
+                self._conclude(verdict)
+            case api.Decided(verdict):
+                self._attempts.learn(verdict.attempt)
 
     def forget_failures(self) -> None:
         """The next `save` will not raise for any save before it."""
@@ -160,7 +161,7 @@ class WorkerProtocol:
         """The point is None if the restore raises."""
         self.member.restores_done += 1
         self.continuity.note_restore(point)
-        self._attempts, self._is_restoring = self._attempts.after_restore(), False
+        self._attempts, self._is_restoring, self._last_whole = self._attempts.after_restore(), False, None
         self.forget_failures()
         self._committed_steps.clear()
         self._send(api.RestoreDone(self.member.restores_done), None)
@@ -168,24 +169,40 @@ class WorkerProtocol:
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
         self._send(api.Hello(self._launch, self.member), None)
-        if (flight := self._in_flight) and flight.staged:
-            flight.is_sent = True
-            self._send(msgspec.structs.replace(flight.staged[0], repeated=True), flight.staged[1])
+        for flight in self.flights.all():
+            if flight.staged:
+                flight.is_sent, (staged, arena) = True, flight.staged
+                self._send(msgspec.structs.replace(staged, repeated=True, status=flight.status), arena)
         for refusal in self._refusals:
             self._send(refusal, None)
 
-    def close(self) -> NotSavedError | None:
-        """Return the error to raise if the program would otherwise take its last save for done."""
-        if flight := self._in_flight:
-            self._in_flight = None
-            flight.save._settle(None)
-        save = self._last_save
-        if save is None or save._is_handled or save.step in self._committed_steps:
+    def begin_closing(self) -> Save | None:
+        """Ask for the newest snapshot to be committed, unless it is. Return a save that ends as that commit does."""
+        if (newest := self._last_whole) is None or newest.sequence <= self._committed_sequence:
             return None
-        if why := save._why_not_committed():
-            return NotSavedError(
-                f"The last save, of step {save.step}, {why} Use `commit` for a save that must not be missed."
-            )
+        self._closing, self.member.is_closing = Save(newest.attempt.step), True
+        self._send(api.Closing(), None)
+        self._settle_closing()
+        return self._closing
+
+    def close(self) -> NotSavedError | None:
+        """Return the error to raise if the program would otherwise take its last save or snapshot for done."""
+        undecided = self.flights.undecided()
+        for flight in self.flights.all():
+            self.flights.move(flight, State.ENDED)
+            flight.save._settle(None)
+        if self._closing and (why := self._closing._why_not_committed()):
+            return NotSavedError(f"The last snapshot, of step {self._closing.step}, {why}")
+        # A snapshot that was skipped is no loss worth an error. The one before it has been committed in its place.
+        snapshots = [each for each in (self._last_not_skipped, *undecided) if each and each.attempt.is_snapshot]
+        for flight in filter(None, [self._last_save, *snapshots[-1:]]):
+            save, kind = flight.save, "snapshot" if flight.attempt.is_snapshot else "save"
+            is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
+            is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self.member.restores_done
+            if not (save._is_handled or is_covered or is_rolled_back) and (why := save._why_not_committed()):
+                return NotSavedError(
+                    f"The last {kind}, of step {save.step}, {why} Use `commit` for a save that must not be missed."
+                )
         return None
 
     def blame(self, error: BaseException) -> str:
@@ -198,37 +215,95 @@ class WorkerProtocol:
             return InvalidInputError("A restore is still filling the state, so a save would mix two steps.")
         if reason := self.continuity.why_not_to_save(step) or self._unequal_restores:
             return InvalidInputError(reason)
-        if len(self._faults) == _FAULTS_MAX and not any(save._is_handled for save in self._faults):
-            first, last = self._faults
+        if len(self._faults) == _FAULTS_MAX and not any(each.save._is_handled for each in self._faults):
+            first, last = (each.save for each in self._faults)
             return InvalidInputError(
                 f"The saves of steps {first.step} and {last.step} both failed, and the program has looked at the "
                 f"`status` of neither. Step {last.step} {last._why_not_committed()}"
             )
         return None
 
+    def _new_flight(self, save: Save, is_snapshot: bool) -> Flight:
+        self._sequence += 1
+        flight = Flight(save, *self._attempts.begin(save.step, is_snapshot), self._sequence)
+        if not is_snapshot:
+            self._last_save = flight
+        return flight
+
+    def _end_unflown(self, flight: Flight, verdict: Verdict) -> Verdict:
+        flight.save._settle(self._refuse(verdict))
+        return verdict
+
     def _refuse(self, verdict: Verdict) -> Verdict:
         self._refusals.append(api.Refused(verdict))
         self._send(self._refusals[-1], None)
         return verdict
 
-    def _conclude(self, verdict: Verdict) -> None:
-        """In one step, so that a save is skipped exactly while the one before has no outcome."""
-        if (flight := self._in_flight) and flight.attempt == verdict.attempt:
-            if flight.staged:
-                self.continuity.note_verdict(verdict, flight.staged[0].resumed)
-            if verdict.status != "skipped":
-                self.last_not_skipped = flight.save
-            if verdict.attempt.restores == self.member.restores_done:  # a restore has replaced any older state
-                self._count(flight.save, verdict)
-            self._in_flight = None
-            flight.save._settle(verdict)
+    def _hear_status(self, status: SnapshotStatus) -> None:
+        if (flight := self.flights.find(status.attempt)) and flight.state is State.STAGED:
+            flight.status = status
+            self.flights.reserve_all()  # the agent has found room for them on the host
+            if status.outcome:
+                self._decide(flight, Verdict(status.attempt, status.outcome), State.KEPT)
 
-    def _count(self, save: Save, verdict: Verdict) -> None:
-        """A skip, or trouble in the store, neither counts against the program nor shows that its state is sound."""
+    def _hear_background_commit(self, verdict: Verdict, wall_time: float) -> None:
         if verdict.status == "committed":
+            self._note_commit(verdict, wall_time)
+            self.continuity.note_verdict(verdict, ())
+        else:  # it counts as a save that nobody has looked at
+            (save := Save(verdict.attempt.step))._settle(verdict)
+            self._count(Flight(save, verdict.attempt, False, 0), verdict)
+        self._settle_closing(verdict)
+
+    def _note_commit(self, verdict: Verdict, wall_time: float) -> None:
+        self.last_commit = Commit(verdict.attempt.step, wall_time)
+        if flight := self.flights.find(verdict.attempt):
+            self._committed_sequence = max(self._committed_sequence, flight.sequence)
+            self.flights.note_commit(flight)
+        if verdict.attempt.restores == self.member.restores_done:
             self.forget_failures()
-            self._committed_steps.append(save.step)
+            self._committed_steps.append(verdict.attempt.step)
+
+    def _conclude(self, verdict: Verdict) -> None:
+        if flight := self.flights.find(verdict.attempt):
+            if flight.state is State.KEPT:
+                self.flights.move(flight, State.ENDED)
+            else:
+                self._decide(flight, verdict, State.ENDED)
+            self._settle_closing()
+
+    def _decide(self, flight: Flight, verdict: Verdict, state: State) -> None:
+        """In one step, so that a save is skipped exactly while the one before has no outcome."""
+        if flight.staged:
+            self.continuity.note_verdict(verdict, flight.staged[0].resumed)
+        if verdict.status != "skipped" and flight.is_after(self._last_not_skipped):
+            self._last_not_skipped = flight
+        self._count(flight, verdict)
+        self.flights.move(flight, state)
+        flight.save._settle(verdict)
+
+    def _count(self, flight: Flight, verdict: Verdict) -> None:
+        """A skip, or trouble in the store, neither counts against the program nor shows that its state is sound."""
+        if verdict.attempt.restores != self.member.restores_done:  # a restore has replaced that state
+            return
+        if verdict.status in ("held", "staged"):
+            self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
+            # It makes up for snapshots that failed, but says nothing of faults that only a commit finds.
+            others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
+            self._faults = deque(others, _FAULTS_MAX)
         elif verdict.has_unequal_restores:
             self._unequal_restores = verdict.reason
         elif verdict.is_invalid:
-            self._faults.append(save)
+            self._faults.append(flight)
+
+    def _settle_closing(self, news: Verdict | None = None) -> None:
+        if (closing := self._closing) is None or closing._outcome or (newest := self._last_whole) is None:
+            return
+        if newest.sequence <= self._committed_sequence:
+            closing._settle(Verdict(newest.attempt, "committed"))
+        elif news and news.attempt == newest.attempt:
+            closing._settle(news)
+        elif newest.state is State.ENDED:
+            failure = self._news.commit_failure
+            reason = failure.verdict.reason if failure and failure.verdict.attempt == newest.attempt else self.fenced
+            closing._settle(Verdict(newest.attempt, "failed", reason or "A part of it has been lost."))

@@ -28,7 +28,10 @@ class HostLayout:
         host = combine(workers)
         self._order = packing_order(host)
         self._worker = np.repeat(np.arange(len(workers)), list(map(len, sizes)))[self._order]
-        self._offset = np.concatenate([arena_offsets(each)[0] for each in sizes])[self._order]
+        offsets, arena_sizes = zip(*map(arena_offsets, sizes), strict=True)
+        self.arena_sizes: list[int] = list(arena_sizes)
+        """How much of each worker's arena is in use."""
+        self._offset = np.concatenate(offsets)[self._order]
         self._size = np.concatenate(sizes)[self._order]
         self._itemsize = host.boxes.itemsize[self._order]
         self.layout = pack_layout(Layout(host.tensors, host.boxes[self._order]))

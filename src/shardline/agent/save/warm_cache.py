@@ -44,7 +44,10 @@ class WarmCache:
     def keep(
         self, launch: LaunchId, save: SaveId, arenas: Sequence[Arena], segments: Mapping[Segment, StagedSegment]
     ) -> None:
-        self._kept[save] = _Kept(launch, {arena: arena.generation for arena in arenas}, segments)
+        """A host that has stood in for its partner keeps two parts of one save."""
+        kept = self._kept.setdefault(save, _Kept(launch, {}, {}))
+        kept.generations |= {arena: arena.generation for arena in arenas}
+        kept.segments = {**kept.segments, **segments}
 
     def settle(self, save: SaveId, verdict: Verdict) -> None:
         older = [each for each in self._kept if each.run == save.run and each.serial < save.serial]

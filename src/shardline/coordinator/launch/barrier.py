@@ -1,135 +1,142 @@
-"""What the hosts have told of one attempt to save. Pure: the time is passed in."""
+"""Which ranks have staged one save, which agents hold its parts, and what they have uploaded. It does no I/O."""
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Iterable, Set
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from shardline.coordinator.chronicle import Chronicle
+from shardline.coordinator.launch.membership import Membership
 from shardline.format.records import Attempt, ResumePoint, Verdict
 from shardline.plan.ranks import name_absent, name_ranks
-from shardline.wire.coordinator_api import HostSave, Member, Report, SlowHost, Upload
+from shardline.wire.coordinator_api import HostSave, PartFailure, Report, SlowHost, Upload
 
+LOST_HOST_SECONDS = 10.0
+"""A host that says nothing for this long is taken to be lost, by those who would otherwise wait for its upload."""
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
 _RESTORED_SECONDS = 1.0
 """How long a save still waits for its last ranks once the launch has gone on to a restore. Agents batch their news."""
-_SILENT_HOST_SECONDS = 10.0
-"""A host that says nothing for so long is taken to be lost, by a restart that would otherwise wait for its upload."""
 _SLOW_HOSTS_MAX = 8
 
 
+class Holder(NamedTuple):
+    agent: int
+    is_mirror: bool
+
+
+@dataclass
+class Part:
+    """What the ranks of one host have staged."""
+
+    ranks: list[int]
+    holders: set[Holder] = field(default_factory=set)
+    report: Report | None = None
+
+
 class SaveBarrier:
-    def __init__(
-        self, attempt: Attempt, world_size: int, names: Mapping[int, str], now: float, seconds_left: float
-    ) -> None:
-        """`names` gives each rank's host, as far as that is known at any time."""
+    def __init__(self, attempt: Attempt, world_size: int, membership: Membership, now: float, seconds_left: float):
         self.attempt = attempt
-        self.began = self._opened = now
+        self.began = now
         self.deadline = now + seconds_left
-        self.upload: Upload | None = None
-        self.refusal: Verdict | None = None
+        self.parts: dict[bytes, Part] = {}
+        """By the digest of the host's layout, which names a part whichever agent holds it."""
+        self.failures: dict[Holder, PartFailure] = {}
+        self.sequences: dict[int, int] = {}
+        """For the first rank of each host, how many saves and snapshots it had begun, this one included."""
         self.has_latecomers = False
         self.resumed: set[tuple[ResumePoint, ...]] = set()
         self.chronicle = Chronicle("save", attempt.step, world_size, now)
         self._world_size = world_size
-        self._names = names
+        self._membership = membership
         self._late_until: float | None = now + _LATE_SECONDS
-        self._staged: set[int] = set()
         self._restored_until: float | None = None
         self._unequal_until: float | None = None
-        self._was_opened = False
-        self._hosts: dict[bytes, list[int]] = {}
-        """Ranks by the digest of their host's layout, which names the host whichever agent serves it."""
-        self._host_of: dict[int, bytes] = {}
-        self._reports: dict[bytes, Report] = {}
-        self._heard: dict[bytes, float] = {}
-        self._last_live: dict[int, float] = {}
+        self._staged: set[int] = set()
+        self._part_of: dict[int, bytes] = {}
+        self._plan_digest: bytes | None = None
 
-    def add(self, save: HostSave, now: float) -> None:
+    def add(self, save: HostSave, agent: int, now: float) -> None:
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
         if save.account:
             self.chronicle.add(save.account, now)
         self._staged.update(save.ranks)
+        self.sequences[save.ranks[0]] = save.sequence
         self.has_latecomers |= save.latecomers > 0
         self.resumed.update(save.resumed)
         if save.latecomers < len(save.ranks):
             self._late_until = None
-        digest = save.layout_digest
-        if digest is None:
-            return
-        # An agent that replaces a dead one finds its workers one by one. The fullest account stands.
-        others = {self._host_of[rank] for rank in save.ranks if rank in self._host_of}
-        if digest not in self._hosts and all(set(self._hosts[other]) < set(save.ranks) for other in others):
-            for other in others:
-                del self._hosts[other]
-            self._hosts[digest] = save.ranks
-            self._host_of.update(dict.fromkeys(save.ranks, digest))
-        if save.report and digest in self._hosts:
-            self._reports[digest] = save.report
-        self.hear_from(digest, now)
-
-    def hear_from(self, digest: bytes, at: float) -> None:
-        """An agent that has only some of a host's ranks has another digest, and cannot upload that host's share."""
-        if digest in self._hosts:
-            self._heard[digest] = at
-
-    def note_live_ranks(self, ranks: Iterable[int], now: float) -> None:
-        self._last_live.update(dict.fromkeys(ranks, now))
-
-    def open(self, upload: Upload, now: float) -> None:
-        self.upload, self._opened = upload, now
-
-    def resume(self) -> None:
-        """An earlier leader opened this save, so every rank has staged it, whatever the hosts have said so far."""
-        self._late_until, self._was_opened = None, True
+        holder = Holder(agent, save.is_mirror)
+        if save.failure:
+            self.failures[holder] = save.failure
+        if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
+            part.holders.add(holder)
+            part.report = save.report or part.report
 
     @property
-    def is_staged(self) -> bool:
-        return len(self._host_of) == self._world_size
+    def is_complete(self) -> bool:
+        """Whether every rank is in a part."""
+        return len(self._part_of) == self._world_size
 
-    def needs_plan(self) -> bool:
-        """Also after it has had one, if a new agent has since found more of a host's ranks."""
-        return self.is_staged and (self.upload is None or self.upload.plan_digest != self.plan_digest())
-
-    def has_layouts_among(self, digests: Set[bytes]) -> bool:
-        return self._hosts.keys() <= digests
+    @property
+    def failure(self) -> Verdict | None:
+        return next((each.verdict for each in self.failures.values()), None)
 
     def layout_digests(self) -> list[bytes]:
-        return sorted(self._hosts, key=lambda digest: min(self._hosts[digest]))
+        return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))
 
     def plan_digest(self) -> bytes:
-        return hashlib.blake2b(b"".join(self.layout_digests()), digest_size=16).digest()
-
-    def reports(self) -> list[Report] | None:
-        """In the order of `layout_digests`, once every host has reported."""
-        if self.upload is None or len(self._reports) < len(self._hosts) or self._unreported():
-            return None
-        return [self._reports[digest] for digest in self.layout_digests()]
-
-    def silent_ranks(self, now: float) -> set[int]:
-        """The ranks whose upload is still due, and whose host has stopped saying that it works on it.
-
-        A host's word is enough. Its writer gives a transfer up when no bytes move, and then fails the save.
-        """
-        silent = {
-            each for each in self._hosts.keys() - self._reported() if now - self._heard[each] > _SILENT_HOST_SECONDS
-        }
-        unheard = (
-            set(range(self._world_size)) - self._host_of.keys() if now - self.began > _SILENT_HOST_SECONDS else set()
+        self._plan_digest = (
+            self._plan_digest or hashlib.blake2b(b"".join(self.layout_digests()), digest_size=16).digest()
         )
-        return unheard.union(*(self._hosts[digest] for digest in silent))
+        return self._plan_digest
 
-    @property
-    def is_whole(self) -> bool:
-        return self._was_opened or self.is_staged
+    def unreported(self, upload: Upload | None) -> dict[bytes, Part]:
+        """With no upload granted yet, a host that has reported to an earlier leader may still owe us its layout."""
+        return {digest: part for digest, part in self.parts.items() if not part.report or part.report.upload != upload}
 
-    def why_hopeless(self, now: float, departed: Set[int], restores: int = 0) -> Verdict | None:
-        """`restores` is how many the launch has begun."""
+    def reports(self, upload: Upload) -> list[Report] | None:
+        """In the order of `layout_digests`, once every part has been uploaded."""
+        if self.unreported(upload):
+            return None
+        return [report for digest in self.layout_digests() if (report := self.parts[digest].report)]
+
+    def able_holders(self, part: Part, upload: Upload | None = None) -> list[Holder]:
+        """Those whose copy is sound, and who have not already failed at this upload."""
+        serials = (None, upload.serial) if upload else (None,)
+        return [each for each in part.holders if each not in self.failures or self.failures[each].serial not in serials]
+
+    def silent_ranks(self, now: float, seconds: float, upload: Upload | None = None) -> set[int]:
+        """The ranks that are not uploaded yet, and of which no able holder has been heard for that many seconds.
+
+        A host's word is enough. Its writer gives a transfer up when no bytes move, and then reports a failure.
+        """
+        is_unheard = not self.is_complete and now - self.began > seconds
+        silent = set(range(self._world_size)) - self._part_of.keys() if is_unheard else set()
+        for part in self.unreported(upload).values():
+            if all(self._membership.silence(each.agent, now) > seconds for each in self.able_holders(part, upload)):
+                silent.update(part.ranks)
+        return silent
+
+    def why_part_failed(self, upload: Upload | None) -> Verdict | None:
+        """Say why, if some part is still needed and all its holders have reported a failure."""
+        for part in self.unreported(upload).values() if self.failures else ():
+            if not self.able_holders(part, upload):
+                return self.failures[min(part.holders)].verdict
+        return None
+
+    def why_never_whole(
+        self, now: float, restores: int, others: Iterable["SaveBarrier"], verdicts: Iterable[Verdict]
+    ) -> Verdict | None:
+        """Say why the ranks that are missing will never stage this save. The launch has begun that many `restores`."""
         step = self.attempt.step
-        if gone := departed - self._staged:
+        if unequal := self._why_restores_differ(now, verdicts):
+            return unequal
+        if gone := self._membership.departed - self._staged:
             reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
             return Verdict(self.attempt, "failed", reason, is_invalid=True)
-        if restores > self.attempt.restores and not self._was_opened and len(self._staged) < self._world_size:
+        if restores > self.attempt.restores and len(self._staged) < self._world_size:
             self._restored_until = self._restored_until or now + _RESTORED_SECONDS
             if now >= self._restored_until:
                 lacking = name_absent(self._staged, self._world_size)
@@ -137,41 +144,63 @@ class SaveBarrier:
                     f"Step {step} lacked {lacking} when the launch restored. All ranks must save and restore alike."
                 )
                 return Verdict(self.attempt, "failed", reason)
-        if now < min(self.deadline, self._late_until or self.deadline):
-            return None
-        if absent := name_absent(self._staged, self._world_size):
-            reason = f"Step {step} passed its deadline without a word from {absent}."
-            # A rank that is paused or cut off is no fault of the program's. One that is in touch has not called `save`.
-            live = {rank for rank, at in self._last_live.items() if now - at < _SILENT_HOST_SECONDS}
-            is_left_out = len(live | self._staged) >= self._world_size
-            return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=is_left_out)
-        slow = self._unreported() if self.upload else self._staged - self._host_of.keys()
-        waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""
-        return Verdict(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)
-
-    def why_crossed(self, others: Iterable["SaveBarrier"]) -> Verdict | None:
-        """A rank has one save in flight at most, so two saves that each hold a rank which the other lacks are stuck."""
-        step, restores = self.attempt.step, self.attempt.restores
-        later = (each for each in others if each.attempt.restores == restores and each.attempt.step > step)
-        for other in () if self.is_whole else later:
-            if (ahead := other._staged - self._staged) and self._staged - other._staged:
+        if overdue := self.why_overdue(now, min(self.deadline, self._late_until or self.deadline), None):
+            return overdue
+        for other in others:
+            if ahead := self._ranks_gone_on_to(other):
                 reason = f"Step {step} lacks {name_ranks(ahead)}, which went on to step {other.attempt.step}."
                 return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=True)
         return None
 
-    def why_restores_differ(self, now: float, members: Mapping[int, Member], failures: list[Verdict]) -> Verdict | None:
+    def why_overdue(self, now: float, deadline: float, upload: Upload | None) -> Verdict | None:
+        if now < deadline:
+            return None
+        step = self.attempt.step
+        if absent := name_absent(self._staged, self._world_size):
+            reason = f"Step {step} passed its deadline without a word from {absent}."
+            # A rank that is paused or cut off is no fault of the program's. One that is in touch has not called `save`.
+            is_left_out = len(self._membership.heard_ranks(now - LOST_HOST_SECONDS) | self._staged) >= self._world_size
+            return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=is_left_out)
+        slow = self._awaited(upload)
+        waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""
+        return Verdict(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)
+
+    def slowest_hosts(self, upload: Upload | None, seconds: float) -> list[SlowHost]:
+        """Some of the hosts that the save has been waiting for that long, with the ranks that it lacks of each."""
+        hosts: defaultdict[str, set[int]] = defaultdict(set)
+        for rank in sorted(self._awaited(upload)):
+            hosts[self._membership.hosts.get(rank, "")].add(rank)
+
+        def describe(name: str, ranks: set[int]) -> SlowHost:
+            if upload:
+                return SlowHost(name, name_ranks(ranks), "uploading", seconds)
+            doing = "copying" if ranks & self._staged else "no word yet"
+            return SlowHost(name, name_ranks(ranks - self._staged or ranks), doing, seconds)
+
+        return [describe(*host) for host in list(hosts.items())[:_SLOW_HOSTS_MAX]]
+
+    def _part(self, digest: bytes, ranks: list[int]) -> Part | None:
+        """An agent that replaces a dead one finds its workers one by one, so a part with more ranks replaces others."""
+        if digest not in self.parts:
+            others = {self._part_of[rank] for rank in ranks if rank in self._part_of}
+            if all(set(self.parts[other].ranks) < set(ranks) for other in others):
+                for other in others:
+                    del self.parts[other]
+                self.parts[digest], self._plan_digest = Part(ranks), None
+                self._part_of.update(dict.fromkeys(ranks, digest))
+        return self.parts.get(digest)
+
+    def _why_restores_differ(self, now: float, verdicts: Iterable[Verdict]) -> Verdict | None:
         """Fail a save whose ranks have made another number of restores than the rest, since the two can never meet.
 
         The ranks that are behind are failed first. Those that are ahead may only be quicker than the others, so they
         are failed only if the others have saved this same step and still have not begun to restore.
         """
-        if self.is_whole:
-            return None
-        step, own = self.attempt.step, self.attempt.restores
+        step, own, members = self.attempt.step, self.attempt.restores, self._membership.members
         counts = {rank: max(member.restores_done, member.restores_begun) for rank, member in members.items()}
         others = {rank for rank, count in counts.items() if count > own} - self._staged
-        if not others and any(each.has_unequal_restores and each.attempt.step == step for each in failures):
-            others = {rank for rank, count in counts.items() if count < own}
+        if not others and any(each.has_unequal_restores and each.attempt.step == step for each in verdicts):
+            others = {rank for rank, count in counts.items() if count < own} - self._staged
         if not others or not any(counts.get(rank) == own for rank in self._staged):
             self._unequal_until = None
             return None
@@ -188,25 +217,20 @@ class SaveBarrier:
         )
         return Verdict(self.attempt, "failed", reason, is_invalid=True, has_unequal_restores=True)
 
-    def slowest_hosts(self, now: float) -> list[SlowHost]:
-        """Some of the hosts that the save is waiting for, with the ranks that it lacks of each."""
-        awaited = self._unreported() if self.upload else set(range(self._world_size)) - self._host_of.keys()
-        hosts: defaultdict[str, set[int]] = defaultdict(set)
-        for rank in sorted(awaited):
-            hosts[self._names.get(rank, "")].add(rank)
+    def _ranks_gone_on_to(self, other: "SaveBarrier") -> Set[int]:
+        """The ranks that have left this save out, as far as the other one shows it."""
+        mine, theirs = self.attempt, other.attempt
+        if theirs.restores != mine.restores or other is self:
+            return set()
+        if theirs.step > mine.step and theirs.is_snapshot == mine.is_snapshot and not self._staged <= other._staged:
+            # Each of the two waits for ranks that are in the other, and those have no arena for both.
+            return set() if other.is_complete else other._staged - self._staged
+        # An agent tells of all its saves at once. So if a later one is complete, this one has been told of too.
+        is_later = other.is_complete and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
+        is_told = is_later and all(any(not each.is_mirror for each in part.holders) for part in other.parts.values())
+        return other._staged - self._staged if is_told else set()
 
-        def describe(name: str, ranks: set[int]) -> SlowHost:
-            if self.upload:
-                return SlowHost(name, name_ranks(ranks), "uploading", now - self._opened)
-            doing = "copying" if ranks & self._staged else "no word yet"
-            return SlowHost(name, name_ranks(ranks - self._staged or ranks), doing, now - self.began)
-
-        return [describe(*host) for host in list(hosts.items())[:_SLOW_HOSTS_MAX]]
-
-    def _reported(self) -> set[bytes]:
-        """While there is no plan, a host that has reported to an earlier leader may still owe this one its layout."""
-        return {digest for digest, report in self._reports.items() if report.upload == self.upload}
-
-    def _unreported(self) -> set[int]:
-        done = self._reported()
-        return {rank for digest, ranks in self._hosts.items() if digest not in done for rank in ranks}
+    def _awaited(self, upload: Upload | None) -> set[int]:
+        if upload is None:
+            return set(range(self._world_size)) - self._part_of.keys()
+        return {rank for part in self.unreported(upload).values() for rank in part.ranks}

@@ -2,11 +2,22 @@
 
 import math
 from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass
 
 from shardline.coordinator.rules import Intent
 from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.plan.ranks import name_absent
-from shardline.wire.coordinator_api import Member
+from shardline.wire.coordinator_api import Member, Watch
+
+_SILENT_WORKER_SECONDS = 3.0
+"""Beyond the time for which the leader may hold its agent's call. A worker that lives speaks every second."""
+
+
+@dataclass
+class _Agent:
+    address: str = ""
+    heard_until: float = -math.inf
+    """It is in the future while the leader holds the agent's call."""
 
 
 class Membership:
@@ -19,8 +30,13 @@ class Membership:
         """A mistake among the first to join. There is no telling whose, so it fails them all."""
         self.digest: int | None = None
         """Set once every rank is there. Nobody is dropped after that."""
+        self.closing: set[int] = set()
+        self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
+        self._agents: dict[int, _Agent] = {}
+        self._workers_heard: dict[int, float] = {}
+        self._hold_seconds = 0.0
 
-    def add(self, member: Member, launch: Launch, host: str) -> str:
+    def add(self, member: Member, launch: Launch, host: str, now: float) -> str:
         """Take in a member, or news of one. Return the reason if it does not belong."""
         holder = self.members.get(member.rank)
         is_holder = holder is not None and holder.nonce == member.nonce
@@ -33,6 +49,13 @@ class Membership:
                 self.broken = self.broken or problem
             return problem
         self.members[member.rank], self.hosts[member.rank] = member, host
+        if not is_holder:
+            self._workers_heard[member.rank] = now - _SILENT_WORKER_SECONDS
+            self.commit_every = min(self.commit_every, member.commit_every)
+            self.save_deadline = max(self.save_deadline, member.save_deadline)
+            self.wants_mirror &= member.mirror
+        if member.is_closing:
+            self.closing.add(member.rank)
         if member.left:
             self.departed.add(member.rank)
         else:  # a worker that hangs up on a stuck agent looks gone until it has called again
@@ -40,6 +63,39 @@ class Membership:
         if not is_holder and len(self.members) == launch.world_size and not self.broken:
             self.digest = sum(each.nonce for each in self.members.values()) % (1 << 63)
         return ""
+
+    def hear_agent(self, agent: int, until: float, address: str | None = None) -> None:
+        if agent not in self._agents and len(self._agents) > 2 * len(self.members) + 64:  # agents that were replaced
+            del self._agents[min(self._agents, key=lambda each: self._agents[each].heard_until)]
+        known = self._agents.setdefault(agent, _Agent())
+        if address is None:
+            known.heard_until = until
+        else:
+            known.address, known.heard_until = address, max(known.heard_until, until)
+
+    def hear_workers(self, watch: Watch, hold_seconds: float, now: float) -> None:
+        self._hold_seconds = hold_seconds
+        for rank in watch.worker_silence.keys() & self._workers_heard.keys():
+            self._workers_heard[rank] = now - watch.worker_silence[rank]
+
+    def excuse(self, seconds: float, now: float) -> None:
+        """The leader itself has stood still for that long, so its hosts' silence meanwhile says nothing of them."""
+        for agent in self._agents.values():
+            agent.heard_until = max(agent.heard_until, min(agent.heard_until + seconds, now))
+
+    def silence(self, agent: int, now: float) -> float:
+        return now - self._agents[agent].heard_until if agent in self._agents else math.inf
+
+    def address(self, agent: int) -> str:
+        return self._agents[agent].address if agent in self._agents else ""
+
+    def heard_ranks(self, since: float) -> set[int]:
+        """Those whose workers have shown since then that they are alive."""
+        return {rank for rank, at in self._workers_heard.items() if at > since} - self.departed
+
+    def are_workers_failing(self, world_size: int, now: float) -> bool:
+        """Whether some worker is gone or silent."""
+        return len(self.heard_ranks(now - _SILENT_WORKER_SECONDS - 2 * self._hold_seconds - 1)) < world_size
 
     def why_refused(self, launch: Launch) -> str:
         """Why the members that have not been admitted never will be, if that is known."""

@@ -1,59 +1,124 @@
-"""A restart's wait for the save that the job was uploading when it died.
+"""A restart's wait for what the job had staged when it died, and an operator's flush.
 
 At the real size an upload takes most of a minute, and restoring before it commits would redo all the work since the
 checkpoint before. The wait costs only the launch that restores: a launch that is still running goes on undisturbed.
 """
 
 import logging
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping
 
-from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator import rules
+from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
+from shardline.coordinator.launch.save import LeaderSave, State
 from shardline.coordinator.launch.saves import Saves
-from shardline.format.records import Verdict
+from shardline.coordinator.launch.snapshots import is_lost
+from shardline.errors import NotFoundError, NotSavedError
+from shardline.format.records import Run
 from shardline.plan.ranks import name_ranks
+from shardline.wire.operator_api import Flush, Flushed
 
 log = logging.getLogger(__name__)
 
 _LAST_WORD_SECONDS = 0.5
 """Agents batch their news, so a save that seems to lack ranks gets this long to show that it is whole."""
-
-
-class _Awaited(NamedTuple):
-    saves: Saves
-    gathering: SaveBarrier
-    deadline: float
-    """As it was when the wait began, since an import puts its deadline off for as long as it runs."""
+_FAILURES_MAX = 3
+"""A restart goes on from the last commit once the store has failed this often to commit a snapshot."""
 
 
 class Rescue:
     def __init__(self, others: Iterable[Saves], step: int | None, is_read_only: bool, now: float) -> None:
-        """A read-only launch is usually an evaluator beside a live job, so it waits only for a job that has ended."""
-        self._began = now
-        self._awaited = [
-            _Awaited(saves, gathering, gathering.deadline)
-            for saves in others
-            for gathering in saves.gatherings.values()
-            if step in (None, gathering.attempt.step) and (saves.has_lost_ranks or not is_read_only)
-        ]
+        """`step` is the one that the restore names, if any."""
+        self._waits = [_Wait(saves, step, is_read_only, now) for saves in others if not saves.record.read_only]
 
     def is_over(self, now: float) -> bool:
-        self._awaited = [each for each in self._awaited if self._is_worth_waiting_for(each, now)]
-        return not self._awaited
+        self._waits = [each for each in self._waits if each.goes_on(now)]
+        return not self._waits
 
-    def _is_worth_waiting_for(self, awaited: _Awaited, now: float) -> bool:
-        saves, gathering, deadline = awaited
-        if gathering.attempt not in saves.gatherings or now > deadline:
+
+class _Wait:
+    """For one other launch."""
+
+    def __init__(self, saves: Saves, step: int | None, is_read_only: bool, now: float) -> None:
+        self._saves = saves
+        self._step = step
+        self._is_read_only = is_read_only
+        self._began = now
+        self._deadlines: dict[LeaderSave, float] | None = None
+        """Of the saves that were in flight when the wait began. An import puts its own off for as long as it runs."""
+        self._failures_before: int | None = None
+        """None until this wait has asked for a snapshot to be committed."""
+
+    def goes_on(self, now: float) -> bool:
+        saves = self._saves
+        if self._deadlines is None:
+            if saves.awaits_hosts(now):
+                self._awaits_snapshot(now)  # its upload need not wait for hosts that may never call
+                return True
+            # A read-only launch is usually an evaluator beside a live job, so it waits only for a job that has ended.
+            wanted = saves.in_flight() if saves.membership.departed or not self._is_read_only else []
+            self._began = now
+            self._deadlines = {each: each.deadline for each in wanted if self._step in (None, each.attempt.step)}
+        self._deadlines = {each: end for each, end in self._deadlines.items() if self._awaits_save(each, end, now)}
+        return self._awaits_snapshot(now) or bool(self._deadlines)
+
+    def _awaits_save(self, save: LeaderSave, deadline: float, now: float) -> bool:
+        if save not in self._saves.in_flight():
             return False
-        if now - self._began < _LAST_WORD_SECONDS:
+        if save.state in (State.COMMITTING, State.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
             return True
-        if not gathering.is_whole:
+        if now > deadline or not save.is_whole:
             return False
-        if silent := gathering.silent_ranks(now):
-            reason = (
-                f"A restore did not wait for step {gathering.attempt.step}: the host of {name_ranks(silent)} is silent."
-            )
-            log.warning("%s", reason)
-            if saves.has_lost_ranks:  # otherwise the job may only be paused, and a reader must not cost it a save
-                gathering.refusal = gathering.refusal or Verdict(gathering.attempt, "failed", reason)
+        if silent := save.barrier.silent_ranks(now, LOST_HOST_SECONDS, save.upload):
+            step, ranks = save.attempt.step, name_ranks(silent)
+            log.warning("A restore did not wait for step %d: the host of %s is silent.", step, ranks)
+            # A job that has lost no rank may only be paused, and a reader must not cost it a save.
+            save.is_given_up |= bool(self._saves.membership.departed) and not save.is_snapshot
         return not silent
+
+    def _awaits_snapshot(self, now: float) -> bool:
+        """A job that lives commits by its own clock, so the restore waits only until each worker has been heard."""
+        saves, membership, world_size = self._saves, self._saves.membership, self._saves.record.world_size
+        wanted = [each for each in saves.uncommitted_snapshots() if self._step in (None, each.attempt.step)]
+        if not wanted or len(membership.heard_ranks(self._began)) == world_size:
+            return False
+        if self._failures_before is None:
+            if not membership.are_workers_failing(world_size, now):
+                return True
+            self._failures_before = saves.schedule.failures
+            saves.schedule.request(wanted[-1].sequence, True, now)
+        has_failed = saves.schedule.failures - self._failures_before >= _FAILURES_MAX
+        is_late = now - self._began > membership.save_deadline + 3 * LOST_HOST_SECONDS
+        if not (has_failed or is_late or all(is_lost(each, now) for each in wanted)):
+            return True
+        for snapshot in wanted:
+            is_gone = is_lost(snapshot, now)
+            why = "no host that has some part of it answers" if is_gone else "the store cannot commit it"
+            log.warning("A restore did not wait for the snapshot of step %d: %s.", snapshot.attempt.step, why)
+            snapshot.is_given_up |= is_gone and not self._is_read_only  # the restart needs that memory
+        return False
+
+
+def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -> Flushed:
+    """Have the run's newest snapshot committed, and say how far that has come. `launches` are by their tokens."""
+    if not run.launches:
+        raise NotFoundError(f"There is no run {run.name!r}. `shardline ls` lists those that have checkpoints.")
+    target, is_early = request.target, any(saves.awaits_hosts(now) for saves in launches.values())
+    if target is None and not is_early:
+        for token, saves in launches.items():
+            if uncommitted := saves.uncommitted_snapshots():
+                target = token, uncommitted[-1].sequence
+                saves.schedule.request(target[1], False, now)
+    if is_early:
+        return Flushed(False, target)
+    record = rules.find_launch(run, target[0]) if target else None
+    if target is None or (record and record.committed_sequence >= target[1]):
+        return Flushed(True, target, run.checkpoints[-1].step if run.checkpoints else None)
+    owner = launches.get(target[0])
+    why = owner.commit_failure.verdict.reason if owner and owner.commit_failure else ""
+    wanted = [each for each in owner.uncommitted_snapshots() if each.sequence >= target[1]] if owner else []
+    if owner is None or all(is_lost(each, now) for each in wanted):
+        cause = rules.why_fenced(run, record) or why or "The job has rolled it back, or its hosts do not answer."
+        raise NotSavedError(f"The newest snapshot of run {run.name!r} cannot be committed. {cause}")
+    if not owner.schedule.is_requested:  # the leader has changed
+        owner.schedule.request(target[1], False, now)
+    return Flushed(False, target, None, owner.schedule.failures, why)

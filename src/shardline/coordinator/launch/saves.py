@@ -1,251 +1,374 @@
-"""Takes the saves of one launch from the first staged rank to a verdict."""
+"""Takes the saves and snapshots of one launch through their states, from the first staged rank to the end."""
 
-import asyncio
 import logging
-import math
 from collections import deque
-from dataclasses import dataclass
+from collections.abc import Callable
+from typing import TypeVar
 
+import msgspec
 import numpy as np
 
 from shardline import runtime
 from shardline.coordinator import rules
-from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch import snapshots
+from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
+from shardline.coordinator.launch.commit import commit, make_plan
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.save import CachedPlan, LeaderSave, State
 from shardline.coordinator.services import Services
-from shardline.errors import DataLossError, InvalidInputError, NotSavedError, RefusedError, UnavailableError
-from shardline.format.manifest import Index, Manifest, build_index, head_size
-from shardline.format.records import Attempt, Checkpoint, Launch, SaveId, Verdict
-from shardline.format.segments import Segment
-from shardline.format.tables import unpack_layout
-from shardline.format.timeline import pack_timeline
-from shardline.limits import SECTION_BYTES
-from shardline.plan.boxes import Tensor
-from shardline.plan.save import Share, Twins, compare_copies, plan_save
-from shardline.wire.coordinator_api import GetShare, HostShare, LaunchId, Occasion, Report, Tell, Upload
+from shardline.errors import InvalidInputError, UnavailableError
+from shardline.format.records import Attempt, Checkpoint, Launch, OpenSave, Run, Verdict
+from shardline.plan.ranks import name_ranks
+from shardline.wire.coordinator_api import (
+    CommitFailure,
+    GetShare,
+    HostSave,
+    HostShare,
+    LaunchId,
+    Occasion,
+    Report,
+    SnapshotStatus,
+    Tell,
+    Upload,
+)
 from shardline.wire.messages import as_shardline_error
 from shardline.wire.tasks import in_thread
 
+T = TypeVar("T")
+
 log = logging.getLogger(__name__)
 
-_ABORTS_REMEMBERED = 4096
-_CONFIRM_SECONDS = 10.0
-"""Long enough for a node to restart."""
-_CONFIRM_PAUSE_SECONDS = 0.5
-_NAMES_MAX = 16
-
-
-@dataclass(frozen=True)
-class CachedPlan:
-    """All that can be worked out from layouts alone. It serves every save until one of them changes."""
-
-    digest: bytes
-    shares: dict[bytes, Share]
-    tensors: list[Tensor]
-    twins: Twins
-    index: Index
-
-
-def prepare(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
-    plan = plan_save(map(unpack_layout, layouts.values()))
-    shares = dict(zip(layouts, plan.shares, strict=True))
-    return CachedPlan(digest, shares, plan.tensors, plan.twins, build_index(plan.tensors, plan.chunks))
+_ENDINGS_REMEMBERED = 4096
+_NEWS_KEPT = 32
 
 
 class Saves:
-    def __init__(self, launch: LaunchId, roster: Membership, services: Services) -> None:
-        self.gatherings: dict[Attempt, SaveBarrier] = {}
+    def __init__(self, launch: LaunchId, membership: Membership, services: Services, wake: Callable[[], None]) -> None:
+        """`wake` has `advance` called soon."""
+        self.live: dict[Attempt, LeaderSave] = {}
+        self.membership = membership
+        self.mirroring = snapshots.Mirroring(membership)
+        self.schedule = snapshots.Schedule(membership, runtime.now())
+        self.commit_failure: CommitFailure | None = None
+        self._hosts_due = 0.0
         self._launch = launch
-        self._roster = roster
         self._services = services
         self._ledger = services.ledger
+        self._wake = wake
         self._layouts: dict[bytes, bytes] = {}
-        self._prepared: CachedPlan | None = None
-        self._aborts: dict[Attempt, Verdict] = {}
-        self._news: deque[Verdict] = deque(maxlen=32)
-
-    def resume(self, launch: Launch) -> None:
-        """Take over a save that an earlier leader opened. Its hosts will tell the rest."""
-        if launch.open:
-            gathering = self._gathering(launch.open.attempt, launch, runtime.now(), launch.open.deadline_seconds)
-            gathering.resume()
-
-    def hear(self, tell: Tell, launch: Launch) -> list[bytes]:
-        """Return the digests of the layouts that the host must send."""
-        now = runtime.now()
-        decided = {verdict.attempt for verdict in rules.verdicts(launch)}
-        self._layouts.update(tell.layouts)
-        for refusal in map(Verdict.abridged, tell.refusals):
-            if refusal.attempt in decided or refusal.attempt in self._aborts:
-                continue
-            if refusal.status == "skipped":
-                # The rank that skipped will never stage it, so this is final without the catalog.
-                self._remember(refusal)
-            else:
-                self._gathering(refusal.attempt, launch, now, 0).refusal = refusal
-        unknown = []
-        for save in tell.saves:
-            if abort := self._aborts.get(save.attempt):
-                self._announce(abort)
-            elif save.attempt not in decided:
-                self._gathering(save.attempt, launch, now, save.seconds_left).add(save, now)
-                if save.layout_digest and save.layout_digest not in self._layouts:
-                    unknown.append(save.layout_digest)
-        return unknown
+        self._plan: CachedPlan | None = None
+        self._is_accepted = False
+        self._endings: dict[Attempt, Verdict] = {}
+        self._news: deque[Verdict] = deque(maxlen=_NEWS_KEPT)
 
     @property
-    def has_lost_ranks(self) -> bool:
-        """If so, the launch can begin no further save."""
-        return bool(self._roster.departed)
+    def record(self) -> Launch:
+        token = self._launch.token
+        return rules.find_launch(self._ledger.run(self._launch.run), token) or Launch(token, 0, 0, False)
 
-    def upload(self) -> Upload | None:
-        return next((each.upload for each in reversed(self.gatherings.values()) if each.upload), None)
+    def resume(self) -> None:
+        """Take over a launch that began under an earlier leader. Its hosts will tell the rest."""
+        now = runtime.now()
+        if rules.may_have_staged_work(self._ledger.run(self._launch.run), self.record):
+            self._hosts_due = now + LOST_HOST_SECONDS
+        if opened := self.record.open:
+            save = self._save(opened.attempt, now, opened.deadline_seconds)
+            save.sequence, save.upload_deadline = opened.sequence, now + opened.deadline_seconds
+            save.move(State.STAGED)
 
-    def verdicts(self, launch: Launch) -> list[Verdict]:
-        return [*rules.verdicts(launch), *self._news]
+    def hear(self, tell: Tell) -> list[bytes]:
+        """Return the digests of the layouts that the host must send."""
+        now, decided = runtime.now(), {verdict.attempt for verdict in rules.verdicts(self.record)}
+        self._layouts.update(tell.layouts)
+        if not self._is_accepted:  # a new leader goes on with its predecessor's clock
+            self.schedule.last_commit = min(self.schedule.last_commit, now - tell.seconds_since_commit)
+        for number, refusal in enumerate(map(Verdict.abridged, tell.refusals)):
+            if refusal.attempt in decided or refusal.attempt in self._endings:
+                continue
+            if refusal.attempt in self.live or (refusal.status == "failed" and number >= tell.old_refusals):
+                self._save(refusal.attempt, now, 0).refusal = refusal
+            else:  # the rank that refused will never stage it, so this is final without the catalog
+                self._remember(refusal, is_new=number >= tell.old_refusals)
+        unknown = []
+        for told in tell.saves:
+            if ending := self._endings.get(told.attempt):
+                self._announce(ending)
+            elif told.attempt not in decided:
+                self._add(told, tell.agent, now)
+                if told.layout_digest and told.layout_digest not in self._layouts:
+                    unknown.append(told.layout_digest)
+        return unknown
+
+    def awaits_hosts(self, now: float) -> bool:
+        """Whether hosts that have yet to find this leader may hold a save or a snapshot of which it knows nothing."""
+        return now < self._hosts_due and len(self.membership.members) < self.record.world_size
+
+    def in_flight(self) -> list[LeaderSave]:
+        """Those that are on their way to a commit."""
+        opened = self.opened()
+        return [each for each in self.live.values() if not each.is_snapshot or each is opened]
+
+    def snapshots(self) -> list[LeaderSave]:
+        """Those that are whole, oldest first."""
+        whole = (each for each in self.live.values() if each.is_snapshot and each.state is not State.COLLECTING)
+        return sorted(whole, key=lambda each: each.sequence)
+
+    def uncommitted_snapshots(self) -> list[LeaderSave]:
+        record = self.record
+        newer = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
+        return [each for each in newer if not (each.is_given_up or rules.why_undone(record, each.attempt))]
+
+    def opened(self) -> LeaderSave | None:
+        """The one that is open in the catalog."""
+        return self.live.get(opened.attempt) if (opened := self.record.open) else None
+
+    def statuses(self) -> list[SnapshotStatus]:
+        return [SnapshotStatus(each.attempt, each.sequence, each.outcome) for each in self.snapshots()]
+
+    def verdicts(self) -> list[Verdict]:
+        return [*rules.verdicts(self.record), *self._news]
 
     def share(self, request: GetShare) -> HostShare:
-        prepared = self._prepared
-        if prepared is None or prepared.digest != request.plan_digest or request.layout_digest not in prepared.shares:
+        plan = save.plan if (save := self.opened()) else None
+        if plan is None or plan.digest != request.plan_digest or request.layout_digest not in plan.shares:
             raise UnavailableError("the plan for this save is not ready")
-        share = prepared.shares[request.layout_digest]
+        share = plan.shares[request.layout_digest]
         return HostShare(np.packbits(share.uploads).tobytes(), np.packbits(share.hashes).tobytes(), share.first_segment)
 
-    def abandon(self, reason: str) -> None:
-        """The launch is fenced, which has already closed its open save in the catalog."""
-        for attempt in list(self.gatherings):
-            self._record_failure(Verdict(attempt, "failed", reason))
+    async def advance(self, fenced: str) -> None:
+        for save in list(self.live.values()):
+            await self._step(save, fenced)
+        if not fenced:
+            await self._advance_snapshots()
 
-    async def advance(self, launch: Launch) -> None:
-        for gathering in list(self.gatherings.values()):
-            if gathering.attempt in self.gatherings:
-                try:
-                    verdict = gathering.refusal or await self._advance(gathering, launch)
-                except Exception as error:
-                    reason = str(as_shardline_error(error, "coordinator"))
-                    is_refused = isinstance(error, rules.NotContinuingError)
-                    is_invalid = isinstance(error, InvalidInputError) and not is_refused
-                    verdict = Verdict(gathering.attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)
-                if verdict:
-                    await self._abort(verdict.abridged())
+    def _add(self, told: HostSave, agent: int, now: float) -> None:
+        save = self._save(told.attempt, now, told.seconds_left)
+        save.barrier.add(told, agent, now)
+        save.has_mirror_failed |= told.has_mirror_failed
+        save.is_urgent |= told.is_urgent
+        if told.status and save.is_snapshot:  # an earlier leader may have said so
+            if save.state is State.COLLECTING:
+                save.sequence = told.status.sequence
+                save.move(State.STAGED)
+                self.schedule.note_snapshot(now)
+            save.outcome = "held" if told.status.outcome == "held" else save.outcome or told.status.outcome
 
-    async def _advance(self, gathering: SaveBarrier, launch: Launch) -> Verdict | None:
-        if reason := rules.why_rewound(launch, gathering.attempt):
-            return Verdict(gathering.attempt, "failed", reason)
-        if gathering.needs_plan():
-            await self._open(gathering)
-        if reports := gathering.reports():
-            await self._commit(gathering, reports)
+    async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
+        """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""
+        try:
+            verdict = await (self._open(save) if opens else self._advance(save, fenced))
+        except Exception as error:
+            verdict = _verdict_of(save.attempt, error)
+        if verdict and save.attempt in self.live:
+            await self._fail(save, verdict.abridged())
+
+    async def _advance(self, save: LeaderSave, fenced: str) -> Verdict | None:
+        """Return the verdict if the save, or a snapshot's commit, has failed."""
+        if save.committing and save.committing.done():
+            failure, save.committing = save.committing.result(), None
+            if failure is None:
+                self._note_commit(save)
+            elif self._is_open(save):
+                return failure
+        if (save.state is State.RECORDING and save.committing) or save.attempt not in self.live:
             return None
-        if unequal := gathering.why_restores_differ(runtime.now(), self._roster.members, launch.failures):
-            return unequal
-        hopeless = gathering.why_hopeless(runtime.now(), self._roster.departed, launch.restores)
-        return hopeless or gathering.why_crossed(self.gatherings.values())
+        if reason := fenced or rules.why_undone(self.record, save.attempt):
+            if not (fenced or save.is_snapshot):
+                return Verdict(save.attempt, "failed", reason)
+            self._end(save, Verdict(save.attempt, "failed", reason))  # the record that says so has also closed it
+        elif save.state is State.COLLECTING:
+            return await self._collect(save)
+        elif save.state is not State.COMMITTED and save.upload and not self._is_open(save):
+            self._give_way(save)
+        elif save.state is State.STAGED and (self._is_open(save) or not save.is_snapshot):
+            return self._why_upload_fails(save) or await self._open(save)
+        elif save.state is State.UPLOADING:
+            return await self._follow_upload(save)
+        return None
 
-    async def _open(self, gathering: SaveBarrier) -> None:
+    async def _collect(self, save: LeaderSave) -> Verdict | None:
+        barrier, now = save.barrier, runtime.now()
+        if verdict := save.refusal or barrier.failure:
+            return verdict
+        if not (barrier.is_complete and await self._make_plan(save)):
+            others = [each.barrier for each in self.live.values()]
+            return barrier.why_never_whole(now, self.record.restores, others, self.verdicts())
+        if save.is_snapshot and not self._is_accepted:  # this fences older launches, and later it would change nothing
+            token, intent = self._launch.token, self.membership.intent(barrier.resumed)
+            if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
+                return None
+            self._is_accepted = True
+        if save.state is State.COLLECTING:  # unless a host has said meanwhile that an earlier leader did this
+            save.sequence = barrier.sequences.get(0, 0)
+            save.move(State.STAGED)
+        if save.is_snapshot:
+            self.schedule.note_snapshot(now)
+            return None
+        return await self._open(save)
+
+    async def _make_plan(self, save: LeaderSave) -> bool:
+        """Return False while some host has yet to send its layout."""
+        digests, digest = save.barrier.layout_digests(), save.barrier.plan_digest()
+        if save.plan is None or save.plan.digest != digest:
+            if self._plan is None or self._plan.digest != digest:
+                if not self._layouts.keys() >= set(digests):
+                    return False
+                needed = {each for other in self.live.values() for each in other.barrier.parts}
+                self._layouts = {each: layout for each, layout in self._layouts.items() if each in needed}
+                self._plan = await in_thread(make_plan, digest, {each: self._layouts[each] for each in digests})
+            save.plan = self._plan
+        return True
+
+    async def _open(self, save: LeaderSave) -> Verdict | None:
+        """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
         if reason := self._services.fleet.why_saves_are_refused():
-            raise RefusedError(reason)
-        if not gathering.has_layouts_among(self._layouts.keys()):
+            return Verdict(save.attempt, "failed", reason)
+        if not (save.barrier.is_complete and await self._make_plan(save) and save.plan):
+            return None
+        if save.is_snapshot and not self._is_open(save):
+            save.upload_deadline = runtime.now() + self.membership.save_deadline
+        token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
+        wanted = OpenSave(save.attempt, 0, save.deadline - runtime.now(), save.sequence)
+        if serial := await self._update(lambda run: rules.open_save(run, token, wanted, intent)):
+            self._is_accepted, save.upload = True, Upload(save.attempt, serial, save.plan.digest)
+            save.upload_began = runtime.now()
+            save.move(State.UPLOADING)
+            self._wake()
+        return None
+
+    async def _follow_upload(self, save: LeaderSave) -> Verdict | None:
+        assert save.upload
+        if save.upload.plan_digest != save.barrier.plan_digest():  # a new agent has found more of its host's ranks
+            save.move(State.STAGED)
+            return await self._open(save)
+        if not save.refusal and (reports := save.barrier.reports(save.upload)):
+            self._begin_commit(save, reports)
+            return None
+        return self._why_upload_fails(save)
+
+    def _why_upload_fails(self, save: LeaderSave) -> Verdict | None:
+        barrier, now = save.barrier, runtime.now()
+        if verdict := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
+            return verdict
+        # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
+        is_impatient = save.is_snapshot or save.is_given_up or self.schedule.is_requested
+        if is_impatient and (silent := barrier.silent_ranks(now, LOST_HOST_SECONDS, save.upload)):
+            reason = f"No host that has {name_ranks(silent)} of step {save.attempt.step} answers."
+            return Verdict(save.attempt, "failed", reason)
+        return barrier.why_overdue(now, save.deadline, save.upload)
+
+    def _begin_commit(self, save: LeaderSave, reports: list[Report]) -> None:
+        token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
+        is_rescue = save.is_snapshot and self.schedule.is_rescue
+
+        def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...]) -> None:
+            rules.commit_save(run, token, msgspec.structs.replace(checkpoint, is_rescue=is_rescue), warnings, intent)
+
+        async def run() -> Verdict | None:
+            try:
+                await commit(self._services, self._launch.run, self.record, save, reports, rule)
+            except Exception as error:
+                return _verdict_of(save.attempt, error)
+            return None
+
+        save.move(State.COMMITTING)
+        save.committing = self._services.background.spawn(run())
+        save.committing.add_done_callback(lambda _: self._wake())
+
+    def _note_commit(self, save: LeaderSave) -> None:
+        self.schedule.note_commit(save.sequence, save.upload_began)
+        self._services.outcomes[self._launch.run, "committed"] += 1
+        log.info("Run %r committed step %d", self._launch.run, save.attempt.step)
+        if not save.is_snapshot:  # its hosts read the verdict in the run's record
+            save.move(State.ENDED)
+            del self.live[save.attempt]
+
+    def _give_way(self, save: LeaderSave) -> None:
+        """Another save has been opened in its place. If it is no snapshot, that has put its verdict in the catalog."""
+        save.move(State.STAGED if save.is_snapshot else State.ENDED)
+        if not save.is_snapshot:
+            del self.live[save.attempt]
+
+    async def _advance_snapshots(self) -> None:
+        now, whole, opened = runtime.now(), self.snapshots(), self.opened()
+        for snapshot in self.mirroring.advance(whole, now):
+            self._services.outcomes[self._launch.run, snapshot.outcome or "staged"] += 1
+        if self.mirroring.attempt and not self.mirroring.partners:
+            self._wake()
+        needless = snapshots.needless(whole, self.record.committed_sequence)
+        for snapshot in whole:
+            is_idle = snapshot is not opened and not snapshot.committing
+            if is_idle and (snapshot.is_given_up or snapshot.refusal or snapshot in needless):
+                self._end(snapshot, Verdict(snapshot.attempt, "staged"))
+        is_saving = any(not each.is_snapshot and each.state is not State.COLLECTING for each in self.live.values())
+        chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
+        if chosen and not is_saving:
+            await self._step(chosen, opens=True)
+
+    async def _fail(self, save: LeaderSave, verdict: Verdict) -> None:
+        """A failure that the leader decides is final only once the catalog has it, since we may have been deposed.
+
+        That is needless if a host has given the save up for good, or if it is a snapshot that was never whole: a host
+        reports such a one as failed only while it has the sole copy of its part, which it then drops.
+        """
+        if save.state is State.COMMITTING:  # its task must not reach the catalog while we wait for that
+            save.move(State.STAGED)
+        if self._is_open(save) or not (save.is_snapshot or save.refusal):
+            # If a commit's own outcome was in doubt, the mandate has ended and this raises: nobody hears "failed".
+            await self._update(lambda run: rules.abort_save(run, self._launch.token, verdict))
+        if not save.is_snapshot or save.state is State.COLLECTING:
+            self._end(save, verdict)
             return
-        digests, plan_digest = gathering.layout_digests(), gathering.plan_digest()
-        if self._prepared is None or self._prepared.digest != plan_digest:
-            self._layouts = {digest: self._layouts[digest] for digest in digests}
-            self._prepared = await in_thread(prepare, plan_digest, dict(self._layouts))
-        token, attempt, seconds = self._launch.token, gathering.attempt, gathering.deadline - runtime.now()
-        intent = self._roster.intent(gathering.resumed)
-        serial = await self._ledger.update(
-            self._launch.run, lambda run: rules.open_save(run, token, attempt, seconds, intent)
-        )
-        if serial is None:  # the launch is fenced now, so the session abandons this save
-            return
-        for superseded in [each.attempt for each in self.gatherings.values() if each.upload and each is not gathering]:
-            del self.gatherings[superseded]
-        gathering.open(Upload(attempt, serial, plan_digest), runtime.now())
+        if save.state is not State.STAGED:
+            save.move(State.STAGED)
+        self._note_failure(save, verdict)
+        self.schedule.note_failure(runtime.now())
+        self.commit_failure = CommitFailure(runtime.new_id(), verdict)
+        save.is_given_up |= verdict.is_invalid  # the same bytes would fail in the same way
 
-    async def _commit(self, gathering: SaveBarrier, reports: list[Report]) -> None:
-        prepared, upload, token = self._prepared, gathering.upload, self._launch.token
-        launch = rules.find_launch(self._ledger.run(self._launch.run), token)
-        if not (prepared and upload and launch) or prepared.digest != upload.plan_digest:
-            raise DataLossError("The ranks went on to another save.")
-        sizes = [share.size for share in prepared.shares.values()]
-        has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])
-        if has_gaps or sizes != [sum(segment.size for segment in report.segments) for report in reports]:
-            raise DataLossError("A host uploaded something other than its share.")
-        if [8 * len(share.uploads) for share in prepared.shares.values()] != [len(each.samples) for each in reports]:
-            raise DataLossError("A host did not sample every box of its layout.")
-        samples = np.frombuffer(b"".join(report.samples for report in reports), np.uint64)
-        warnings = tuple(compare_copies(prepared.tensors, prepared.twins, samples))
-        if warnings and gathering.has_latecomers:
-            # A rank that missed the last try may in truth be making it only now, with the state of that time.
-            raise NotSavedError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")
+    def _end(self, save: LeaderSave, verdict: Verdict) -> None:
+        """A snapshot that was whole keeps its outcome, whatever ends it."""
+        if save.is_snapshot and save.state is not State.COLLECTING:
+            verdict = Verdict(save.attempt, save.outcome or "staged")
+        elif verdict.status == "failed":
+            self._note_failure(save, verdict)
+        save.move(State.ENDED)
+        del self.live[save.attempt]
+        self._remember(verdict, is_new=verdict.status in ("failed", "skipped"))
+        self._announce(verdict)
 
-        save = SaveId(self._launch.run, upload.serial)
-        segments = [segment for report in reports for segment in report.segments]
-        keepers = [(report.keeper, len(report.segments)) for report in reports]
-        timeline = gathering.chronicle.timeline(self._ledger.store.nodes)
-        suspects = self._services.fleet.suspects
-        avoided = suspects.avoided()
-        for lane in timeline.nodes:
-            lane.why_avoided = avoided.get(lane.name, "")
-        suspects.learn(timeline, gathering.began)
-        packed = pack_timeline(timeline) if timeline.hosts else b""
-        manifest = await self._services.library.store(save, Manifest(segments, prepared.index, keepers, packed))
-        await self._confirm(save, [*segments, *manifest])
-        checkpoint = Checkpoint(
-            save.serial,
-            upload.attempt.step,
-            launch.epoch,
-            launch.world_size,
-            sum(sizes),
-            manifest,
-            runtime.calendar_time(),
-            head_size(segments),
-        )
-        intent = self._roster.intent(gathering.resumed)
-        await self._ledger.update(save.run, lambda run: rules.commit_save(run, token, checkpoint, warnings, intent))
-        self._services.outcomes[save.run, "committed"] += 1
-        self.gatherings.pop(gathering.attempt, None)
-        log.info("Run %r committed step %d", save.run, checkpoint.step)
+    def _note_failure(self, save: LeaderSave, verdict: Verdict) -> None:
+        attempt = save.attempt
+        log.warning("Run %r aborted step %d: %s", self._launch.run, attempt.step, verdict.reason)
+        save.barrier.chronicle.fail(verdict.reason, self.membership.hosts, runtime.now())
+        occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
+        self._services.diary.keep(occasion, save.barrier.chronicle)
 
-    async def _confirm(self, save: SaveId, segments: list[Segment]) -> None:
-        fleet, give_up = self._services.fleet, math.inf
-        while not await fleet.confirm(save, segments):
-            if runtime.now() > (give_up := min(give_up, runtime.now() + _CONFIRM_SECONDS)):
-                down = ", ".join(sorted(name for name, node in fleet.nodes.items() if not node.up)[:_NAMES_MAX])
-                raise DataLossError(
-                    "Storage nodes were lost during the save, and it could not survive the loss of another failure "
-                    f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
-                )
-            await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)
+    def _is_open(self, save: LeaderSave) -> bool:
+        return self.opened() is save
 
-    async def _abort(self, verdict: Verdict) -> None:
-        # If a commit's own outcome was in doubt, the mandate has ended and this raises: nobody hears "failed".
-        await self._ledger.update(self._launch.run, lambda run: rules.abort_save(run, self._launch.token, verdict))
-        self._record_failure(verdict)
+    def _save(self, attempt: Attempt, now: float, seconds_left: float) -> LeaderSave:
+        if attempt not in self.live:
+            barrier = SaveBarrier(attempt, self.record.world_size, self.membership, now, seconds_left)
+            self.live[attempt] = LeaderSave(barrier)
+        return self.live[attempt]
 
-    def _record_failure(self, verdict: Verdict) -> None:
-        log.warning("Run %r aborted step %d: %s", self._launch.run, verdict.attempt.step, verdict.reason)
-        if gathering := self.gatherings.pop(verdict.attempt, None):
-            occasion = Occasion(
-                self._launch, "failed save", verdict.attempt.step, verdict.attempt.number, verdict.attempt.restores
-            )
-            gathering.chronicle.fail(verdict.reason, self._roster.hosts, runtime.now())
-            self._services.diary.keep(occasion, gathering.chronicle)
-        self._remember(verdict)
-
-    def _gathering(self, attempt: Attempt, launch: Launch, now: float, seconds_left: float) -> SaveBarrier:
-        if attempt not in self.gatherings:
-            self.gatherings[attempt] = SaveBarrier(attempt, launch.world_size, self._roster.hosts, now, seconds_left)
-        return self.gatherings[attempt]
-
-    def _remember(self, verdict: Verdict) -> None:
-        self._services.outcomes[self._launch.run, verdict.status] += verdict.attempt not in self._aborts
-        self._aborts[verdict.attempt] = verdict
-        if len(self._aborts) > _ABORTS_REMEMBERED:
-            del self._aborts[next(iter(self._aborts))]
-        if self.gatherings.pop(verdict.attempt, None):
-            self._announce(verdict)
+    def _remember(self, verdict: Verdict, is_new: bool) -> None:
+        self._services.outcomes[self._launch.run, verdict.status] += is_new
+        self._endings[verdict.attempt] = verdict
+        if len(self._endings) > _ENDINGS_REMEMBERED:
+            del self._endings[next(iter(self._endings))]
 
     def _announce(self, verdict: Verdict) -> None:
         if verdict not in self._news:
             self._news.append(verdict)
+
+    async def _update(self, rule: Callable[[Run], T]) -> T:
+        return await self._ledger.update(self._launch.run, rule)
+
+
+def _verdict_of(attempt: Attempt, error: Exception) -> Verdict:
+    is_refused = isinstance(error, rules.NotContinuingError)
+    is_invalid = isinstance(error, InvalidInputError) and not is_refused
+    reason = str(as_shardline_error(error, "coordinator"))
+    return Verdict(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)

@@ -13,14 +13,19 @@ from shardline.coordinator.exchange import Exchange, linger_seconds
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.rescue import Rescue
 from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.snapshots import fallbacks
 from shardline.coordinator.services import Services
 from shardline.errors import LaunchError
 from shardline.format.records import Launch
-from shardline.wire.coordinator_api import Homes, LaunchId, Tell, Told, View, Want, Watch, Watched
+from shardline.wire.coordinator_api import Homes, LaunchId, Successor, Tell, Told, View, Want, Watch, Watched
 from shardline.wire.messages import Failure
 from shardline.wire.tasks import Background, Pulse, wait_for_event
 
 _TICK_SECONDS = 0.1
+_STALL_SECONDS = 1.0
+"""A round of the loop that takes longer shows that the leader has stood still, and may not have heard its hosts."""
+_RANKS_LOOKED_OVER_PER_SECOND = 100_000
+"""A large launch pauses between rounds, or the leader would look all its ranks over once for each host's news."""
 _IDLE_SECONDS = 60.0
 _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
@@ -35,20 +40,21 @@ class LaunchState:
         self._ledger = services.ledger
         self._library = services.library
         self._pin_seconds = pin_seconds
-        self._roster = Membership()
-        self.saves = Saves(launch, self._roster, services)
+        self._has_news = asyncio.Event()
+        self._membership = Membership()
+        self.saves = Saves(launch, self._membership, services, self._has_news.set)
         self._exchanges: dict[int, Exchange] = {}
         self._background = Background()
         self._asked_steps: dict[int, int | None] = {}
         self._rewinds: set[int] = set()
-        self._handover: Rescue | None = None
+        self._rescue: Rescue | None = None
         self._agents_heard = self._workers_heard = runtime.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
-        self._has_news = asyncio.Event()
         self._changed = Pulse()
+        self._partners: dict[int, str] = {}
         if self._launch:
-            self.saves.resume(self._launch)
+            self.saves.resume()
         self._view = self._look(runtime.new_id(), 0)
 
     @property
@@ -66,23 +72,24 @@ class LaunchState:
             )
         self._is_known_to_hosts = True
         self._has_news.set()
-        launch, fenced = self._launch, self._why_fenced()
+        launch, fenced, now = self._launch, self._why_fenced(), runtime.now()
+        self._membership.hear_agent(tell.agent, now, tell.address)
         told = Told(self._view.session, launch.epoch if launch else tell.epoch)
         told.run_has_checkpoints = bool(self._ledger.run(self._id.run).checkpoints)
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(tell.members, key=lambda member: not member.epoch)
-        misfits = {member.nonce: self._roster.add(member, launch, tell.host) for member in members if launch}
+        misfits = {member.nonce: self._membership.add(member, launch, tell.host, now) for member in members if launch}
         for member in tell.members:
             if member.epoch or member.left:
                 continue
-            if reason := misfits.get(member.nonce) or fenced or (launch and self._roster.why_refused(launch)):
+            if reason := misfits.get(member.nonce) or fenced or (launch and self._membership.why_refused(launch)):
                 told.refused[member.nonce] = Failure.of(LaunchError(reason))
-            elif launch and launch.roster is not None and launch.roster == self._roster.digest:
+            elif launch and launch.roster is not None and launch.roster == self._membership.digest:
                 told.admitted.append(member.nonce)
             elif launch and tell.asks_who_is_absent:
                 told.absent = self._absent(launch)
         if launch and not fenced:
-            told.unknown_layouts = self.saves.hear(tell, launch)
+            told.unknown_layouts = self.saves.hear(tell)
         if tell.restores:
             self._rewinds |= tell.rewinds & (tell.restores.keys() - self._asked_steps.keys())
             self._asked_steps = tell.restores | self._asked_steps
@@ -94,16 +101,15 @@ class LaunchState:
         if watch.workers_are_alive:
             self._workers_heard = self._agents_heard
         hold = min(watch.hold_seconds, _HOLD_SECONDS_MAX)
-        for gathering in self.saves.gatherings.values():
-            gathering.note_live_ranks(watch.live_ranks, self._agents_heard)
-            if watch.saving_layout is not None:
-                gathering.hear_from(watch.saving_layout, self._agents_heard + hold)
+        self._membership.hear_agent(watch.agent, self._agents_heard + hold)
+        self._membership.hear_workers(watch, hold, self._agents_heard)
 
         def differs() -> bool:
             return (self._view.session, self._view.version) != (watch.session, watch.version)
 
         has_changed = await self._changed.until(differs, hold)
-        return Watched(self._view if has_changed else None)
+        self._membership.hear_agent(watch.agent, runtime.now())
+        return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""))
 
     async def want(self, want: Want) -> Homes:
         launch, number = self._launch, want.restore.number
@@ -117,27 +123,41 @@ class LaunchState:
 
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
-        while not self._is_idle():
+        last_round, is_end_recorded = runtime.now(), False
+        while not (self._is_idle() and is_end_recorded):
             await wait_for_event(self._has_news, _TICK_SECONDS)
             self._has_news.clear()
-            if fenced := self._why_fenced():
-                self.saves.abandon(fenced)
+            if (now := runtime.now()) - last_round > _STALL_SECONDS:
+                self._membership.excuse(now - last_round, now)
+            last_round = now
             await self._finish_joining()
             await self._settle_pins()
-            if launch := self._launch:
-                await self.saves.advance(launch)
-            view = self._look(self._view.session, self._view.version)
+            if len(self._membership.members) > len(self._membership.departed):
+                await self._set_ended(False)
+            await self.saves.advance(self._why_fenced())
+            view, self._partners = self._look(self._view.session, self._view.version), self.saves.mirroring.partners
             if view != self._view:
                 self._view = msgspec.structs.replace(view, version=view.version + 1)
                 self._changed.fire()
+            if (pause := len(self._membership.members) / _RANKS_LOOKED_OVER_PER_SECOND) > 0.002:
+                await asyncio.sleep(pause)
+            if is_end_recorded := self._is_idle():
+                await self._set_ended(True)
 
     def count_writers(self) -> int:
         launch = self._launch
         may_save = launch is not None and not launch.read_only and not self._why_fenced()
-        return len(self._roster.members) - len(self._roster.departed) if may_save else 0
+        return len(self._membership.members) - len(self._membership.departed) if may_save else 0
+
+    async def _set_ended(self, has_ended: bool) -> None:
+        """Without this in the catalog, a new leader would make each restart wait for the hosts of a job long gone."""
+        launch, token = self._launch, self._id.token
+        is_writer = launch is not None and not launch.read_only and not self._why_fenced()
+        if launch and is_writer and launch.has_ended != has_ended and launch.roster is not None:
+            await self._ledger.update(self._id.run, lambda run: rules.set_ended(run, token, has_ended))
 
     async def _finish_joining(self) -> None:
-        launch, roster = self._launch, self._roster.digest
+        launch, roster = self._launch, self._membership.digest
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
@@ -152,7 +172,7 @@ class LaunchState:
             step, rewinds, overwrite = (
                 self._asked_steps.pop(number),
                 number in self._rewinds,
-                self._roster.may_overwrite(),
+                self._membership.may_overwrite(),
             )
             self._rewinds.discard(number)
             pin = partial(
@@ -163,7 +183,7 @@ class LaunchState:
             are_gone = runtime.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
             self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
-            if spent := [each for each in numbers if are_gone or self._roster.have_finished_restore(each, launch)]:
+            if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 await self._ledger.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
 
     def _must_wait(self, number: int) -> bool:
@@ -171,17 +191,17 @@ class LaunchState:
         launch, now = self._launch, runtime.now()
         if launch is None or number < launch.restores or number in self._rewinds:
             return False
-        if self._handover is None:
+        if self._rescue is None:
             others = [each for name, each in self._sessions.items() if name.run == self._id.run and each is not self]
-            self._handover = Rescue([each.saves for each in others], self._asked_steps[number], launch.read_only, now)
-        if self._handover.is_over(now):
-            self._handover = None
-        return self._handover is not None
+            self._rescue = Rescue([each.saves for each in others], self._asked_steps[number], launch.read_only, now)
+        if self._rescue.is_over(now):
+            self._rescue = None
+        return self._rescue is not None
 
     def _absent(self, launch: Launch) -> str:
         """Listing the ranks takes longer the more there are, and so many more hosts ask. So reuse the answer."""
         if runtime.now() >= self._absent_until:
-            self._absent_ranks = self._roster.absent(launch)
+            self._absent_ranks = self._membership.absent(launch)
             self._absent_until = runtime.now() + launch.world_size / _RANKS_LISTED_PER_SECOND
         return self._absent_ranks
 
@@ -192,23 +212,38 @@ class LaunchState:
 
     def _is_idle(self) -> bool:
         launch = self._launch
-        if self.saves.gatherings or self._handover or (launch and launch.pins):
+        is_saving = any(not each.is_snapshot or each.committing for each in self.saves.live.values())
+        if is_saving or self._rescue or (launch and (launch.pins or launch.open)):
             return False
-        have_all_left = launch is not None and len(self._roster.departed) == launch.world_size
-        return have_all_left or runtime.now() - self._agents_heard > _IDLE_SECONDS
+        have_all_left = launch is not None and len(self._membership.departed) == launch.world_size
+        return (have_all_left and not self.saves.live) or runtime.now() - self._agents_heard > _IDLE_SECONDS
+
+    def _successor(self, launch: Launch) -> Successor | None:
+        newer = [] if launch.read_only else rules.successors(self._ledger.run(self._id.run), launch)
+        steps = {pin.checkpoint.step for each in newer for pin in each.pins if pin.checkpoint}
+        return Successor(tuple(sorted(steps))) if newer else None
 
     def _look(self, session: int, version: int) -> View:
         launch, fenced = self._launch or Launch(self._id.token, 0, 0, False), self._why_fenced()
+        upload = opened.upload if (opened := self.saves.opened()) else None
         return View(
             session,
             version,
-            joining_is_over=launch.roster is not None or bool(self._roster.broken or fenced),
+            joining_is_over=launch.roster is not None or bool(self._membership.broken or fenced),
             fenced=fenced,
-            upload=self.saves.upload(),
+            upload=upload,
             nodes=self._library.nodes(),
-            verdicts=self.saves.verdicts(launch),
+            verdicts=self.saves.verdicts(),
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
-            awaits_upload=self._handover is not None,
+            awaits_upload=self._rescue is not None,
+            snapshots=self.saves.statuses(),
+            mirroring=self.saves.mirroring.attempt,
+            fallbacks=fallbacks(opened, self._membership, runtime.now())
+            if opened and upload and opened.is_snapshot
+            else [],
+            snapshot_commit=launch.last_snapshot_commit,
+            commit_failure=self.saves.commit_failure,
+            successor=self._successor(launch),
         )

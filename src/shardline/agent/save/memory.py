@@ -1,0 +1,27 @@
+"""Checks that a host has room for snapshots before it is taken. The kernel would grant any size, and kill later."""
+
+from shardline.errors import StagingError
+from shardline.limits import ARENAS, MIB
+from shardline.memory import available_bytes
+
+_RESERVE_BYTES = 64 * MIB
+
+
+def require_room(size: int, purpose: str) -> None:
+    if size > (room := available_bytes() - _RESERVE_BYTES):
+        raise StagingError(
+            f"{purpose} needs {size / MIB:,.0f} MiB more memory on this host, and {max(room, 0) / MIB:,.0f} MiB are "
+            "available. Give the job more memory, or turn the mirror off with `mirror=False`."
+        )
+
+
+def require_room_for_snapshots(share: int, taken: int, is_mirrored: bool) -> None:
+    """`share` is the size of this host's part of one snapshot, and `taken` is what its snapshots have so far."""
+    copies = 2 * ARENAS if is_mirrored else ARENAS
+    if copies * share - taken > (room := available_bytes() - _RESERVE_BYTES):
+        remedy = ", or turn the mirror off with `mirror=False`, which halves that" if is_mirrored else ""
+        raise StagingError(
+            f"Snapshots need {copies * share / MIB:,.0f} MiB of memory on this host, which is {copies} times what its "
+            f"ranks stage, and only {max(room + taken, 0) / MIB:,.0f} MiB are available. Give the job more memory"
+            f"{remedy}{'' if is_mirrored else ', or use `save`. The mirror is off already'}."
+        )

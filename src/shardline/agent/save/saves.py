@@ -1,0 +1,256 @@
+"""The saves and snapshots of one launch on this host. The leader decides, and this follows what its view says."""
+
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from shardline.agent.save import mirror
+from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.save.memory import require_room_for_snapshots
+from shardline.agent.save.state import HostSaveState, Staging, State
+from shardline.agent.save.upload import Uploader
+from shardline.agent.services import Services
+from shardline.errors import DataLossError, ShardlineError, StagingError
+from shardline.format.records import Attempt, SaveId, Status, Verdict
+from shardline.format.timeline import Account
+from shardline.limits import ARENAS
+from shardline.plan.ranks import name_ranks
+from shardline.wire.agent_api import Decided
+from shardline.wire.coordinator_api import (
+    HostSave,
+    LaunchId,
+    Member,
+    NodeSet,
+    Occasion,
+    PartFailure,
+    Recount,
+    Upload,
+    View,
+)
+from shardline.wire.messages import as_shardline_error
+from shardline.wire.tasks import Background
+
+log = logging.getLogger(__name__)
+
+_TAKEN = "A save found no free arena, and took that of this snapshot."
+
+
+class HostSaves:
+    def __init__(
+        self, launch: LaunchId, services: Services, members: Callable[[], list[Member]], tell: Callable[[bool], None]
+    ) -> None:
+        """`members` lists the host's workers that have been admitted. `tell` has the leader told, urgently or not."""
+        self.own: dict[Attempt, HostSaveState] = {}
+        self.mirrors = mirror.Mirrors()
+        self.refusals: list[Verdict] = []
+        """What this host or its workers have given up for good."""
+        self.is_draining = False
+        """The agent wants to stop. It takes no new snapshots, and has the newest one committed."""
+        self._launch = launch
+        self._services = services
+        self._members = members
+        self._tell = tell
+        self._view: View | None = None
+        self._uploader = Uploader(services, launch, lambda: self._view.nodes if self._view else NodeSet((), 0))
+        self._background = Background()
+        self._layout: HostLayout | None = None
+        self._share_with_room = 0
+
+    def parts(self) -> list[HostSaveState]:
+        return [*self.own.values(), *self.mirrors.parts]
+
+    async def close(self) -> None:
+        await self._background.close()
+
+    def stage(self, rank: int, staging: Staging, trouble: Exception | None = None) -> None:
+        """`trouble` is why the arena could not be mapped."""
+        attempt = staging.staged.attempt
+        is_new = attempt not in self.own
+        part = self.own.setdefault(attempt, HostSaveState(attempt))
+        part.add(rank, staging)
+        if trouble:
+            self._give_up(part, f"The copy of rank {rank} cannot be read. {_explain(trouble)}")
+        elif is_new and attempt.is_snapshot and self.is_draining and not staging.staged.repeated:
+            self._give_up(part, f"The agent of host {self._services.host!r} is about to stop.", "skipped")
+        for other in list(self.own.values()):
+            if other.attempt.is_snapshot and not other.is_unusable and other.is_overwritten:
+                self._give_up(other, _TAKEN, "skipped")
+        self._tell(self._has_everyone(part))
+
+    def refuse(self, verdict: Verdict) -> None:
+        self.refusals.append(verdict)
+        self._tell(True)
+
+    def pack(self) -> None:
+        for part in list(self.own.values()):
+            if part.state is State.STAGING and not part.is_unusable and self._has_everyone(part):
+                try:
+                    self._layout = part.pack(self._layout)
+                    self._require_room(part)
+                except StagingError as error:
+                    self._give_up(part, str(error), is_invalid=not self._services.others_hold_memory(self._launch))
+                except Exception as error:
+                    self._give_up(part, f"The state of {name_ranks(part.stagings)} was not packed. {_explain(error)}")
+                else:
+                    part.move(State.PACKED)
+
+    def describe(self) -> list[HostSave]:
+        """Most snapshots are never uploaded, so their timelines are left out until then."""
+        return [
+            part.describe(
+                self._account(part) if part.upload or not part.attempt.is_snapshot else None, self.is_draining
+            )
+            for part in self.parts()
+        ]
+
+    def conclude_saves(self, view: View) -> None:
+        """This comes before the news of a snapshot's commit, so that the workers hear of commits in their order."""
+        self._conclude_decided(view, snapshots=False)
+
+    def follow(self, view: View, partner: str) -> None:
+        self._view = view
+        # Arenas go back before outcomes go out. A rank that has waited for an outcome then always has a free one.
+        self._conclude_decided(view, snapshots=True)
+        statuses = {status.attempt: status for status in view.snapshots}
+        for part in self.parts():
+            if status := statuses.get(part.attempt):
+                part.learn(status)
+            if part.state is not State.STAGING and not part.is_unusable:
+                self._follow_upload(part, view)
+                self._follow_mirror(part, view, partner)
+
+    def give_up_unreported(self, reason: Callable[[Attempt], str]) -> None:
+        """For when the leader cannot be asked. `reason` returns "" for those that should go on waiting."""
+        for part in list(self.own.values()):
+            if not (why := reason(part.attempt)):
+                continue
+            if part.status:
+                part.learn(msgspec.structs.replace(part.status, outcome="staged"))
+            elif part.attempt.is_snapshot or not part.may_have_reported:
+                self._refuse_and_conclude(part, Verdict(part.attempt, "failed", why))
+
+    def _conclude_decided(self, view: View, snapshots: bool) -> None:
+        verdicts = {verdict.attempt: verdict for verdict in reversed(view.verdicts)}
+        for part in self.parts():
+            if part.attempt.is_snapshot == snapshots and (part.attempt in verdicts or view.fenced):
+                self._conclude(part, verdicts.get(part.attempt) or Verdict(part.attempt, "failed", view.fenced))
+
+    def _follow_upload(self, part: HostSaveState, view: View) -> None:
+        upload = view.upload
+        if upload and upload.attempt == part.attempt:
+            assert part.layout is not None
+            if part.upload != upload and (not part.is_mirror or part.layout.digest in view.fallbacks):
+                self._begin_upload(part, upload)
+        elif part.attempt.is_snapshot and part.state is State.UPLOADING and (upload or view.commit_failure):
+            part.move(State.PACKED)  # its commit has failed, or has given way to another
+            part.upload = None
+
+    def _begin_upload(self, part: HostSaveState, upload: Upload) -> None:
+        async def run() -> None:
+            try:
+                report = await self._uploader.upload(upload, part)
+                is_intact = await mirror.is_intact(part)
+                if part.is_overwritten or not is_intact:
+                    raise _CopyLostError(_TAKEN if part.is_overwritten else "Its copy in memory is damaged.")
+            except Exception as error:
+                part.uploading, serial = None, None if isinstance(error, _CopyLostError) else upload.serial
+                part.move(State.PACKED)
+                reason = f"The upload of {name_ranks(part.stagings)} failed. {_explain(error)}"
+                self._give_up(part, reason, serial=serial)
+            else:
+                part.move(State.REPORTED)
+                part.report, part.may_have_reported = report, True
+                self._tell(True)
+
+        if part.state is not State.PACKED:
+            part.move(State.PACKED)
+        part.move(State.UPLOADING)
+        part.upload, part.uploading = upload, self._background.spawn(run())
+
+    def _follow_mirror(self, part: HostSaveState, view: View, partner: str) -> None:
+        async def run() -> None:
+            try:
+                await mirror.send(self._services.client, self._launch, part, partner)
+            except Exception as error:
+                log.warning("Step %d was not mirrored to %s. %s", part.attempt.step, partner, _explain(error))
+                part.has_mirror_failed = True
+                self._tell(True)
+
+        if view.mirroring != part.attempt or part.is_mirror or not part.status:
+            if part.status and part.status.outcome:  # otherwise a new leader may yet count it
+                part.stop_mirroring()
+        elif partner and partner != part.partner:
+            part.stop_mirroring()
+            part.partner, part.mirroring = partner, self._background.spawn(run())
+
+    def _require_room(self, part: HostSaveState) -> None:
+        """The workers take their other arenas, and the partner its mirror, only after a snapshot has passed this."""
+        assert part.layout is not None
+        share = sum(part.layout.arena_sizes)
+        if not part.attempt.is_snapshot or part.may_have_reported or share <= self._share_with_room:
+            return
+        members = self._members()
+        is_mirrored = all(each.mirror and each.world_size > len(part.stagings) for each in members)
+        taken = max(share * len(self.own), ARENAS * self._share_with_room) + self.mirrors.size
+        try:
+            require_room_for_snapshots(share, taken, is_mirrored)
+        except StagingError:
+            self._services.keeper.forget_orphans()
+            require_room_for_snapshots(share, taken, is_mirrored)
+        self._share_with_room = share
+
+    def _give_up(
+        self,
+        part: HostSaveState,
+        reason: str,
+        status: Status = "failed",
+        is_invalid: bool = False,
+        serial: int | None = None,
+    ) -> None:
+        """A save that may have been reported can commit, and a snapshot may have a mirror. The leader decides."""
+        verdict = Verdict(part.attempt, status, reason, is_invalid=is_invalid).abridged()
+        if part.attempt.is_snapshot or part.may_have_reported:
+            part.failure = PartFailure(verdict, serial)
+            self._tell(True)
+        else:
+            self._refuse_and_conclude(part, verdict)
+
+    def _refuse_and_conclude(self, part: HostSaveState, verdict: Verdict) -> None:
+        self.refuse(verdict)
+        self._conclude(part, verdict)
+
+    def _conclude(self, part: HostSaveState, verdict: Verdict) -> None:
+        attempt, report = part.attempt, part.report
+        if part.is_mirror:
+            self.mirrors.drop(part)
+            return
+        if part.status and (part.status.outcome or verdict.status in ("failed", "skipped")):
+            # A snapshot that was whole may have a mirror, from which it could still commit. So it has not "failed".
+            verdict = Verdict(attempt, part.status.outcome or "staged")
+        del self.own[attempt]
+        part.move(State.DONE)
+        if report and verdict.status == "failed":
+            self._services.keeper.settle(SaveId(self._launch.run, report.upload.serial), verdict)
+        for staging in part.stagings.values():
+            if staging.link:
+                staging.link.send(Decided(verdict))
+        if verdict.status not in ("held", "staged"):
+            log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, verdict.status, verdict.reason)
+        if verdict.status == "failed" and (account := self._account(part)):
+            occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
+            self._services.recount(Recount(occasion, account))
+
+    def _account(self, part: HostSaveState) -> Account | None:
+        return part.account(self._services.host, {each.rank for each in self._members()})
+
+    def _has_everyone(self, part: HostSaveState) -> bool:
+        return all(member.rank in part.stagings for member in self._members() if not member.left)
+
+
+class _CopyLostError(DataLossError):
+    """This host's copy of a snapshot is of no more use, also for a later upload."""
+
+
+def _explain(error: Exception) -> ShardlineError:
+    return as_shardline_error(error, "agent")

@@ -1,0 +1,159 @@
+"""One host's part of a save or a snapshot, from the first worker that stages it until its arenas are given back."""
+
+import asyncio
+from enum import Enum, auto
+from typing import NamedTuple
+
+from shardline import runtime
+from shardline.agent.link import Link
+from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.stopwatch import Stopwatch
+from shardline.format.records import Attempt
+from shardline.format.timeline import Account
+from shardline.states import transition
+from shardline.wire.agent_api import Staged, Whole
+from shardline.wire.coordinator_api import HostSave, PartFailure, Report, SnapshotStatus, Upload
+from shardline.wire.local import Arena
+
+
+class State(Enum):
+    STAGING = auto()
+    """Some of the host's workers have staged it. For a mirror, some of the bytes have arrived."""
+    PACKED = auto()
+    """All have, and the leader knows the part by its layout. A snapshot waits here, most often for good."""
+    UPLOADING = auto()
+    REPORTED = auto()
+    """The upload is durable, so the save may commit at any moment."""
+    DONE = auto()
+
+
+_NEXT = {
+    State.STAGING: {State.STAGING, State.PACKED, State.DONE},
+    # An agent that has replaced a dead one may find one more worker at any time, and must then pack again.
+    State.PACKED: {State.STAGING, State.UPLOADING, State.DONE},
+    State.UPLOADING: {State.STAGING, State.PACKED, State.REPORTED, State.DONE},
+    State.REPORTED: {State.STAGING, State.PACKED, State.DONE},
+    State.DONE: set(),
+}
+
+
+class Staging(NamedTuple):
+    link: Link | None
+    """A mirror has no worker on this host."""
+    staged: Staged
+    arena: Arena | None
+    """None if this agent could not map it."""
+
+
+class Piece(NamedTuple):
+    """The unit in which a part is checksummed and mirrored."""
+
+    rank: int
+    offset: int
+    size: int
+
+
+class HostSaveState:
+    def __init__(self, attempt: Attempt, is_mirror: bool = False) -> None:
+        self.attempt = attempt
+        self.is_mirror = is_mirror
+        self.state = State.STAGING
+        self.stagings: dict[int, Staging] = {}
+        self.layout: HostLayout | None = None
+        self.upload: Upload | None = None
+        """The last one that this host has begun."""
+        self.uploading: asyncio.Task[None] | None = None
+        self.report: Report | None = None
+        self.failure: PartFailure | None = None
+        self.stopwatch = Stopwatch()
+        self.may_have_reported = False
+        """Until then a save cannot commit, so this host may fail it without asking anyone."""
+        self.status: SnapshotStatus | None = None
+        self.checksums: dict[Piece, int] = {}
+        """Those made for the mirror, on the host that staged the bytes."""
+        self.partner = ""
+        self.mirroring: asyncio.Task[None] | None = None
+        self.has_mirror_failed = False
+
+    @property
+    def deadline(self) -> float:
+        return min(staging.staged.deadline for staging in self.stagings.values())
+
+    @property
+    def arenas(self) -> dict[int, Arena]:
+        return {rank: each.arena for rank, each in self.stagings.items() if each.arena}
+
+    @property
+    def is_overwritten(self) -> bool:
+        """A `save` is never skipped for a snapshot, so it takes a snapshot's arena if none is free."""
+        return any(each.arena and each.arena.generation != each.staged.generation for each in self.stagings.values())
+
+    @property
+    def is_unusable(self) -> bool:
+        return self.failure is not None and self.failure.serial is None
+
+    def move(self, state: State) -> None:
+        """Leaving a state ends the work that belongs to it."""
+        self.state = transition(_NEXT, self.state, state)
+        if state not in (State.UPLOADING, State.REPORTED):
+            self.report = None
+            if self.uploading:
+                self.uploading.cancel()
+        if state in (State.STAGING, State.DONE):
+            self.layout, self.upload = None, None
+            self.stop_mirroring()
+
+    def stop_mirroring(self) -> None:
+        if self.mirroring:
+            self.mirroring.cancel()
+        self.partner, self.mirroring = "", None
+
+    def add(self, rank: int, staging: Staging) -> None:
+        self.move(State.STAGING)
+        self.stagings = dict(sorted((self.stagings | {rank: staging}).items()))
+        self.may_have_reported |= staging.staged.repeated
+        if self.status and staging.link:
+            staging.link.send(Whole(self.status))
+        if staging.staged.status:
+            self.learn(staging.staged.status)
+
+    def pack(self, last: HostLayout | None) -> HostLayout:
+        layouts = [staging.staged.layout for staging in self.stagings.values()]
+        is_same = last is not None and (last.ranks, last.worker_layouts) == (list(self.stagings), layouts)
+        self.layout = last if last is not None and is_same else HostLayout(list(self.stagings), layouts)
+        return self.layout
+
+    def learn(self, status: SnapshotStatus) -> None:
+        """The workers hear of it before the part is copied anywhere, so that they can tell our replacement."""
+        if self.status is None or (status.outcome and not self.status.outcome):
+            self.status = status
+            for staging in self.stagings.values():
+                if staging.link:
+                    staging.link.send(Whole(status))
+
+    def account(self, host: str, ranks: set[int]) -> Account | None:
+        """`ranks` are all those of the host, staged or not."""
+        copies = [staging.staged.copied for staging in self.stagings.values() if staging.staged.copied]
+        if not copies:
+            return None
+        self.stopwatch.note_copies(copies, are_all=ranks <= self.stagings.keys())
+        return self.stopwatch.account(host, ranks | self.stagings.keys())
+
+    def describe(self, account: Account | None, is_urgent: bool) -> HostSave:
+        everyone = [staging.staged for staging in self.stagings.values()]
+        return HostSave(
+            self.attempt,
+            list(self.stagings),
+            self.deadline - runtime.now(),
+            latecomers=sum(each.late for each in everyone),
+            resumed=list(dict.fromkeys(each.resumed for each in everyone)),
+            layout_digest=self.layout.digest if self.layout is not None and self.state is not State.STAGING else None,
+            report=self.report,
+            account=account,
+            sequence=everyone[0].sequence,
+            failure=self.failure,
+            status=self.status,
+            is_mirror=self.is_mirror,
+            has_mirror_failed=self.has_mirror_failed,
+            is_urgent=is_urgent and self.attempt.is_snapshot,
+        )

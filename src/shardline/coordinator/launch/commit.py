@@ -1,0 +1,106 @@
+"""Plans a save from its hosts' layouts, and commits it once they have uploaded."""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+import numpy as np
+
+from shardline import runtime
+from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.save import CachedPlan, LeaderSave, State
+from shardline.coordinator.services import Services
+from shardline.errors import DataLossError, NotSavedError
+from shardline.format.manifest import Manifest, build_index, head_size
+from shardline.format.records import Checkpoint, Launch, Run, SaveId
+from shardline.format.segments import Segment
+from shardline.format.tables import unpack_layout
+from shardline.format.timeline import pack_timeline
+from shardline.limits import SECTION_BYTES
+from shardline.plan.save import compare_copies, plan_save
+from shardline.wire.coordinator_api import Report
+
+_CONFIRM_SECONDS = 10.0
+"""Long enough for a node to restart."""
+_CONFIRM_PAUSE_SECONDS = 0.5
+_NAMES_MAX = 16
+
+CommitRule = Callable[[Run, Checkpoint, tuple[str, ...]], None]
+"""Adds the checkpoint to the run's record, with the warnings that its ranks should hear."""
+
+
+def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
+    plan = plan_save(map(unpack_layout, layouts.values()))
+    shares = dict(zip(layouts, plan.shares, strict=True))
+    return CachedPlan(digest, shares, plan.tensors, plan.twins, build_index(plan.tensors, plan.chunks))
+
+
+async def commit(
+    services: Services, run: str, launch: Launch, save: LeaderSave, reports: list[Report], rule: CommitRule
+) -> None:
+    """This is a task of its own, so that the hosts still hear of a fence or a held snapshot while it waits."""
+    assert save.plan and save.upload
+    plan, stored_as = save.plan, SaveId(run, save.upload.serial)
+    warnings = _check_reports(plan, reports, save.barrier.has_latecomers)
+
+    # The hosts' data is durable, so the manifest may now point to it.
+    segments = [segment for report in reports for segment in report.segments]
+    keepers = [(report.keeper, len(report.segments)) for report in reports]
+    timeline = _learn_from_timeline(services, save.barrier)
+    manifest = await services.library.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
+
+    # A node may have lost its disk since it acknowledged its fragments.
+    await _require_redundancy(services, stored_as, [*segments, *manifest])
+
+    checkpoint = Checkpoint(
+        stored_as.serial,
+        save.attempt.step,
+        launch.epoch,
+        launch.world_size,
+        sum(share.size for share in plan.shares.values()),
+        manifest,
+        runtime.calendar_time(),
+        head_size(segments),
+    )
+    # This is the commit point. The call returns once a quorum of nodes has a copy of the record.
+    save.move(State.RECORDING)
+    await services.ledger.update(run, lambda record: rule(record, checkpoint, warnings))
+    save.move(State.COMMITTED)
+
+
+def _check_reports(plan: CachedPlan, reports: list[Report], has_latecomers: bool) -> tuple[str, ...]:
+    """Raise unless each host has uploaded its share and the ranks' copies agree. Return the warnings."""
+    sizes = [share.size for share in plan.shares.values()]
+    has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])
+    if has_gaps or sizes != [sum(segment.size for segment in report.segments) for report in reports]:
+        raise DataLossError("A host uploaded something other than its share.")
+    if [8 * len(share.uploads) for share in plan.shares.values()] != [len(each.samples) for each in reports]:
+        raise DataLossError("A host did not sample every box of its layout.")
+    samples = np.frombuffer(b"".join(report.samples for report in reports), np.uint64)
+    warnings = tuple(compare_copies(plan.tensors, plan.twins, samples))
+    if warnings and has_latecomers:
+        # A rank that missed the last try may in truth be making it only now, with the state of that time.
+        raise NotSavedError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")
+    return warnings
+
+
+def _learn_from_timeline(services: Services, barrier: SaveBarrier) -> bytes:
+    """Note which nodes the next save should go around, and return the timeline as the manifest stores it."""
+    timeline, suspects = barrier.chronicle.timeline(services.ledger.store.nodes), services.fleet.suspects
+    avoided = suspects.avoided()
+    for lane in timeline.nodes:
+        lane.why_avoided = avoided.get(lane.name, "")
+    suspects.learn(timeline, barrier.began)
+    return pack_timeline(timeline) if timeline.hosts else b""
+
+
+async def _require_redundancy(services: Services, save: SaveId, segments: list[Segment]) -> None:
+    fleet, give_up = services.fleet, math.inf
+    while not await fleet.confirm(save, segments):
+        if runtime.now() > (give_up := min(give_up, runtime.now() + _CONFIRM_SECONDS)):
+            down = ", ".join(sorted(name for name, node in fleet.nodes.items() if not node.up)[:_NAMES_MAX])
+            raise DataLossError(
+                "Storage nodes were lost during the save, and it could not survive the loss of another failure "
+                f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"
+            )
+        await asyncio.sleep(_CONFIRM_PAUSE_SECONDS)

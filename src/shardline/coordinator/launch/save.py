@@ -1,0 +1,110 @@
+"""The leader's record of one save or snapshot, and the states that it goes through.
+
+    COLLECTING -> STAGED -> UPLOADING -> COMMITTING -> RECORDING -> COMMITTED
+
+A save goes straight through. A snapshot stops at `STAGED`, and most are dropped there when a newer one replaces them.
+Its outcome, "held" or "staged", is apart from its state, so that a slow mirror never holds up a commit.
+"""
+
+import asyncio
+import math
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import NamedTuple
+
+from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.format.manifest import Index
+from shardline.format.records import Attempt, Verdict
+from shardline.plan.boxes import Tensor
+from shardline.plan.save import Share, Twins
+from shardline.states import transition
+from shardline.wire.coordinator_api import SlowHost, SnapshotOutcome, Upload
+
+
+class State(Enum):
+    COLLECTING = auto()
+    """Some ranks have staged it."""
+    STAGED = auto()
+    """Every rank has staged it, and the layouts fit together. A new leader resumes here what its predecessor knew."""
+    UPLOADING = auto()
+    """The save is open in the catalog, and the hosts write their segments."""
+    COMMITTING = auto()
+    """The leader compares copies, writes the manifest and asks the nodes what they hold."""
+    RECORDING = auto()
+    """The commit is on its way to the catalog and to a quorum of nodes. Nothing but that write may decide it now."""
+    COMMITTED = auto()
+    ENDED = auto()
+    """It was aborted, or it is a snapshot that nobody needs any more. The hosts give its arenas back."""
+
+
+_NEXT = {
+    State.COLLECTING: {State.STAGED, State.ENDED},
+    State.STAGED: {State.UPLOADING, State.ENDED},
+    # A save goes back to be planned again. A snapshot also goes back when its commit fails or gives way to another.
+    State.UPLOADING: {State.COMMITTING, State.STAGED, State.ENDED},
+    State.COMMITTING: {State.RECORDING, State.STAGED, State.ENDED},
+    State.RECORDING: {State.COMMITTED, State.STAGED, State.ENDED},
+    State.COMMITTED: {State.ENDED},
+    State.ENDED: set(),
+}
+
+
+class CachedPlan(NamedTuple):
+    """All that can be worked out from layouts alone. It serves every save until one of them changes."""
+
+    digest: bytes
+    shares: dict[bytes, Share]
+    tensors: list[Tensor]
+    twins: Twins
+    page_index: Index
+
+
+@dataclass(eq=False)
+class LeaderSave:
+    barrier: SaveBarrier
+    state: State = State.COLLECTING
+    sequence: int = 0
+    """Its place among the launch's saves and snapshots, as rank 0 counts them. It is known from `STAGED` on."""
+    plan: CachedPlan | None = None
+    upload: Upload | None = None
+    upload_deadline: float = math.inf
+    """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
+    upload_began: float = 0
+    committing: asyncio.Task[Verdict | None] | None = None
+    """It returns the verdict if the commit has failed."""
+    refusal: Verdict | None = None
+    """A host or a worker has given it up for good."""
+    outcome: SnapshotOutcome | None = None
+    has_mirror_failed: bool = False
+    is_urgent: bool = False
+    """An agent that holds a part of this snapshot has been told to stop."""
+    is_given_up: bool = False
+    """It is of no use any more, most often because a restart has gone ahead without it."""
+
+    @property
+    def attempt(self) -> Attempt:
+        return self.barrier.attempt
+
+    @property
+    def is_snapshot(self) -> bool:
+        return self.attempt.is_snapshot
+
+    @property
+    def is_whole(self) -> bool:
+        return self.state is not State.COLLECTING or self.barrier.is_complete
+
+    @property
+    def deadline(self) -> float:
+        is_waiting_for_ranks = self.state is State.COLLECTING
+        return self.upload_deadline if self.is_snapshot and not is_waiting_for_ranks else self.barrier.deadline
+
+    def move(self, state: State) -> None:
+        self.state = transition(_NEXT, self.state, state)
+        if state in (State.STAGED, State.ENDED):
+            self.upload = None
+            if self.committing:
+                self.committing.cancel()
+                self.committing = None
+
+    def slowest_hosts(self, now: float) -> list[SlowHost]:
+        return self.barrier.slowest_hosts(self.upload, now - (self.upload_began if self.upload else self.barrier.began))

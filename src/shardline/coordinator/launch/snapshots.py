@@ -1,0 +1,179 @@
+"""Decides what becomes of a launch's snapshots: which is mirrored, which are kept, and which is committed when.
+
+Nothing here does I/O, and the time is passed in. Each list of snapshots has those that are whole, oldest first.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+
+from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.save import LeaderSave, State
+from shardline.format.records import Attempt
+from shardline.wire.coordinator_api import SnapshotOutcome
+
+FALLBACK_SECONDS = 2.0
+"""After this silence a host's partner uploads in its place. If the host was only slow, its part is sent twice."""
+_MIRROR_SECONDS = 60.0
+"""A snapshot that is not mirrored by then is only staged. A mirror takes about 10 s at 25 Gbit/s."""
+_SILENT_SECONDS = 5.0
+"""Nor does its outcome wait any longer for a host that has fallen silent."""
+_HUNG_SECONDS_MIN, _HUNG_GAPS = 30.0, 4
+"""A job is taken to hang when it has made no snapshot for that long, and for that many of its longest recent gaps."""
+_RETRY_SECONDS_MAX = 300.0
+
+
+class Mirroring:
+    """Has one snapshot at a time copied around a ring of the hosts, so that each holds exactly one other's part."""
+
+    def __init__(self, membership: Membership) -> None:
+        self.attempt: Attempt | None = None
+        self.partners: dict[int, str] = {}
+        """For each agent that must mirror its part of that snapshot, the address to send it to."""
+        self._membership = membership
+        self._failures = 0
+
+    def advance(self, snapshots: Sequence[LeaderSave], now: float) -> list[LeaderSave]:
+        """Give the snapshots their outcomes, and return those that have just got one."""
+        pending = [each for each in snapshots if each.outcome is None]
+        for snapshot in pending:
+            snapshot.outcome = self._outcome(snapshot, now)
+            self._failures += snapshot.outcome == "staged" and snapshot.attempt == self.attempt
+        following = next((each for each in pending if not each.outcome and each.barrier.is_complete), None)
+        if following is None:
+            self.attempt, self.partners = None, {}
+        elif following.attempt != self.attempt:
+            self.attempt, self.partners = following.attempt, self._ring(following, now)
+        return [each for each in pending if each.outcome]
+
+    def _outcome(self, snapshot: LeaderSave, now: float) -> SnapshotOutcome | None:
+        barrier, membership = snapshot.barrier, self._membership
+        if not membership.wants_mirror:
+            return "staged"
+        if not barrier.is_complete:  # the hosts have yet to tell a new leader of it
+            return "staged" if now - barrier.began > LOST_HOST_SECONDS else None
+        copies = min(2, len(barrier.parts))
+        if all(len({each.agent for each in barrier.able_holders(part)}) >= copies for part in barrier.parts.values()):
+            return "held"
+        is_stuck = snapshot.attempt == self.attempt and (
+            not self.partners or any(membership.silence(agent, now) > _SILENT_SECONDS for agent in self.partners)
+        )
+        is_late = now - barrier.began > _MIRROR_SECONDS
+        return "staged" if snapshot.has_mirror_failed or barrier.failures or is_stuck or is_late else None
+
+    def _ring(self, snapshot: LeaderSave, now: float) -> dict[int, str]:
+        """Partners are half the job apart, and so seldom in one rack. After a failure, every host gets another.
+
+        There is no ring if some part is only on a mirror, or if some agent takes no connections from its peers.
+        """
+        barrier, membership, owners = snapshot.barrier, self._membership, []
+        for digest in barrier.layout_digests():
+            agents = [each.agent for each in barrier.parts[digest].holders if not each.is_mirror]
+            if not (agents := [agent for agent in agents if membership.address(agent)]):
+                return {}
+            owners.append(min(agents, key=lambda agent: (membership.silence(agent, now), agent)))
+        count = len(owners)
+        shift = 1 + (count // 2 - 1 + self._failures % max(3, count // 4)) % max(count - 1, 1)
+        return {agent: membership.address(owners[(at + shift) % count]) for at, agent in enumerate(owners)}
+
+
+class Schedule:
+    """Says when a snapshot is committed, and which."""
+
+    def __init__(self, membership: Membership, now: float) -> None:
+        self.last_commit = now
+        """When the launch's last commit began its upload. Before the first, when the launch began."""
+        self.is_rescue = False
+        """Whether the commit that was asked for follows a failure, of which the last step may have been the cause."""
+        self.failures = 0
+        """Of all the launch's background commits under this leader."""
+        self._membership = membership
+        self._requested = 0
+        self._failures_in_a_row = 0
+        self._retry_at = now
+        self._last_snapshot: float | None = None
+        self._gaps: deque[float] = deque(maxlen=16)
+
+    @property
+    def is_requested(self) -> bool:
+        return self._requested > 0
+
+    def note_snapshot(self, now: float) -> None:
+        if self._last_snapshot is not None:
+            self._gaps.append(now - self._last_snapshot)
+        self._last_snapshot = now
+
+    def note_commit(self, sequence: int, began: float) -> None:
+        self.last_commit, self._failures_in_a_row = began, 0
+        if sequence >= self._requested:
+            self._requested, self.is_rescue = 0, False
+
+    def note_failure(self, now: float) -> None:
+        """Each try can write terabytes, so a store that keeps failing them is asked ever less often."""
+        self._retry_at = now + min(2.0 ** min(self._failures_in_a_row, 16), _RETRY_SECONDS_MAX)
+        self._failures_in_a_row += 1
+        self.failures += 1
+
+    def request(self, sequence: int, is_rescue: bool, now: float) -> None:
+        """Have this snapshot or a later one committed at once, even if earlier commits have failed."""
+        self._requested, self.is_rescue = max(self._requested, sequence), self.is_rescue or is_rescue
+        self._retry_at, self._failures_in_a_row = now, 0
+
+    def choose(self, uncommitted: Sequence[LeaderSave], opened: LeaderSave | None, now: float) -> LeaderSave | None:
+        """Return the snapshot whose upload should begin now. `opened` is the one that is open in the catalog."""
+        self._notice_trouble(uncommitted, now)
+        if opened and (opened.sequence >= self._requested or opened.state in (State.COMMITTING, State.RECORDING)):
+            return None
+        if now < self._retry_at or not (self._requested or now >= self.last_commit + self._membership.commit_every):
+            return None
+        # An upload gives way to a newer snapshot that was asked for, since a grace period may outlast only one.
+        newer = [each for each in uncommitted if opened is None or each.sequence > opened.sequence]
+        return next((each for each in reversed(newer) if _is_at_hand(each, now)), None)
+
+    def _notice_trouble(self, uncommitted: Sequence[LeaderSave], now: float) -> None:
+        if not uncommitted:
+            self._requested, self.is_rescue = 0, False
+            return
+        membership, newest = self._membership, uncommitted[-1].sequence
+        patience = max(_HUNG_SECONDS_MIN, _HUNG_GAPS * max(self._gaps, default=0))
+        is_hung = self._last_snapshot is not None and now - self._last_snapshot > patience
+        is_failing = is_hung or bool(membership.departed - membership.closing) or uncommitted[-1].is_urgent
+        if (is_failing or membership.closing) and self._requested < newest:
+            self.request(newest, is_failing, now)
+
+
+def needless(snapshots: Sequence[LeaderSave], committed_sequence: int) -> list[LeaderSave]:
+    """Return those whose arenas the workers can have back, unless they are being committed.
+
+    The newest held snapshot stays until a newer one is held or committed, since the fifth promise rests on it. A newer
+    one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being made.
+    """
+    useful = [
+        each
+        for each in snapshots
+        if each.outcome and each.sequence > committed_sequence and not each.barrier.why_part_failed(None)
+    ]
+    kept = [*[each for each in useful if each.outcome == "held"][-1:], *useful[-1:]]
+    return [each for each in snapshots if each.outcome and each not in kept]
+
+
+def fallbacks(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
+    """Return the digests of the parts that a partner must upload, since their own host is silent or has failed."""
+    barrier, upload = snapshot.barrier, snapshot.upload
+    return [
+        digest
+        for digest, part in barrier.unreported(upload).items()
+        if all(
+            each.is_mirror or membership.silence(each.agent, now) > FALLBACK_SECONDS
+            for each in barrier.able_holders(part, upload)
+        )
+    ]
+
+
+def is_lost(snapshot: LeaderSave, now: float) -> bool:
+    """Whether some part has been out of reach for so long that nobody should wait for the snapshot any more."""
+    return bool(snapshot.barrier.silent_ranks(now, LOST_HOST_SECONDS, snapshot.upload))
+
+
+def _is_at_hand(snapshot: LeaderSave, now: float) -> bool:
+    return snapshot.barrier.is_complete and not snapshot.barrier.silent_ranks(now, FALLBACK_SECONDS)

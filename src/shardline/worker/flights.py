@@ -1,0 +1,133 @@
+"""A rank's saves and snapshots that have an arena, the states that they go through, and which arena the next gets."""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import Protocol
+
+from shardline.format.records import Attempt
+from shardline.limits import ARENAS
+from shardline.states import transition
+from shardline.wire.agent_api import Staged
+from shardline.wire.coordinator_api import SnapshotStatus, Successor
+from shardline.wire.local import Arena
+from shardline.worker.outcome import Save
+
+
+class State(Enum):
+    COPYING = auto()
+    STAGED = auto()
+    """The agent has the arena, and the outcome is not known yet."""
+    KEPT = auto()
+    """A snapshot has its outcome, and the agent still needs its arena."""
+    ENDED = auto()
+
+
+_NEXT = {
+    State.COPYING: {State.STAGED, State.ENDED},
+    State.STAGED: {State.KEPT, State.ENDED},
+    State.KEPT: {State.ENDED},
+    State.ENDED: set(),
+}
+
+
+class Arenas(Protocol):
+    def is_ready(self, slot: int) -> bool: ...
+
+    def reserve(self, slot: int) -> None: ...
+
+
+@dataclass(eq=False)
+class Flight:
+    save: Save
+    attempt: Attempt
+    is_late: bool
+    """Whether this rank missed the attempt before."""
+    sequence: int
+    """How many saves and snapshots this rank has begun, this one included."""
+    state: State = State.COPYING
+    slot: int = 0
+    staged: tuple[Staged, Arena] | None = None
+    is_sent: bool = False
+    status: SnapshotStatus | None = None
+
+    @property
+    def is_copying(self) -> bool:
+        return self.state is State.COPYING
+
+    def is_after(self, other: "Flight | None") -> bool:
+        return other is None or self.sequence > other.sequence
+
+
+class Flights:
+    """Other threads read this without the lock, so the list is replaced and never changed."""
+
+    def __init__(self, arenas: Arenas) -> None:
+        self._arenas = arenas
+        self._flights: list[Flight] = []
+        self._committed: dict[int, int] = {}
+        """The steps of the commits that are still in their slots, by slot and oldest first."""
+        self._successor: Successor | None = None
+
+    def all(self) -> list[Flight]:
+        return self._flights
+
+    def undecided(self) -> list[Flight]:
+        return [each for each in self._flights if each.state in (State.COPYING, State.STAGED)]
+
+    def find(self, attempt: Attempt) -> Flight | None:
+        return next((each for each in self._flights if each.attempt == attempt), None)
+
+    def is_free(self, slot: int) -> bool:
+        return all(each.slot != slot for each in self._flights)
+
+    def add(self, flight: Flight) -> str:
+        """Give it a slot, or return why it must be skipped."""
+        free = list(filter(self.is_free, range(ARENAS)))
+        saving = next((each for each in self._flights if not each.attempt.is_snapshot), None)
+        if saving and not flight.attempt.is_snapshot:
+            return f"the save of step {saving.attempt.step} was still in flight."
+        if flight.attempt.is_snapshot and not free:
+            steps = ", ".join(str(each.attempt.step) for each in self._flights)
+            return f"all {ARENAS} arenas were still in use, for steps {steps}."
+        flight.slot = min(free, key=self._reluctance) if free else min(self._flights, key=_worth).slot
+        self._committed.pop(flight.slot, None)
+        self._flights = [*self._flights, flight]
+        return ""
+
+    def move(self, flight: Flight, state: State) -> None:
+        flight.state = transition(_NEXT, flight.state, state)
+        if state is State.ENDED:
+            self._flights, flight.staged = [each for each in self._flights if each is not flight], None
+        elif self._successor:
+            self._reserve(2)
+
+    def note_commit(self, flight: Flight) -> None:
+        self._committed[flight.slot] = flight.attempt.step
+
+    def expect_successor(self, successor: Successor | None) -> None:
+        """With a second arena, the next save need not overwrite the commit that a newer job is about to restore."""
+        self._successor = successor
+        if successor:
+            self._reserve(2)
+
+    def reserve_all(self) -> None:
+        self._reserve(ARENAS)
+
+    def _reserve(self, count: int) -> None:
+        """The first slot is left to `prepare`, which does not hold the lock."""
+        for slot in filter(self.is_free, range(1, count)):
+            self._arenas.reserve(slot)
+
+    def _reluctance(self, slot: int) -> tuple[bool, ...]:
+        """The trainer's time comes first. Then spare what a successor is reading, and then the last commit."""
+        is_read = self._successor is not None and self._committed.get(slot) in self._successor.steps
+        return not self._arenas.is_ready(slot), is_read, [slot] == list(self._committed)[-1:]
+
+
+def _worth(snapshot: Flight) -> tuple[bool, bool, int]:
+    """A save that finds no free arena takes the one that matters least: that of the newest snapshot with no outcome.
+
+    The agent notices by the arena's generation. The newest held snapshot is the last to be taken.
+    """
+    outcome = snapshot.status.outcome if snapshot.status else None
+    return outcome is not None, outcome == "held", snapshot.sequence if outcome else -snapshot.sequence
