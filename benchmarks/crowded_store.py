@@ -29,7 +29,7 @@ from shardline.coordinator import rules
 from shardline.coordinator.reign import Settings
 from shardline.coordinator.server import Coordinator
 from shardline.format.manifest import Manifest, pack_manifest
-from shardline.format.records import Attempt, Checkpoint, Run, SaveId
+from shardline.format.records import Attempt, Checkpoint, RetentionChange, Run, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import SECTION_BYTES
 from shardline.local.ports import HOST, Ports
@@ -235,9 +235,12 @@ class CrowdedStore:
 
 def _commit_copies(copies: Copies, run: Run) -> None:
     rules.begin_launch(run, "earlier", copies.original.checkpoint.world_size, False, ())
+    intent = rules.Intent(retention=RetentionChange(keep_last=1, keep_every=1))
     for step in range(1, copies.original.kept_per_run + 1):
-        save = SaveId(run.name, rules.open_save(run, "earlier", Attempt(step, 0), PATIENCE))
-        rules.commit_save(run, "earlier", copies.checkpoint(save, run.launches[-1].epoch), (), rules.Retention(1, 1))
+        serial = rules.open_save(run, "earlier", Attempt(step, 0), PATIENCE, intent)
+        assert serial is not None
+        checkpoint = copies.checkpoint(SaveId(run.name, serial), run.launches[-1].epoch)
+        rules.commit_save(run, "earlier", checkpoint, (), intent)
 
 
 def _logging(store: CrowdedStore, name: str, target: Callable[..., None], *arguments: object) -> None:

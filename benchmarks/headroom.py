@@ -102,7 +102,7 @@ class Host:
         for worker, layout in zip(self.workers, self.layouts, strict=True):
             now = time.monotonic()
             staged = api.Staged(
-                Attempt(step, 0), layout, bytes(8 * TENSORS), now + PATIENCE, False, False, copied=(now, now)
+                Attempt(step, 0), layout, bytes(8 * TENSORS), now + PATIENCE, False, (), copied=(now, now)
             )
             self.launch.stage(worker, Staging(self.link, staged, self.arena))
         for _ in self.workers:

@@ -146,7 +146,7 @@ class Job:
                 launch=token,
                 host=HOSTS[rank * len(HOSTS) // RANKS],
                 read_only=read_only,
-                overwrite=not read_only,  # no writer restores, so each would otherwise keep the steps that it finds
+                overwrite=not read_only,  # no writer restores, and other launches of this process read older steps
                 save_deadline=DEADLINE_SECONDS,
                 timeout=PATIENCE,
             )

@@ -24,6 +24,7 @@ from shardline.wire import operator
 from shardline.wire.coordinator_api import CheckpointInfo
 from shardline.wire.local import agent_pid, stop_agent
 from shardline.wire.operator_api import Status
+from shardline.worker import continuity
 
 
 class Closable(Protocol):
@@ -57,6 +58,11 @@ def in_background(action: Callable[[], T]) -> Future[T]:
         return threads.submit(action)
     finally:
         threads.shutdown(wait=False)
+
+
+def as_in_a_new_process() -> None:
+    """Launches from now on take over no step that this process has restored or committed so far."""
+    continuity._memories.clear()
 
 
 def outcome_of(saves: Sequence[Save]) -> Outcome:

@@ -318,7 +318,7 @@ def hostile_tell(run: str, layout: bytes) -> api.Tell:
     """Takes a save of one rank in a new run all the way to the brink of its commit."""
     attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
     account = Account("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
-    save = api.HostSave(attempt, [0], 5.0, 0, False, b"digest", account=account)
+    save = api.HostSave(attempt, [0], 5.0, 0, [()], b"digest", account=account)
     (gathering := Gathering(attempt, 1, {}, 0, 0)).add(save, 0)
     upload = api.Upload(attempt, 1, gathering.plan_digest())
     save.report = api.Report(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")

@@ -150,6 +150,18 @@ def fresh() -> Story:
     return Story().launch(overwrite=False)
 
 
+def overtaken(commits: int) -> Story:
+    """Launch 1 restores step 2, and launch 0 goes on."""
+    story = Story().resume().get(2)
+    for step in range(3, 3 + commits):
+        story.save(0, step)
+    return story
+
+
+def found_nothing() -> Story:
+    return Story().launch(run="new").resume(run="new").get(None)
+
+
 def unlike(statuses: tuple[str, ...]) -> Story:
     return Story().launch(program="saves copies that differ").save(1, 3, statuses, reason=UNLIKE, differs=True)
 
@@ -228,19 +240,29 @@ STORIES |= {
     "a fresh start that is refused": ("", fresh().save(1, 2, FAILED, reason=UNRESTORED).save(0, 3)),
     "a fresh start at the last step": ("fresh", fresh().save(1, 2)),
     "a fresh start after a restore that raised": ("fresh", Story().resume().fail("UnavailableError").save(1, 1)),
-    "a lower step after a restore": ("", Story().resume().get(2).save(1, 1)),
-    "a refusal after a restore": ("fresh", Story().resume().get(2).save(1, 1, FAILED, reason=UNRESTORED)),
+    "a fresh start above the others": ("fresh", fresh().save(1, 3)),
+    "a lower step after a restore": ("fresh", Story().resume().get(2).save(1, 1)),
+    "a lower step that is refused": ("", Story().resume().get(2).save(1, 1, FAILED, reason=UNRESTORED)),
+    "a lower step once a save is accepted": ("", Story().resume().get(2).save(1, 3, FAILED).save(1, 1, rollbacks=1)),
+    "a refusal after a restore": ("fresh", Story().resume().get(2).save(1, 2, FAILED, reason=UNRESTORED)),
+    "a restore from two commits ago": ("", overtaken(2).save(1, 3)),
+    "a refusal after two commits": ("fresh", overtaken(2).save(1, 3, FAILED, reason=UNRESTORED)),
+    "a restore from three commits ago": ("fresh", overtaken(3).save(1, 9)),
+    "a refusal after three commits": ("", overtaken(3).save(1, 9, FAILED, reason=UNRESTORED)),
+    "a restore of a step that was abandoned": ("fresh", Story().rewind(1).resume(2).get(2).save(2, 3)),
+    "a restore of a step that was rewound to": ("", outside(0, Story().save(0, 0)).resume().get(1).save(1, 2)),
+    "a restore that found nothing in time": ("", found_nothing().save(1, 1).save(2, 1)),
+    "a refusal of a restore that found nothing": (
+        "fresh",
+        found_nothing().save(1, 1).save(2, 1, FAILED, reason=UNRESTORED),
+    ),
+    "a refused job that saves on": (
+        "fresh",
+        fresh().save(1, 1, FAILED, reason=UNRESTORED).save(1, 2, ()).add(record.Returned(1, 0, 2, 0, False, None)),
+    ),
     "a refusal despite overwrite": ("fresh", Story().launch().save(1, 1, FAILED, reason=UNRESTORED)),
-    "a step that a fresh start retires": ("kept", fresh().save(1, 3).save(1, 4).ask(1).get(None)),
-    "a found step that a later launch retires": (
-        "kept",
-        fresh().save(1, 3).launch().save(2, 4).save(2, 5).ask(2).get(None),
-    ),
-    "a step that was retired before the fresh start": (
-        "",
-        Story().save(0, 3).launch(overwrite=False).save(1, 4).ask(1).get(None),
-    ),
-    "a fresh start that retires its own": ("", fresh().save(1, 3).save(1, 4).save(1, 5).ask(3).get(None)),
+    "an abandoned step that goes first": ("", Story().rewind(1).save(1, 3).ask(2).get(None)),
+    "a step that goes for a rewind alone": ("kept", Story().save(0, 3).rewind(2).ask(3).get(None)),
     "a rewind": ("", Story().rewind(1).ask().get(1).ask(2).get(2)),
     "a rewind that a crash undoes": ("rewind", Story().rewind(1).ask().get(2)),
     "a restore that rewinds unasked": ("latest", Story().resume(1).get(1).ask().get(1)),
@@ -409,8 +431,9 @@ def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
     "bug",
     [
         *("skip-staged-early", "no-overlap", "no-stall-limit", "rotten-memory"),
-        *("found-steps-not-kept", "rewind-at-every-start", "silent-close", "unread-failure", "no-domains"),
+        *("rewind-at-every-start", "silent-close", "unread-failure", "no-domains"),
         *("restore-leaves-partial-save", "copies-only-warn"),
+        *("any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"),
     ],
 )
 def test_a_bug_that_takes_long_to_catch_can_still_be_planted(tmp_path: Path, bug: str) -> None:

@@ -4,7 +4,6 @@ import time
 from concurrent.futures import wait
 from unittest import mock
 
-import numpy as np
 import pytest
 from commands import shardline
 from harness import COMMITTED, PATIENCE, Cluster, Job, eventually, in_background, outcome_of, tensor_of
@@ -13,8 +12,6 @@ from test_monitoring import scrape
 from trainer import Trainer
 
 from shardline import InvalidInputError, LaunchError, NotFoundError
-from shardline.coordinator import rules
-from shardline.format.records import Attempt, Run
 
 
 def commit_all(cluster: Cluster, run: str, *steps: int) -> None:
@@ -49,47 +46,6 @@ def test_a_restore_does_not_fail_a_save_that_every_rank_has_made(cluster: Cluste
         assert outcome_of(saves) == COMMITTED
 
 
-def test_a_job_that_has_not_restored_cannot_save_at_or_below_another_job_s_step(healthy: Cluster) -> None:
-    with healthy.launch("reused", 2) as main:
-        for step in (98, 99, 100):
-            main.commit(step)
-        with healthy.launch("reused", 1) as stray:
-            for step in (1, 100):
-                assert "`overwrite=True`" in stray.save_tensor(step, tensor_of(666)).reason
-        main.commit(101)  # a refused save fences nobody
-    assert healthy.steps("reused") == [99, 100, 101]
-    healthy.assert_restores("reused", 100, named=True)
-
-
-def test_a_restore_that_raised_or_found_nothing_does_not_count(healthy: Cluster) -> None:
-    with healthy.launch("not-restored", 1) as other, healthy.launch("not-restored", 1) as job:
-        assert job.restore_tensor(tensor_of(5))[0] is None
-        other.commit(5)
-        with pytest.raises(NotFoundError):
-            job.ranks[0].restore({"of another model": np.zeros(1)})
-        assert "without having restored" in job.save_tensor(1).reason
-
-
-def test_a_restore_that_raised_on_one_rank_does_not_count(healthy: Cluster) -> None:
-    commit_all(healthy, "half-refused", 5)
-    with healthy.launch("half-refused", 2) as job:
-        failing = in_background(lambda: job.ranks[1].restore({"of another model": np.zeros(1)}))
-        assert job.ranks[0].restore({}) == 5
-        assert isinstance(failing.exception(PATIENCE), NotFoundError)
-        assert "without having restored" in job.save_tensor(1).reason
-
-
-def test_a_job_that_saves_higher_without_restoring_makes_what_it_found_kept(healthy: Cluster) -> None:
-    commit_all(healthy, "found", 1, 2)
-    with healthy.launch("found", 1, keep_last=1) as stray:
-        stray.commit(10)
-        stray.commit(11)
-        assert stray.save_tensor(2, tensor_of(666)).status == "failed"
-    commit_all(healthy, "found", 12, 13, 14)
-    assert [(each.step, each.kept) for each in healthy.listing("found")][:3] == [(1, True), (2, True), (12, False)]
-    healthy.assert_restores("found", 2, named=True)
-
-
 def test_overwrite_begins_a_run_again(healthy: Cluster) -> None:
     commit_all(healthy, "begun-again", 98, 99)
     with healthy.launch("begun-again", 2, overwrite=True, keep_last=2) as job:
@@ -112,18 +68,6 @@ def test_a_job_that_joins_restores_and_leaves_costs_the_running_one_nothing(clus
                 assert evaluator.restore_tensor(tensor_of(2))[0] == 2
         assert outcome_of(saves) == COMMITTED
         main.commit(4)
-
-
-def test_a_launch_that_follows_another_of_its_job_is_no_newer_than_that() -> None:
-    run = Run("run")
-    for token, follows in [("old", ""), ("new", ""), ("old, in another way", "old")]:
-        rules.begin_launch(run, token, 1, False, (), follows)
-    rules.open_save(run, "old, in another way", Attempt(1, 0), 60)
-    rules.open_save(run, "new", Attempt(1, 0), 60)
-    assert [bool(rules.why_fenced(run, each)) for each in run.launches] == [True, False, True]
-    assert rules.open_serials(run) == [2]
-    with pytest.raises(LaunchError, match="fenced"):
-        rules.begin_launch(run, "old, once more", 1, False, (), "old, in another way")
 
 
 @pytest.mark.parametrize("read_only", [False, True])

@@ -35,7 +35,7 @@ UPLOAD = Upload(ATTEMPT, 1, b"plan")
 
 def told(ranks: list[int], is_whole: bool = True, has_uploaded: bool = False) -> HostSave:
     report = Report(UPLOAD, [], b"", "") if has_uploaded else None
-    return HostSave(ATTEMPT, ranks, 600, 0, False, bytes(ranks) if is_whole else None, report)
+    return HostSave(ATTEMPT, ranks, 600, 0, [()], bytes(ranks) if is_whole else None, report)
 
 
 def test_a_save_in_flight_names_the_hosts_that_it_waits_for() -> None:

@@ -4,6 +4,7 @@ import os
 import secrets
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -21,6 +22,7 @@ from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 import shardline
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 from shardline.torch.launches import Job, Seat, job_of
+from shardline.worker.continuity import ProcessMemory
 
 
 def state_at(step: int) -> Any:
@@ -87,12 +89,36 @@ def test_a_job_that_changes_its_way_of_saving_does_not_fence_itself(healthy: Clu
     assert healthy.steps(run) == [8, 9]
 
 
+def newer_job(store: str, run: str) -> shardline.Checkpointer:
+    """It stands for a job in other processes, so it shares no memory with this one."""
+    with mock.patch("shardline.worker.link.memory_of", lambda *_: ProcessMemory()):
+        newer = shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job")
+    newer.restore({})
+    return newer
+
+
+def save_plainly_between_writers(store: str, run: str) -> None:
+    for step, way in enumerate(["process", "plain"]):
+        save_steps(store, run, way, range(2 * step, 2 * step + 1))
+        with shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch=f"plain-{step}") as ckpt:
+            assert ckpt.save(2 * step + 1, {}).wait(PATIENCE).status == "committed"
+    save_steps(store, run, "plain", range(4, 5))
+
+
+def test_any_checkpointer_takes_over_from_a_writer_in_either_process_and_hands_back(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, save_plainly_between_writers, run := secrets.token_hex(8))
+    assert healthy.steps(run) == [3, 4]
+
+
 def turn_once_fenced(store: str, run: str, before: str, ways: list[str]) -> None:
     if before == "ours":
-        Checkpointer(store, run).close()
+        with Checkpointer(store, run) as ckpt:
+            ckpt.restore({})
+    elif before == "load":  # it has no launch that could be fenced, only the age of its load
+        dcp.load(state_at(0), storage_reader=StorageReader(store, run))
     else:
         save_steps(store, run, before, range(1, 2))
-    with shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job") as newer:
+    with newer_job(store, run) as newer:
         assert newer.save(2, {}).wait(PATIENCE).status == "committed"
         for way in ways:
             with pytest.raises((dcp.CheckpointException, shardline.LaunchError), match="fenced"):
@@ -102,10 +128,18 @@ def turn_once_fenced(store: str, run: str, before: str, ways: list[str]) -> None
 
 @pytest.mark.parametrize(
     ("before", "ways"),
-    [("plain", ["process", "plain"]), ("process", ["no collectives", "cached plans"]), ("ours", ["plain"])],
+    [
+        ("plain", ["process", "plain"]),
+        ("process", ["no collectives", "cached plans"]),
+        ("ours", ["plain"]),
+        ("load", ["plain", "process"]),
+    ],
 )
 def test_a_fenced_job_stays_fenced_in_every_way_of_saving(healthy: Cluster, before: str, ways: list[str]) -> None:
-    on_ranks(healthy, 2, turn_once_fenced, run := secrets.token_hex(8), before, ways)
+    run = secrets.token_hex(8)
+    if before == "load":
+        on_ranks(healthy, 2, save_steps, run, "plain", range(1, 2))
+    on_ranks(healthy, 2, turn_once_fenced, run, before, ways)
     assert 3 not in healthy.steps(run)
 
 
@@ -114,19 +148,21 @@ def test_a_job_that_turns_to_another_way_while_its_successor_starts_cannot_fence
 ) -> None:
     nodes, job, state = before_nodes(cluster), Job(cluster.store, "run"), {"w": np.ones(9)}
     with cluster.join("run", 0, 1, "old", "host-0") as old:
+        old.restore({})
         with holding(nodes, PUT) as upload:
-            job.latest = "old"
             old.save(1, state)
             upload.wait()
-            successor = cluster.closing(cluster.join("run", 0, 1, "new", "host-1"))
+            with mock.patch("shardline.worker.link.memory_of", lambda *_: ProcessMemory()):
+                successor = cluster.closing(cluster.join("run", 0, 1, "new", "host-1"))
             restored = in_background(lambda: successor.restore({}))
             turned = cluster.closing(job.join(Seat(0, 1, "another-way"), {"host": "host-0"}).checkpointer)
         assert restored.result(PATIENCE) == 1
     assert turned.save(2, state).wait(PATIENCE).status == "committed"
     assert successor.save(2, state).wait(PATIENCE).status == "committed"
     eventually(lambda: turned._protocol.fenced)
-    with pytest.raises(shardline.LaunchError, match="fenced"):
-        job.join(Seat(0, 1, "a-third-way"), {"host": "host-0"})
+    third = cluster.closing(job.join(Seat(0, 1, "a-third-way"), {"host": "host-0"}).checkpointer)
+    outcome = third.save(3, state).wait(PATIENCE)
+    assert outcome.status == "failed" and "fenced" in outcome.reason
 
 
 def start_afresh(store: str, run: str) -> None:
@@ -198,7 +234,7 @@ def fail_on_one_rank(store: str, run: str) -> None:
     with pytest.raises(dcp.CheckpointException, match="'odd' cannot be saved"):
         dcp.save(state, storage_writer=StorageWriter(store, run, 1))
     save_steps(store, run, "plain", range(2, 3))
-    with shardline.Checkpointer(store, run, rank=dist.get_rank(), world_size=2, launch="of a newer job") as newer:
+    with newer_job(store, run) as newer:
         newer.save(3, {})
     with pytest.raises(dcp.CheckpointException, match="fenced"):
         dcp.save(state_at(4), storage_writer=StorageWriter(store, run, 4))

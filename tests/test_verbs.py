@@ -12,10 +12,11 @@ import pytest
 from commands import argv, serving, shardline, shardline_json
 from harness import PATIENCE, Cluster, eventually, in_background, outcome_of
 from proxy import PUT, before_nodes, holding
+from run_record import Writer, steps_of
 
 from shardline import Outcome
 from shardline.coordinator import rules
-from shardline.format.records import Attempt, Checkpoint, Run
+from shardline.format.records import Run
 from shardline.local.ports import Ports
 
 
@@ -82,7 +83,7 @@ def test_kept_steps_outlast_retention_later_launches_and_a_lost_catalog(cluster:
     cluster.restart("coordinator-0", emptied=True)
     assert "shardline recover" in shardline(cluster, "status", "--timeout", PATIENCE, exits=8)
     assert shardline_json(cluster, "recover") == {"recovered": ["run"]}
-    with cluster.launch("run", 2, keep_last=1) as job:
+    with cluster.launch("run", 2, keep_last=1, keep_every=0) as job:
         assert job.each(lambda ckpt: ckpt.restore({})) == [10, 10]
         job.commit(12)
         job.commit(13)
@@ -92,10 +93,8 @@ def test_kept_steps_outlast_retention_later_launches_and_a_lost_catalog(cluster:
 
 def test_a_run_that_keeps_too_many_steps_is_warned_and_still_commits() -> None:
     run = Run("run", kept_steps=list(range(-1000, 0)))
-    rules.begin_launch(run, "a", 1, False, ())
-    checkpoint = Checkpoint(rules.open_save(run, "a", Attempt(5, 0), 60), 5, 1, 1, 1, ())
-    rules.commit_save(run, "a", checkpoint, (), rules.Retention(last=1, every=5))
-    assert (run.checkpoints, len(run.kept_steps)) == ([checkpoint], 1000)
+    Writer(run, keep_last=1, keep_every=5).commit(5)
+    assert (steps_of(run), len(run.kept_steps)) == ([5], 1000)
     assert "`keep_every` was not obeyed" in rules.verdicts(run.launches[0])[0].warnings[0]
 
 

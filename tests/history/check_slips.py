@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
 
-from history import record
+from history import check_first_save, record
 from history.model import (
     COPIES_DIFFER,
     EXIT_CATALOG_LOST,
@@ -40,7 +40,8 @@ _SEEN_IN_EVERY_RUN = [
     "steps from last_commit",
     "fresh starts refused",
     "fresh starts that overwrote",
-    "restores of a step that only a fresh start had kept",
+    "saves refused to a job that counts from zero",
+    "saves refused to a job that resumes an old step",
     "rewinds by a launch",
     "rewinds by an operator",
     "second rewinds refused",
@@ -68,19 +69,7 @@ def _of_save(model: Model, save: Save) -> Iterator[Violation]:
         yield Violation("copies", f"{save} committed, though its ranks' copies of a tensor differ")
     if save.failed_for(COPIES_DIFFER) and save.launch.program != "saves copies that differ":
         yield Violation("copies", f"{save} failed, though its copies were alike: {sorted(save.reasons)}")
-    is_guarded = model.is_guarded(save.launch)
-    if not (is_guarded or save.failed_for(NEEDS_OVERWRITE)):
-        return
-    rivals = [each for each in model.saves_of[save.launch.run] if each.launch is not save.launch]
-    if save.known < inf and is_guarded:
-        for rival in (each for each in rivals if each.known < inf and each.step >= save.step):
-            if model.precedes(rival, save) and not model.may_be_retired(rival, save.known):
-                yield Violation("fresh", f"{save} committed with no restore and no `overwrite`, after {rival}")
-                break
-    # The save after a refused one may quote that refusal, so the launch's first step is what needs a cause.
-    has_cause = is_guarded and any(each.step >= save.launch.saves[0] and each.possible < inf for each in rivals)
-    if save.failed_for(NEEDS_OVERWRITE) and not has_cause:
-        yield Violation("fresh", f"{save} was refused for no cause: {sorted(save.reasons)}")
+    yield from check_first_save.violations(model, save)
 
 
 def _of_rewind(model: Model, rewind: Rewind) -> Iterator[Violation]:
@@ -153,7 +142,7 @@ class _Rank:
         self._model = model
         self._calls: list[record.Saving] = []
         self._outcomes: list[record.Decided] = []
-        self._knows_of_fence = False
+        self._knows_of_fence = self._knows_of_refusal = False
         self._must_have_raised: list[Save] = []
         """Two saves in a row that the program did not read, and that the next call found over and let pass."""
 
@@ -164,7 +153,11 @@ class _Rank:
                 self._calls.append(event)
                 if before and before.lacks_a_rank and before.rollbacks < event.rollbacks and event.busy:
                     yield "rollback", f"{before} lacks a rank, and was still in flight after a restore"
+            case record.Restored():
+                self._knows_of_refusal = False
             case record.Returned():
+                if self._knows_of_refusal:
+                    yield "fresh", f"step {event.step} did not raise, though the store had refused the save before"
                 if self._knows_of_fence:
                     yield "fence", f"step {event.step} did not raise, though an outcome had told of the fence"
                 if [each.unread for each in self._calls[-2:]] == [True] * 2 and event.status not in (
@@ -193,6 +186,7 @@ class _Rank:
     def _of_outcome(self, event: record.Decided) -> Iterator[tuple[str, str]]:
         self._outcomes.append(event)
         save = self._model.save_of(event)
+        self._knows_of_refusal |= NEEDS_OVERWRITE in event.reason and not event.reason.startswith("On rank")
         if FENCED in event.reason:
             self._knows_of_fence = True
             yield from self._of_fence(event, event.reason)
@@ -204,11 +198,11 @@ class _Rank:
         if event.error == "LaunchError":
             yield from self._of_fence(event, event.text)
             return
+        if event.error == "InvalidInputError" and NEEDS_OVERWRITE in event.text:
+            return  # `check_first_save` asks whether it had cause
         heard = {self._model.save_of(each) for each in self._outcomes}
         unheard = {self._model.save_of(each) for each in self._calls[:-1]} - heard if self._calls[-1].busy else ()
-        has_cause = sum(each.differs for each in unheard) >= 2 or any(
-            each.failed_for(NEEDS_OVERWRITE) for each in unheard
-        )
+        has_cause = sum(each.differs for each in unheard) >= 2
         if not (event.error == "InvalidInputError" and has_cause):
             yield "errors", f"step {event.step} raised {event.error}: {event.text}"
 
@@ -244,7 +238,7 @@ def figures(model: Model) -> Counter[str]:
         match event:
             case record.Refused(error="LaunchError"):
                 found.add(("saves that raised for the fence", model.save_of(event)))
-            case record.Refused(error="InvalidInputError"):
+            case record.Refused(error="InvalidInputError") if NEEDS_OVERWRITE not in event.text:
                 found.add(("saves that raised for an unread failure", model.save_of(event)))
             case record.Decided() if FENCED in event.reason:
                 found.add(("saves that failed for the fence", model.save_of(event)))
@@ -265,7 +259,9 @@ def _cases_among_changes(model: Model, run: str) -> Iterator[tuple[str, object]]
     saves = model.saves_of[run]
     evaluators = [each for each in model.launches.values() if each.run == run and each.program == "forgets read_only"]
     refused = [each for each in saves if each.failed_for(NEEDS_OVERWRITE)]
-    yield from (("fresh starts refused", each.launch.number) for each in refused)
+    for launch in (each.launch for each in refused):
+        has_restored = launch.program in ("counts from zero", "resumes an old step")
+        yield f"saves refused to a job that {launch.program}" if has_restored else "fresh starts refused", launch.number
     yield from (("saves that failed for copies that differ", each) for each in saves if each.failed_for(COPIES_DIFFER))
     for save in (each for each in saves if each.known < inf):
         launch = save.launch
@@ -288,8 +284,5 @@ def _cases_of_answer(model: Model, answer: record.Restored) -> Iterator[str]:
         return
     earlier = (each for each in model.saves_of[restore.launch.run] if each.known < restore.began)
     later_steps = {each.step for each in earlier if model.precedes(got, each)}
-    if restore.launch.restores[restore.number] is None:
-        if later_steps:
-            yield "restores that only a rewind explains"
-    elif len(later_steps) >= got.launch.keep_last and not model.may_be_retired(got, answer.at):
-        yield "restores of a step that only a fresh start had kept"
+    if restore.launch.restores[restore.number] is None and later_steps:
+        yield "restores that only a rewind explains"

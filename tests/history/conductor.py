@@ -14,7 +14,7 @@ import msgspec
 from history import record
 from history.record import Entry, Launch
 from history.roles import Roles
-from history.workload import RESTARTED, REWOUND, RUNS, draw_launch, draw_slip
+from history.workload import REWOUND, RUNS, draw_launch, draw_slip
 
 PATIENCE = 120.0
 _DECODER: msgspec.json.Decoder[Entry | record.Poll] = msgspec.json.Decoder(Entry | record.Poll)
@@ -119,8 +119,6 @@ class Conductor:
         listing = self._roles.listing() or []
         for run, settings in RUNS.items():
             steps = {each["step"] for each in listing if each["run"] == run} | set(self._commits[run][-1:])
-            if run == RESTARTED:  # a kept step that was retired by mistake is not listed
-                steps.update(self._commits[run])
             with self._lock:
                 number, hosts = len(self._launches), self._roles.hosts
                 self._begin(Launch(number, run, hosts, settings.keep_last, [None, *steps], [], number, PATIENCE))

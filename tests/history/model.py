@@ -37,6 +37,8 @@ class Save:
     statuses: set[str] = field(default_factory=set)
     reasons: set[str] = field(default_factory=set)
     has_raised: bool = False
+    answered: float = 0
+    """When a rank last raised for it or heard its outcome."""
     known: float = inf
     """When a client first knew it to be committed, by being told so or by restoring it."""
 
@@ -144,8 +146,6 @@ class Model:
             self._take(event)
         for save in self.saves.values():
             self.saves_of[save.launch.run].append(save)
-        self._unguarded = {number for (number, _), each in self.restores.items() if any(a.stamps for a in each.answers)}
-        self._unguarded |= {number for number, launch in self.launches.items() if launch.overwrite}
 
     def _take(self, event: Entry) -> None:
         match event:
@@ -160,11 +160,13 @@ class Model:
                 self.saves.setdefault(launch.stamp(event.step, event.rollbacks), save).calls[event.rank] = event
             case record.Refused():
                 self.save_of(event).has_raised = True
+                self.save_of(event).answered = event.at
                 self.save_of(event).reasons.add(event.text)
             case record.Decided():
                 save = self.save_of(event)
                 save.statuses.add(event.status)
                 save.reasons.add(event.reason)
+                save.answered = event.at
                 if event.status == "committed":
                     save.known = min(save.known, event.at)
             case record.Restoring() if (event.launch, event.number) not in self.restores:
@@ -201,10 +203,6 @@ class Model:
     def is_of_rewind(self, event: record.Raised) -> bool:
         return event.restore is not None and event.restore == self.launches[event.launch].rewind
 
-    def is_guarded(self, launch: Launch) -> bool:
-        """Whether it has neither restored a checkpoint nor passed `overwrite=True`."""
-        return launch.number not in self._unguarded
-
     def is_older(self, old: Launch, new: Launch) -> bool:
         """Whether that is certain. Launches that start together may be taken in either order."""
         return self.joined.get(old.number, inf) < new.at
@@ -220,14 +218,11 @@ class Model:
         return first.over < second.possible or bool(first.launch and self.fences(second, first.launch))
 
     def may_be_retired(self, save: Save, at: float) -> bool:
-        """A job that starts afresh makes the checkpoints that it finds kept, so nothing from then on counts."""
-        run = save.launch.run
-        others = (each for each in self.changes_of(run) if each.step != save.step)
-        later = [each for each in others if each.possible < at and not self.precedes(each, save)]
-        for fresh in self.fresh_starts_after(save):
-            later = [each for each in later if each.launch is not fresh.launch and not self.precedes(fresh, each)]
-        return len({each.step for each in later}) >= save.launch.keep_last
-
-    def fresh_starts_after(self, save: Save) -> list[Save]:
-        commits = (each for each in self.saves_of[save.launch.run] if each.known < inf and self.is_guarded(each.launch))
-        return [each for each in commits if each.launch is not save.launch and self.precedes(save, each)]
+        """A step that a rewind went past may go at the next commit, if the run has more than it keeps."""
+        run, keep_last = save.launch.run, save.launch.keep_last
+        others = [each for each in self.changes_of(run) if each.step != save.step and each.possible < at]
+        later = [each for each in others if not self.precedes(each, save)]
+        commits = [each for each in later if isinstance(each, Save)]
+        rewinds = (each for each in later if isinstance(each, Rewind))
+        is_abandoned = any(not self.precedes(commit, rewind) for rewind in rewinds for commit in commits)
+        return len({each.step for each in (others if is_abandoned else commits)}) >= keep_last

@@ -83,8 +83,12 @@ BUGS = {
 """
         },
     ),
-    "no-fresh-start-guard": Bug("fresh", "coordinator/rules.py", {"attempt.step <= highest": "False"}),
-    "found-steps-not-kept": Bug("kept", "coordinator/rules.py", {"if retention.spares_others and": "if False and"}),
+    "no-fresh-start-guard": Bug("fresh", "format/resuming.py", {"    if any(not": "    if not points or any(not"}),
+    "any-restore-will-do": Bug("fresh", "format/resuming.py", {"each.step <= step": "True"}),
+    "stale-job-takes-over": Bug("fresh", "coordinator/rules.py", {"commits >= STALE_COMMITS or": ""}),
+    "retention-of-each-launch": Bug(
+        "kept", "coordinator/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
+    ),
     "rewind-not-durable": Bug(
         "rewind",
         "coordinator/rules.py",

@@ -58,7 +58,7 @@ class Rank:
                 host=launch.hosts[self._rank] + sort_of(launch.run),
                 read_only=launch.is_read_only,
                 overwrite=launch.overwrite and not launch.is_read_only,
-                keep_last=launch.keep_last,
+                keep_last=launch.keep_last if launch.names_retention else None,
                 stall_limit=STALL_LIMIT,
                 save_deadline=SAVE_DEADLINE,
                 timeout=launch.timeout,

@@ -28,6 +28,8 @@ Program = Literal[
     "reads no outcome",
     "forgets read_only",
     "starts afresh",
+    "counts from zero",
+    "resumes an old step",
     "rewinds",
     "rewinds itself",
 ]
@@ -65,6 +67,8 @@ class Launch(Event):
     """A program may restore between its saves, and then save a step again."""
     rewind: int | None = None
     """The number of the restore that passes `rewind=True`."""
+    names_retention: bool = True
+    """If not, `keep_last` is what earlier launches have given the run."""
 
     @property
     def is_read_only(self) -> bool:

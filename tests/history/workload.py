@@ -20,7 +20,7 @@ ROLLED_BACK, RESTARTED, REWOUND = (f"{name}{SLIPS}" for name in ("rollback", "fr
 _DRILLS: dict[str, list[Program]] = {
     f"unread{DRILL}": ["reads no outcome", "saves copies that differ", "saves copies that differ"],
     f"rollback{DRILL}": ["rolls back"],
-    f"fresh{DRILL}": ["starts afresh"],
+    f"fresh{DRILL}": ["starts afresh", "resumes an old step", "counts from zero", "starts afresh"],
 }
 
 RUNS = {
@@ -39,6 +39,7 @@ RUNS = {
     **dict.fromkeys(_DRILLS, Run(rows=8, keep_last=2, saves=range(2, 3), rest_seconds=0.3)),
     f"unread{DRILL}": Run(rows=8, keep_last=2, saves=range(3, 4), rest_seconds=0.3),
 }
+RUNS[f"fresh{DRILL}"] = RUNS[f"fresh{DRILL}"]._replace(keep_last=4)  # so that it has a step from three commits ago
 
 _WRITERS: dict[str, list[Program]] = {
     ROLLED_BACK: ["resumes", "rolls back", "saves copies that differ", "reads no outcome"],
@@ -48,12 +49,12 @@ _WRITERS: dict[str, list[Program]] = {
 }
 _VISITORS: dict[str, list[Program]] = {
     ROLLED_BACK: ["forgets read_only"],
-    RESTARTED: ["", "starts afresh", "forgets read_only", "starts afresh"],
+    RESTARTED: ["", "starts afresh", "forgets read_only", "counts from zero", "starts afresh", "resumes an old step"],
     REWOUND: ["", "rewinds", "rewinds"],
 }
 """They come while a writer is at work, and must cost it nothing."""
-_FRESH_STEPS_MAX = 40
-"""Each fresh start above the others leaves kept steps for good, and this bounds how many."""
+_RESUMED_STEP_MAX = 200
+"""A launch that goes on from a step must stay below `STEPS`."""
 
 
 def draw_launch(
@@ -88,7 +89,9 @@ def draw_slip(
     ranks = sorted(draw.choices(hosts, k=draw.choice(sizes)))
     saves = list(range(first, first + draw.choice(RUNS[run].saves)))
     launch = Launch(number, run, ranks, RUNS[run].keep_last, [None], saves, draw.getrandbits(32))
-    launch.program, launch.overwrite = program, False
+    # A launch's steps are drawn before it restores, so where the first save is not the point, it passes `overwrite`.
+    launch.program, launch.overwrite = program, writes
+    following = min([*commits[-1:], _RESUMED_STEP_MAX] if commits else [0]) + 1
     recent = list(dict.fromkeys(reversed(commits)))[: launch.keep_last] or [1]
     if program == "rewinds" and not writes:
         # A visitor repeats the last rewind, which must be refused if there are commits since. If not, it only reads.
@@ -102,6 +105,14 @@ def draw_slip(
             launch.restores, launch.saves = [None, draw.choice(named), draw.choice([None, *named])], []
             if run == REWOUND and draw.random() < 0.2:
                 launch.rewind = 1
+        case "resumes" if run == RESTARTED:
+            launch.saves, launch.overwrite = [step - first + following for step in saves], False
+        case "resumes":
+            launch.names_retention = not commits
+        case "counts from zero":
+            launch.saves, launch.overwrite = [0, 1], False
+        case "resumes an old step":
+            launch.restores, launch.saves, launch.overwrite = [recent[-1]], [following], False
         case "rolls back":
             launch.restores, launch.saves = [None] * 4, saves[:2]
         case "saves copies that differ" | "reads no outcome" if run in _DRILLS:
@@ -112,10 +123,10 @@ def draw_slip(
         case "reads no outcome":
             launch.saves = saves[: draw.choice([1, 2, 2, 2])]
         case "starts afresh":
-            # A visitor begins at step 1. Writers alternate between overwriting and beginning above all others.
-            launch.overwrite = writes and cycle % 2 == 1
-            first = min(max(commits, default=0) + 1, _FRESH_STEPS_MAX) if writes and not launch.overwrite else 1
-            launch.restores, launch.saves = [], [first, first + 1]
+            # A writer begins the run again. The others lack `overwrite`, and begin at step 1 or above the latest.
+            launch.overwrite = writes and place <= 1
+            first = following if (cycle + place) % 2 and not launch.overwrite else 1
+            launch.restores, launch.saves = [], list(range(first, first + launch.keep_last))
         case "rewinds":
             # The first of three only rewinds, and then crashes. The others are one script, started twice.
             step = earlier[-1].restores[0] if place == 3 else draw.choice(recent[1:3] or recent)

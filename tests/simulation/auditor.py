@@ -27,6 +27,7 @@ from simulation.copies import COPY
 from simulation.disk import File, Folder, Mount
 from simulation.history import History, Launch
 from simulation.loop import Process
+from simulation.succession import Succession, why_retention_is_wrong
 
 _RECORDS = b"shardline/records/"
 _SAVE_PATH = re.compile(rf"{ROOT}/saves(?:/([^/]+)/(\d+)(?:/.*)?)?")
@@ -54,6 +55,7 @@ class Auditor:
         self.asked_to_release: set[tuple[str, int]] = set()
         self.asked_to_drain: set[str] = set()
         self._cluster, self._history = cluster, history
+        self._succession = Succession(history)
         self._term = 0
         self._good_answers: dict[tuple[str, str], int] = {}
         self.may_believe_copy = self._may_doubt_catalog = False
@@ -198,6 +200,9 @@ class Auditor:
         live |= _pinned(run)
         self._dead |= {SaveId(run.name, serial) for serial in range(run.next_serial)}
         self._dead -= {SaveId(run.name, serial) for serial in live}
+        if not self.has_lost_catalog:  # which takes commits with it that the account has counted
+            for detail in self._succession.follow(before, run):
+                self._cluster.violate("safety", "first save", detail)
         if not is_recovered:
             commit = next((each for each in run.checkpoints if each not in before.checkpoints), None)
             if commit:
@@ -243,16 +248,13 @@ class Auditor:
                 gone == before.checkpoints[-1] or gone.step in before.kept_steps or gone.serial in _pinned(before)
             )
             return "though it was the latest, kept or being read" if is_needed else ""
-        launch = self._launch_of(run, commit)
-        is_unaware = launch and gone.epoch != commit.epoch and not launch.has_restored and not launch.overwrite
-        if is_unaware and (run.name, gone.step) not in self.asked_to_release:
-            return f"for a commit of {launch}, which has not restored"
-        is_recent = launch is None or gone in before.checkpoints[::-1][: launch.keep_last - 1]
+        if reason := why_retention_is_wrong(gone, before, run, self._launch_of(run, commit)):
+            return reason
         author = self._launch_of(before, gone)
         is_multiple = author and author.keep_every and gone.step % author.keep_every == 0
         is_kept = gone.step in before.kept_steps or (is_multiple and (run.name, gone.step) not in self.asked_to_release)
-        if gone.step != commit.step and (is_recent or is_kept):
-            return "though it was recent or kept"
+        if gone.step != commit.step and is_kept:
+            return "though it was kept"
         return ""
 
 

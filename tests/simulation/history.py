@@ -27,20 +27,26 @@ class Launch:
     name: str
     world_size: int
     overwrite: bool
-    keep_last: int
+    keep_last: int | None
+    """None if it follows the run."""
     started: float
     admitted: float = math.inf
     fenced: float = math.inf
     """When one of its ranks first heard so."""
-    has_restored: bool = False
-    keep_every: int = 0
+    keep_every: int | None = 0
     save_deadline: float = math.inf
+    elder: "Launch | None" = None
+    """An earlier launch of the same processes, whose step and age this one takes over."""
+
+    @property
+    def job(self) -> "Launch":
+        return self.elder.job if self.elder else self
 
     def __str__(self) -> str:
         return self.name
 
     def may_be_newer_than(self, other: "Launch") -> bool:
-        return self.run == other.run and self.admitted > other.started
+        return self.run == other.run and self.admitted > other.job.started
 
 
 @dataclass
@@ -196,8 +202,8 @@ def _check_fencing(writes: list[_Write]) -> Iterator[tuple[str, str]]:
         if isinstance(save.what, Version):
             for other in writes:
                 newer = other.what.launch
-                began = newer.started if newer else other.earliest
-                if save.what.launch.admitted < began and other.latest < save.earliest:
+                began = newer.job.started if newer else other.earliest
+                if save.what.launch.job.admitted < began and other.latest < save.earliest:
                     yield "fence", f"{save.what} has committed after {other.what} had taken the run over"
 
 

@@ -30,6 +30,12 @@ BUGS = {
         "coordinator/admission.py",
         {"return lineage.outside(self.lineage, origin.terms)": "return []"},
     ),
+    "any-restore-will-do": Bug("first save", "format/resuming.py", {"each.step <= step": "True"}),
+    "stale-job-takes-over": Bug("first save", "coordinator/rules.py", {"commits >= STALE_COMMITS or": ""}),
+    "age-not-taken-over": Bug("^fence", "coordinator/rules.py", {"for each in points if each.job)": "for each in ())"}),
+    "retention-of-each-launch": Bug(
+        "retention", "coordinator/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
+    ),
     "stranger-elected": Bug("stranger", "coordinator/election.py", {"if not may_challenge():": "if False:"}),
     "unread-failure": planted.BUGS["unread-failure"]._replace(breaks="silent failure"),
     "blend-after-rollback": Bug(

@@ -11,6 +11,7 @@ import numpy as np
 from shardline import Shard, errors, runtime
 from shardline.wire.coordinator_api import LaunchId, Member
 from shardline.wire.tasks import Pulse
+from shardline.worker.continuity import ProcessMemory
 from shardline.worker.outcome import Save
 from simulation.cluster import Cluster
 from simulation.history import History, Launch, Restore, Rewind, SaveCall, Version, box_of
@@ -60,8 +61,9 @@ class Program:
     world_size: int
     read_only: bool = False
     overwrite: bool = False
-    keep_last: int = 2
-    keep_every: int = 0
+    keep_last: int | None = 2
+    keep_every: int | None = 0
+    keep_hourly: int | None = None
     first_step: int = 0
     save_deadline: float = _DEFAULT_SECONDS
     timeout: float = _DEFAULT_SECONDS
@@ -72,6 +74,10 @@ class Program:
     axes: tuple[int, int] | None = None
     """Along which it splits what it saves, and what it restores. By default they are drawn."""
     uses_all_hosts: bool = False
+    counts_from_zero: bool = False
+    """As a fine-tuning job does, whatever step it has restored."""
+    elder: "Job | None" = None
+    """A job that is over. This one stands for another Checkpointer in the same processes, which makes no restore."""
 
 
 @dataclass
@@ -96,6 +102,10 @@ class Job:
         name, size, random = f"launch{len(history.launches)}", program.world_size, cluster.random
         self.launch = Launch(model.run, name, size, program.overwrite, program.keep_last, cluster.loop.now)
         self.launch.keep_every, self.launch.save_deadline = program.keep_every, program.save_deadline
+        self.launch.elder = program.elder and program.elder.launch
+        self.memories: list[ProcessMemory] = (
+            program.elder.memories if program.elder else [ProcessMemory() for _ in range(size)]
+        )
         self._axes = program.axes or (random.randrange(2), random.randrange(2))
         history.launches.append(self.launch)
         powered = [host for host in cluster.hosts if host not in cluster.network.dark]
@@ -105,7 +115,7 @@ class Job:
             _Rank(rank, cluster.new_process(f"{name}/{rank}", hosts[rank * len(hosts) // size]), program.first_step)
             for rank in range(size if hosts else 0)
         ]
-        options = {key: value for key, value in vars(program).items() if key != "actions"}
+        options = {key: value for key, value in vars(program).items() if key not in ("actions", "elder")}
         cluster.note(f"starts on {model.run} with {options}", name)
         for rank in self._ranks:
             rank.process.on_death.append(self.changed.fire)
@@ -114,6 +124,10 @@ class Job:
     @property
     def is_over(self) -> bool:
         return not any(rank.process.is_alive for rank in self._ranks)
+
+    @property
+    def has_a_step_to_pass_on(self) -> bool:
+        return self.is_over and any(memory.point for memory in self.memories)
 
     @property
     def is_broken(self) -> bool:
@@ -155,8 +169,9 @@ class Job:
         await asyncio.sleep(cluster.random.expovariate(20))
         member = Member(runtime.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
         member.overwrite, member.keep_every = program.overwrite, program.keep_every
+        member.keep_hourly = program.keep_hourly
         launch = LaunchId(self.launch.run, program.reuses or self.launch.name)
-        worker = Worker(cluster, rank.process, launch, member, program.timeout)
+        worker = Worker(cluster, rank.process, launch, member, program.timeout, self.memories[rank.number])
 
         def hear_news() -> None:
             self._hear_outcomes(rank)
@@ -251,7 +266,7 @@ class Job:
                 raise
             return cluster.note(f"goes on after {error!r}")
         if step is not None:
-            launch.has_restored, rank.step, blank = True, step, self._state(self._axes[1], rank, 0)
+            rank.step, blank = 0 if self._program.counts_from_zero else step, self._state(self._axes[1], rank, 0)
             found = [history.identify(state["w"].data, blank["w"].data)]
             if self._model.has_replicas:
                 found += [history.identify(state["bias"], blank["bias"])]
@@ -292,7 +307,9 @@ class Scheduler:
         while True:
             await asyncio.sleep(random.expovariate(1 / 6))
             program = self._trainer()
-            match random.choice(["evaluator"] * 3 + ["forgets read_only", "forgets restore", "second job", "old name"]):
+            slips = ["forgets read_only", "forgets restore", "second job", "old name"]
+            slips += ["counts from zero", "idles", "resumes an old step", "another object", "another object"]
+            match random.choice(["evaluator"] * 4 + slips):
                 case "evaluator" | "forgets read_only" as visitor:
                     program.actions = [Action(random.choice(["restore", "restore", "restore older"]))]
                     program.read_only = visitor == "evaluator"
@@ -300,6 +317,14 @@ class Scheduler:
                     program.actions, program.first_step = program.actions[1:5], random.choice([0, 0, 100])
                 case "old name" if admitted := [job.launch for job in self.jobs if job.launch.admitted < math.inf]:
                     program.reuses = random.choice(admitted).name
+                case "counts from zero":
+                    program.counts_from_zero = True
+                case "idles":
+                    program.actions[1].after_seconds = random.uniform(2, 8)
+                case "resumes an old step":
+                    program.actions[0].verb = "restore older"
+                case "another object" if elders := [job for job in self.jobs if job.has_a_step_to_pass_on][-3:]:
+                    program = self._heir_of(random.choice(elders))
             await self._supervise(program, 10)
 
     async def _supervise(self, program: Program, seconds: float) -> None:
@@ -308,6 +333,15 @@ class Scheduler:
         if self._random.random() < 0.85:  # otherwise the scheduler has lost track of it, and it runs on
             await job.changed.until(lambda: job.is_over, self._random.uniform(0, 2))
             job.kill()
+
+    def _heir_of(self, elder: Job) -> Program:
+        """It loads with one Checkpointer and saves with another, or opens one for each save."""
+        step = max(memory.point.step for memory in elder.memories if memory.point)
+        saves = [Action("save") for _ in range(self._random.randint(1, 3))]
+        overwrite = self._random.random() < 0.3
+        return Program(
+            saves, elder.launch.world_size, overwrite=overwrite, keep_last=None, first_step=step, elder=elder
+        )
 
     def _trainer(self) -> Program:
         random = self._random
@@ -335,8 +369,9 @@ class Scheduler:
             actions,
             size,
             overwrite=random.random() < 0.15,
-            keep_last=random.choice([1, 1, 2, 3]),
-            keep_every=random.choice([0, 0, 0, 5]),
+            keep_last=random.choice([1, 1, 2, 3, 5, None]),
+            keep_every=random.choice([0, 0, None, 5]),
+            keep_hourly=random.choice([0, None, 2]),
             save_deadline=random.choice([3, 10, _DEFAULT_SECONDS]),
             timeout=random.choice([4, 20, _DEFAULT_SECONDS]),
             is_in_lockstep=random.random() < 0.7,

@@ -134,39 +134,15 @@ class Progress:
         if reader.errors:
             self._fail("restore", reader.errors[0])
         if saves:
-
-            def start_writer() -> Job:
-                return self._start([Action("restore"), *(Action("save") for _ in range(saves + 100))], False)
-
-            writer = first = start_writer()
+            writer = self._start([Action("restore"), *(Action("save") for _ in range(saves + 100))], False)
             for count in range(1, saves + 1):
 
                 async def why_not(count: int = count) -> str:
-                    nonlocal writer
-                    if writer is first and self._has_lost_race_for_empty_run(first):
-                        writer = start_writer()  # as a scheduler would. The bound stays the same.
                     is_done = writer.outcomes.count("committed") >= count * writer.launch.world_size
                     return "" if is_done else [f"commit {count} has no outcome", *writer.outcomes, *writer.errors][-1]
 
                 await self._within("commit", CALL_SECONDS, why_not)
             writer.stop()
-
-    def _has_lost_race_for_empty_run(self, job: Job) -> bool:
-        """It found no checkpoint, and an older job then committed the run's first. The store must refuse its save."""
-        is_refused = job.is_over and bool(job.errors) and all("from another job" in error for error in job.errors)
-        if not is_refused or job.launch.has_restored:
-            return False
-        # A restore must wait for an older save until that save's deadline, so only an overdue one is an excuse.
-        asked = min(each.began for each in self._history.restores if each.launch is job.launch)
-        steps = {each.step for each in self._auditor.runs[job.launch.run].checkpoints}
-        deadlines = [
-            min(call.began for call in calls) + each.launch.save_deadline
-            for each in self._history.versions.values()
-            if each.launch.run == job.launch.run and each.step in steps
-            if (calls := [call for call in each.calls if call.status not in ("skipped", "failed")])
-            if len({call.rank for call in calls}) == each.launch.world_size
-        ]
-        return bool(deadlines) and max(deadlines) < asked
 
     def _start(self, actions: list[Action], read_only: bool) -> Job:
         for action in actions[1:]:

@@ -52,7 +52,7 @@ def _rules(run: Run) -> Iterator[tuple[str, Sequence[Checkpoint]]]:
     yield "keep_last", [*ordinary[-retention.keep_last :], *rescued[-retention.keep_last :]]
     yield "keep_hourly", _last_of_periods(history, _HOUR_SECONDS, retention.keep_hourly)
     yield "keep_daily", _last_of_periods(history, _DAY_SECONDS, retention.keep_daily)
-    yield "keep_every", [each for each in ranked if each.step in periodic]
+    yield "keep_every", [each for each in ranked if each.step in kept and each.step in periodic]
     yield "operator", [each for each in ranked if each.step in kept and each.step not in periodic]
 
 

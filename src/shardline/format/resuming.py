@@ -8,7 +8,7 @@ from collections.abc import Collection
 from shardline.format.records import ResumePoint
 
 STALE_COMMITS = 3
-"""An old job may commit once or twice while its successor starts. After this many, the successor would undo real work."""
+"""An old job may commit once or twice while its successor starts. After this many, the successor would undo work."""
 RESUME_POINTS_MAX = 256
 
 _REMEDY = (

@@ -1,0 +1,72 @@
+"""Checks each change of a run's record against the rules for a job's first save and for retention."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from shardline.format.records import Checkpoint, Run
+from simulation.history import History, Launch
+
+
+class Succession:
+    """It keeps its own account of what has been each run's latest, and of what the programs have restored."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._latest: defaultdict[str, list[tuple[int, Launch | str | None]]] = defaultdict(lambda: [(0, "commit")])
+        """Serials in order, each with "commit" or with the launch that rewound to it. An operator is None."""
+        self._pinned: dict[tuple[Launch | None, int], tuple[int, int | None]] = {}
+        self._committed: defaultdict[Launch | None, list[tuple[int, int | None]]] = defaultdict(list)
+        """Both have serials and steps. A restore that found nothing has serial 0 and no step."""
+        self._accepted: set[Launch] = set()
+
+    def follow(self, before: Run, run: Run) -> Iterator[str]:
+        """Take note of the change, and yield a sentence for a save that should have been refused."""
+        for record in run.launches:
+            launch = self._launch(run, record.epoch) if record.pins or record.open else None
+            for pin in record.pins:
+                found = pin.checkpoint
+                self._pinned[launch, pin.number] = (found.serial, found.step) if found else (0, None)
+            if launch and record.open and launch not in self._accepted:
+                self._accepted.add(launch)
+                if run.checkpoints and not launch.overwrite and not self._continues(launch, record.open.attempt.step):
+                    yield f"step {record.open.attempt.step} of {launch} is accepted, but does not continue the run"
+        if run.checkpoints[-1:] != before.checkpoints[-1:] and run.checkpoints:
+            latest, writer = run.checkpoints[-1], self._launch(run, run.writer_epoch)
+            self._latest[run.name].append((latest.serial, writer if latest in before.checkpoints else "commit"))
+            if latest not in before.checkpoints:
+                self._committed[writer].append((latest.serial, latest.step))
+
+    def _launch(self, run: Run, epoch: int) -> Launch | None:
+        name = next((each.token for each in run.launches if each.epoch == epoch), None)
+        return next((each for each in self._history.launches if each.name == name), None)
+
+    def _continues(self, launch: Launch, step: int) -> bool:
+        job = [each for each in self._history.launches if each.job is launch.job]
+        returned = (each for each in self._history.restores if each.launch in job and each.ended < float("inf"))
+        points = [self._pinned[each.launch, each.number] for each in returned]
+        points += [point for each in job for point in self._committed[each]]
+        return any((found is None or found <= step) and self._is_fresh(launch, serial) for serial, found in points)
+
+    def _is_fresh(self, launch: Launch, serial: int) -> bool:
+        changes = self._latest[launch.run]
+        last = max(number for number, (latest, _) in enumerate(changes) if latest == serial)
+        since = [cause for _, cause in changes[last + 1 :]]
+        return since.count("commit") < 3 and all(cause in ("commit", launch) for cause in since)
+
+
+def why_retention_is_wrong(gone: Checkpoint, before: Run, run: Run, launch: Launch | None) -> str:
+    """The launch has made the run's latest commit, and is None for an import."""
+    abandoned, keep_last = set(before.abandoned), (launch and launch.keep_last) or before.retention.keep_last
+    if gone.step == run.checkpoints[-1].step:
+        is_protected = gone.step in before.kept_steps and gone.step not in before.periodic_steps
+        may_replace = gone.serial in abandoned or launch is None or launch.overwrite
+        return "though an operator had kept it" if is_protected and not may_replace else ""
+    if launch is None:
+        return "though an import retires nothing"
+
+    def worth(checkpoint: Checkpoint) -> tuple[bool, int]:
+        return checkpoint.serial not in abandoned, checkpoint.serial
+
+    if run.retention.keep_last != keep_last or sum(worth(each) > worth(gone) for each in run.checkpoints) < keep_last:
+        return f"though it was among the last {keep_last}"
+    return ""
