@@ -82,3 +82,16 @@ The probe now starts again once, within the same bound. Reviewers who had not wr
 They accepted the third, which asks that every save that could be the committed one was overdue.
 
 They also noticed that a save can commit after its deadline, since the leader looks for a complete set of reports first. Its outcome is reported truly, but a restart does not wait for such a commit, and could.
+
+## A first save must continue the run
+
+The [rules changed](continuing-a-run.md), and these tests with them.
+
+| Test | Change |
+|---|---|
+| `test_jobs.py`: a job that has not restored; a restore that raised on one rank; a launch that follows another | Moved to `test_first_save.py`, where a higher step is refused too and `save` raises. |
+| `test_jobs.py`: a job that saves higher makes what it found kept; a restore that found nothing does not count | The first save is now refused, and the second restore counts. `test_first_save.py` has both. |
+| `test_silence.py`, `test_torch_objects.py`, `test_torch_dcp.py` | Jobs that stand for other processes no longer share the test's memory. A refusal may raise at once. A fenced job hears so at its save and not as it joins. |
+| `test_verbs.py`, `test_import_races.py` | A later launch names `keep_every=0`, since it would follow the run. A job restores before it saves over an import. |
+| The history checker | `check_first_save.py` judges all three refusals in both directions. Its steps are drawn ahead, so writers whose slip is another one pass `overwrite=True`. The floor and the planted bug for steps that a fresh start kept gave way to two floors and three bugs. An abandoned step may go at the next commit, and a rewind alone no longer excuses a missing step. |
+| The simulator | The probe lost its excuse for a run that it found empty. The auditor's rule that a job which has not restored retires nothing became the rule that its save is not accepted. |

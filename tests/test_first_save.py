@@ -5,7 +5,7 @@ import pytest
 from harness import PATIENCE, Cluster, as_in_a_new_process, in_background, tensor_of
 from run_record import Writer, steps_of
 
-from shardline import InvalidInputError, NotFoundError
+from shardline import InvalidInputError, NotFoundError, NotSavedError
 from shardline.coordinator import rules
 from shardline.coordinator.ledger import copy_of
 from shardline.format.records import Run
@@ -106,6 +106,17 @@ def test_the_store_s_refusal_stops_the_job_at_its_next_save_until_it_restores(he
         real.commit(5)
         debugger.restore_tensor(tensor_of(0))
         debugger.commit(6)
+
+
+@pytest.mark.parametrize("verb", ["commit", "save"])
+def test_a_job_with_only_one_save_is_stopped_by_commit_or_by_close(healthy: Cluster, verb: str) -> None:
+    with healthy.launch(run := f"only-one-{verb}", 1) as other:
+        as_in_a_new_process()
+        (stray,) = healthy.launch(run, 1).ranks
+        other.commit(5)
+    with pytest.raises(InvalidInputError, match="without having restored") as raised, stray:
+        getattr(stray, verb)(6, {"w": np.zeros(1)})
+    assert isinstance(raised.value, NotSavedError)
 
 
 def test_a_restart_that_found_nothing_just_before_the_first_commit_goes_on(healthy: Cluster) -> None:

@@ -51,6 +51,7 @@ def test_an_import_that_is_fenced_after_its_commit_has_succeeded(healthy: Cluste
         if calls[-1]:
             eventually(lambda: healthy.steps(run))
             with healthy.launch(run, 1) as job:
+                job.restore_tensor(tensor_of(1))
                 job.commit(2)
             time.sleep(0.5)  # for the import's session to notice
         calls.append(is_report)

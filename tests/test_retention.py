@@ -31,7 +31,7 @@ def test_only_a_commit_sets_retention_and_a_new_run_keeps_three(run: Run) -> Non
 def test_an_import_retires_nothing_keeps_nothing_and_leaves_retention_alone(run: Run) -> None:
     Writer(run, keep_last=1, keep_every=10).commit(1)
     Writer(run, is_import=True).commit(10)
-    assert (reasons_of(run), run.retention) == ({1: [], 10: ["latest", "keep_last"]}, Retention(1, 10))
+    assert (reasons_of(run), run.retention) == ({1: [], 10: ["keep_last"]}, Retention(1, 10))
     Writer(run).restore().commit(11)
     assert steps_of(run) == [11]
 
@@ -67,7 +67,7 @@ def test_a_save_does_not_replace_a_step_that_an_operator_kept(run: Run) -> None:
         job.finish(Checkpoint(serial or 0, 3, job.launch.epoch, 1, 1, ()))
     job.commit(5).restore(1, rewind=True).commit(2)
     Writer(run, overwrite=True).commit(2)
-    assert reasons_of(run)[2] == ["latest", "keep_last", "operator"]
+    assert reasons_of(run)[2] == ["keep_last", "operator"]
 
 
 def test_a_run_thins_with_age(run: Run) -> None:
@@ -80,7 +80,7 @@ def test_a_run_thins_with_age(run: Run) -> None:
         353: ["keep_hourly"],
         356: ["keep_hourly"],
         358: ["keep_last"],
-        359: ["latest", "keep_last", "keep_hourly", "keep_daily"],
+        359: ["keep_last", "keep_hourly", "keep_daily"],
     }
 
 
@@ -116,11 +116,13 @@ def test_the_options_reach_the_run_and_ls_says_why_each_checkpoint_stays(healthy
     with healthy.launch("reasons", 2) as script:
         assert "An operator has kept" in script.save_tensor(3).reason
         script.commit(5)
-    assert {each["step"]: each["reasons"] for each in shardline_json(healthy, "ls") if each["run"] == "reasons"} == {
-        1: ["keep_last"],
+    assert {
+        each["step"]: each.get("reasons") for each in shardline_json(healthy, "ls") if each["run"] == "reasons"
+    } == {
+        1: None,
         2: ["keep_last", "keep_every"],
         3: ["keep_last", "operator"],
-        5: ["latest", "keep_last", "keep_hourly", "keep_daily"],
+        5: ["keep_last", "keep_hourly", "keep_daily"],
     }
     assert "operator" in shardline(healthy, "ls")
 

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from harness import COMMITTED, PATIENCE, Cluster, eventually, in_background, outcome_of, tensor_of
+from harness import COMMITTED, PATIENCE, Cluster, as_in_a_new_process, eventually, in_background, outcome_of, tensor_of
 
 from shardline import InvalidInputError, NotSavedError, Shard
 
@@ -80,9 +80,11 @@ def test_a_state_that_cannot_be_saved_raises_from_the_next_save_unless_its_outco
 
 
 def test_a_job_that_is_refused_for_not_restoring_is_stopped_at_its_next_save(healthy: Cluster) -> None:
-    with healthy.launch("refused", 1) as job:
-        job.commit(100)
-    with pytest.raises(InvalidInputError, match="without having restored"), healthy.launch("refused", 1) as job:
+    with healthy.launch("refused", 1) as other:
+        as_in_a_new_process()
+        job = healthy.launch("refused", 1)  # the run is still empty, so only the store can know
+        other.commit(100)
+    with job, pytest.raises(InvalidInputError, match="without having restored"):
         assert job.begin(1)[0]._until_over(PATIENCE)
         job.begin(2)
 

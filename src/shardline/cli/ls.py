@@ -12,10 +12,10 @@ from shardline.wire.operator import checkpoints
 def ls(store: Store, json: Json = False, timeout: Timeout = 10) -> None:
     """List the committed checkpoints, each run's latest last, how many more domains each can lose, and why it stays."""
     found = checkpoints(store, token_from_environment(), timeout)
-    table = Table("run", "step", "size", "workers", "tolerates", "kept for", "", box=None)
+    table = Table("run", "step", "size", "workers", "tolerates", "kept", "", box=None)
     for each in found:
         tolerates = _describe(each.tolerates)
-        reasons = ", ".join(each.reasons) or "nothing: goes at the next commit"
+        reasons = "keep_last" if each.reasons is None else ", ".join(each.reasons) or "until the next commit"
         numbers = str(each.step), decimal(each.bytes), str(each.world_size)
         table.add_row(each.run, *numbers, tolerates, reasons, "rescued" * each.rescued)
     say(json, found, table if found else "No checkpoints.")

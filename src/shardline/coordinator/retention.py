@@ -26,8 +26,8 @@ def survivors(run: Run) -> list[Checkpoint]:
 
     The last step before a failure may be what caused it, so a rescued commit retires only other rescued commits.
     """
-    kept, is_rescue = reasons(run), run.checkpoints[-1].is_rescue
-    return [each for each in run.checkpoints if kept[each.serial] or (is_rescue and not each.is_rescue)]
+    kept, (*older, latest) = reasons(run), run.checkpoints
+    return [*(each for each in older if kept[each.serial] or (latest.is_rescue and not each.is_rescue)), latest]
 
 
 def reasons(run: Run) -> dict[int, list[str]]:
@@ -48,7 +48,6 @@ def _rules(run: Run) -> Iterator[tuple[str, Sequence[Checkpoint]]]:
     # Once `keep_last` ordinary commits have followed a rescued one, it would have gone had it been ordinary too.
     horizon = history[-retention.keep_last].serial if len(history) >= retention.keep_last else 0
     rescued = [each for each in ranked if each.is_rescue and each.serial > horizon]
-    yield "latest", run.checkpoints[-1:]
     yield "keep_last", [*ordinary[-retention.keep_last :], *rescued[-retention.keep_last :]]
     yield "keep_hourly", _last_of_periods(history, _HOUR_SECONDS, retention.keep_hourly)
     yield "keep_daily", _last_of_periods(history, _DAY_SECONDS, retention.keep_daily)

@@ -12,7 +12,7 @@ from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import SURVEY_SECONDS
 from shardline.errors import ShardlineError
-from shardline.format.records import SaveId
+from shardline.format.records import Checkpoint, Run, SaveId
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.wire.coordinator_api import CheckpointInfo
 from shardline.wire.tasks import run_all
@@ -59,16 +59,7 @@ class Tolerances:
             if not is_retiring or runtime.now() - began > CONTROL_SECONDS:
                 reasons = {name: retention.reasons(run) for name, run in runs}
                 return [
-                    CheckpointInfo(
-                        run.name,
-                        each.step,
-                        each.size,
-                        each.world_size,
-                        counts.get(save),
-                        each.step in run.kept_steps,
-                        each.is_rescue,
-                        reasons[run.name][each.serial],
-                    )
+                    _describe(run, each, counts.get(save), reasons[run.name][each.serial])
                     for (run, each), save in zip(kept, saves, strict=True)
                 ]
             await asyncio.sleep(RETRY_SECONDS)
@@ -115,3 +106,10 @@ class Tolerances:
             return None
         self._counts[save] = _Count(versions, tolerates)
         return tolerates
+
+
+def _describe(run: Run, checkpoint: Checkpoint, tolerates: int | None, reasons: list[str]) -> CheckpointInfo:
+    info = CheckpointInfo(run.name, checkpoint.step, checkpoint.size, checkpoint.world_size, tolerates)
+    info.kept, info.rescued = checkpoint.step in run.kept_steps, checkpoint.is_rescue
+    info.reasons = None if reasons == ["keep_last"] else reasons
+    return info

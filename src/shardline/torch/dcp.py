@@ -16,7 +16,7 @@ from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
-from shardline.errors import InvalidInputError, LaunchError, NotFoundError, NotSavedError
+from shardline.errors import InvalidInputError, LaunchError, NotFoundError
 from shardline.format.records import check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.group import identity
@@ -88,11 +88,9 @@ class StorageWriter(dcp.StorageWriter):
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
         if outcome.status != "committed":
             protocol = launch.checkpointer._protocol
-            if protocol.fenced:  # a program may train on after `NotSavedError`, but not after these two
+            if protocol.fenced:
                 raise LaunchError(protocol.fenced)
-            if refusal := protocol.continuity.refusal:
-                raise InvalidInputError(refusal)
-            raise NotSavedError(f"Step {self.step} is not saved ({outcome.status}). {outcome.reason}")
+            raise protocol.continuity.not_saved(f"Step {self.step} is not saved ({outcome.status}). {outcome.reason}")
         return _done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
 
     def finish(self, metadata: dcp.Metadata, results: list[list[WriteResult]]) -> None:

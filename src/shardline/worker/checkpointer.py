@@ -31,6 +31,7 @@ from shardline.wire.coordinator_api import LaunchId, Member, Steps
 from shardline.wire.messages import Done
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
+from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.exits import is_crash, note_exceptions_in_progress
 from shardline.worker.filling import Filling
 from shardline.worker.link import AgentLink
@@ -203,12 +204,13 @@ class Checkpointer:
         try:
             save = self.save(step, state)
         except ShardlineError as error:
-            raise NotSavedError(f"Step {step} did not commit (failed). {error}") from error
+            kind = InvalidSaveError if isinstance(error, InvalidInputError) else NotSavedError
+            raise kind(f"Step {step} did not commit (failed). {error}") from error
         if save is self._protocol.in_flight:
             self._wait_within_deadline()
         if why := save._why_not_committed():
             save._has_raised = True
-            raise NotSavedError(f"Step {step} {why}")
+            raise self._protocol.continuity.not_saved(f"Step {step} {why}")
 
     def restore(self, state: State, step: int | None = None, *, rewind: bool = False) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.

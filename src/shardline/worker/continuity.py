@@ -5,9 +5,14 @@ import os
 import msgspec
 import numpy as np
 
+from shardline.errors import InvalidInputError, NotSavedError
 from shardline.format.records import ResumePoint, Verdict
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
 from shardline.wire.config import parse_store
+
+
+class InvalidSaveError(NotSavedError, InvalidInputError):
+    """`commit` and `close` promise the first kind of error, and a job that is refused is promised the second."""
 
 
 class ProcessMemory:
@@ -59,6 +64,9 @@ class Continuity:
     def refusal(self) -> str:
         """Why the leader has refused a save, unless the rank has resumed from something else since."""
         return self._refusal[1] if self._refusal and self._refusal[0] == self.points else ""
+
+    def not_saved(self, message: str) -> NotSavedError:
+        return (InvalidSaveError if self.refusal else NotSavedError)(message)
 
     def why_not_to_save(self, step: int) -> str:
         if self._overwrite or self._may_be_accepted or not self._run_has_checkpoints:

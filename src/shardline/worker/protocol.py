@@ -183,7 +183,7 @@ class WorkerProtocol:
         if save is None or save._is_handled or save.step in self._committed_steps:
             return None
         if why := save._why_not_committed():
-            return NotSavedError(
+            return self.continuity.not_saved(
                 f"The last save, of step {save.step}, {why} Use `commit` for a save that must not be missed."
             )
         return None
