@@ -23,5 +23,5 @@ with Checkpointer(store, "first", rank=rank, world_size=world_size, launch=launc
     if not np.array_equal(weights, mine + step):
         sys.exit(f"Step {step} came back wrong.")
     weights += 1
-    outcome = ckpt.save(step + 1, state).wait()
-    print(f"Began at step {step}. Step {step + 1}: {outcome.status}. {outcome.reason}")
+    ckpt.commit(step + 1, state)
+    print(f"Began at step {step}. Step {step + 1}: committed.")

@@ -76,9 +76,9 @@ def train(ckpt: Checkpointer, state: dict[str, Any], steps: int, save_every: int
     ckpt.wait_before_step(state["optimizer"])
     for step in range((ckpt.restore(state) or 0) + 1, steps + 1):
         loss = train_one_step(state)
-        if step % save_every == 0:
-            if step + save_every > steps:
-                ckpt.wait()  # a save is skipped while another is in flight, and the last one must not be
+        if step == steps:
+            ckpt.commit(step, state)  # a save is skipped while another is in flight, and the last one must not be
+        elif step % save_every == 0:
             ckpt.save(step, state, overlap=True)  # copied during the next forward and backward pass
         yield step, loss
 

@@ -181,7 +181,8 @@ def save_batch_norm(store: str, host: str) -> tuple[str, bool]:
     model(torch.randn(8, 4) + dist.get_rank()).sum().backward()
     options: dict[str, Any] = {"host": host, "timeout": PATIENCE}
     with shardline.torch.Checkpointer(store, "batch-norm-refused", **options) as ckpt:
-        reason = ckpt.save(1, {"model": model}).wait(PATIENCE).reason
+        outcome = ckpt.save(1, {"model": model}).wait(PATIENCE)
+        reason = f"{outcome.status}: {outcome.reason}"
     options["may_differ"] = ["*.running_mean", "*.running_var"]
     with shardline.torch.Checkpointer(store, "batch-norm", **options) as ckpt:
         is_committed = ckpt.save(1, {"model": model}).wait(PATIENCE) == COMMITTED

@@ -86,7 +86,7 @@ def test_an_overlapped_copy_is_given_up_at_the_stall_limit(healthy: Cluster) -> 
     with healthy.launch("overlap-stalled", 1, stall_limit=1e-6) as job:
         save = job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
         save.wait_staged()
-        assert "stall_limit" in save.wait(0).reason
+        assert save.wait(0).status == "failed" and "stall_limit" in save.wait(0).reason
 
 
 def test_a_save_from_a_signal_handler_in_the_middle_of_a_copy_is_skipped(healthy: Cluster) -> None:

@@ -40,7 +40,7 @@ def test_close_raises_if_the_last_save_was_skipped_unnoticed(cluster: Cluster, r
         job.begin(1)
         (last,) = job.begin(2)
     if read == "the last save":
-        last.wait()
+        assert last.wait().status == "skipped"
     else:
         assert read == "nothing" or job.ranks[0].wait(PATIENCE) == COMMITTED
         with pytest.raises(NotSavedError, match=r"step 2, did not commit \(skipped\)"):
@@ -66,13 +66,13 @@ def test_close_raises_if_the_last_outcome_is_unknown(cluster: Cluster) -> None:
         ckpt.save(1, {"w": tensor_of(1)})
 
 
-def test_a_state_that_cannot_be_saved_raises_from_the_next_save_unless_its_outcome_was_read(healthy: Cluster) -> None:
+def test_a_state_that_failed_twice_raises_from_the_next_save_unless_a_status_was_looked_at(healthy: Cluster) -> None:
     with healthy.launch("never-saves", 2) as job:
-        saves = job.each(lambda ckpt: ckpt.save(1, with_a_gap(ckpt.rank)))
-        assert "gap" in saves[0].wait(PATIENCE).reason
-        assert saves[1]._until_over(PATIENCE)
+        job.each(lambda ckpt: ckpt.save(0, with_a_gap(ckpt.rank)).wait(PATIENCE))
+        outcomes = job.each(lambda ckpt: ckpt.save(1, with_a_gap(ckpt.rank)).wait(PATIENCE))
+        assert outcomes[0].status == "failed"
         informed = job.begin(2, ranks=[0])
-        with pytest.raises(InvalidInputError, match=r"step 1 failed.*gap"):
+        with pytest.raises(InvalidInputError, match=r"steps 0 and 1 both failed.*gap"):
             job.begin(2, ranks=[1])
         assert informed[0]._until_over(PATIENCE)
         job.commit(3)  # the error is raised once, and does not go back and forth between the ranks

@@ -77,7 +77,8 @@ def test_a_restore_that_is_refused_after_it_has_read_everything_does_not_count(
     with Checkpointer(healthy.store, ckpt.run, host=healthy.host("host-0"), timeout=PATIENCE, keep_last=1) as restart:
         with pytest.raises(InvalidInputError, match="was parameter"):
             restart.restore(state := trained("ba", "c"))
-        assert "without having restored" in restart.save(1, state).wait(PATIENCE).reason
+        outcome = restart.save(1, state).wait(PATIENCE)
+        assert outcome.status == "failed" and "without having restored" in outcome.reason
     assert healthy.steps(ckpt.run) == [100]
 
 

@@ -194,7 +194,9 @@ def save_what_cannot_be(store: str, run: str) -> str:
         dcp.load({"w": strided}, storage_reader=StorageReader(store, run))
     with Checkpointer(store, run) as ckpt:
         if ckpt.rank == 0:
-            return ckpt.save(1, {"sum": torch.ones(4)}).wait(PATIENCE).reason
+            outcome = ckpt.save(1, {"sum": torch.ones(4)}).wait(PATIENCE)
+            assert outcome.status == "failed"
+            return outcome.reason
         with pytest.raises(InvalidInputError) as refusal:
             ckpt.save(1, {"sum": partial})
     return str(refusal.value)

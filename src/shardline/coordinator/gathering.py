@@ -186,7 +186,7 @@ class Gathering:
             f"Step {step} was saved after different numbers of restores: {'; '.join(groups)}. Every call to `restore` "
             "counts, also one that raised, so after an error all ranks must try again, or none."
         )
-        return Verdict(self.attempt, "failed", reason, is_invalid=True, has_unequal_restores=True)
+        return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=True, has_unequal_restores=True)
 
     def slowest_hosts(self, now: float) -> list[SlowHost]:
         """Some of the hosts that the save is waiting for, with the ranks that it lacks of each."""
