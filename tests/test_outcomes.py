@@ -45,7 +45,7 @@ def test_failures_that_are_not_in_a_row_stop_nobody(ckpt: Checkpointer, between:
             ckpt.restore({})
         else:
             assert first.status == "failed"
-        ckpt.save(3, WITH_A_GAP).wait(PATIENCE)
+        assert ckpt.save(3, WITH_A_GAP)._until_over(PATIENCE)
         ckpt.save(4, SOUND)
     assert ckpt.last_commit and ckpt.last_commit.step == 4
 
@@ -59,6 +59,14 @@ def test_a_skip_between_two_failures_does_not_start_the_count_again(cluster: Clu
         ckpt.wait(PATIENCE)
         with pytest.raises(InvalidInputError, match="steps 1 and 2"):
             ckpt.save(4, SOUND)
+
+
+def test_copies_that_keep_overrunning_stop_the_job(healthy: Cluster) -> None:
+    with healthy.launch("always-overruns", 1, stall_limit=1e-6).ranks[0] as ckpt:
+        ckpt.save(1, SOUND)
+        ckpt.save(2, SOUND)
+        with pytest.raises(InvalidInputError, match="stall_limit"):
+            ckpt.save(3, SOUND)
 
 
 def test_a_restore_that_is_refused_for_its_arguments_counts_too(healthy: Cluster) -> None:
