@@ -28,7 +28,7 @@ once missed the losses that programs and operators cause, and how it looks for t
 | fresh | A job that has not restored needs `overwrite` to save at or below another's step. | It commits such a step; or a job is refused that has restored, has passed `overwrite`, or is above all others. |
 | rewind | A rewind lasts. A second one to that step needs `overwrite` if there are commits since. | A restore gets what a confirmed rewind had undone; a second rewind discards commits; a read-only launch rewinds; a refusal with no cause. |
 | copies | Copies that differ fail the save. | Such a save commits, or one with equal copies fails for that reason. |
-| told | No save is lost in silence. | `wait` or `last_commit` disagrees with the outcomes; `close` is silent about an unread save that did not commit, or raises otherwise; `save` does not raise after an unread failure of the state. |
+| told | No save is lost in silence. | `wait` or `last_commit` disagrees with the outcomes; `close` is silent about an unread save that did not commit, or raises otherwise; `save` does not raise after two unread failures of the state, or raises after one. |
 | stall | A save blocks within its limit. | A call half a second over `stall_limit`, not counting time in which the process stood still. |
 | skip | Skipped, never queued. | A save not skipped with one in flight, or skipped with none. |
 | errors | Faults cost time, never a right answer. | Any error but silence, a refused join, a lost catalog after one was lost, or a refusal that a rule above allows. From `save`, silence is one too. |

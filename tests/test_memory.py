@@ -81,7 +81,7 @@ def test_ranks_that_ask_at_once_do_not_overrun_the_limit(healthy: Cluster, call:
 
     host = Host(8)
     with healthy.launch(secrets.token_hex(8), 8, 1) as job, contextlib.ExitStack() as stack:
-        stack.callback(job.each, lambda ckpt: ckpt.wait(PATIENCE))
+        stack.callback(job.each, lambda ckpt: (outcome := ckpt.wait(PATIENCE)) and outcome.status)
         stack.enter_context(mock.patch.object(arenas, "available_bytes", host.available_bytes))
         errors = [error for error in job.each(refusal) if error]
         assert host.used() <= (8 - len(errors)) * 121 * MIB, "a rank that was refused has kept its pages"
