@@ -25,7 +25,7 @@ import typer
 from shardline.agent import calls
 from shardline.agent.launch import HostLaunch
 from shardline.agent.link import Call, Link
-from shardline.agent.save.upload import Staging
+from shardline.agent.save.state import Staging
 from shardline.agent.services import Services
 from shardline.agent.source import Source, look_up
 from shardline.bench import meters
@@ -102,7 +102,7 @@ class Host:
         for worker, layout in zip(self.workers, self.layouts, strict=True):
             now = time.monotonic()
             staged = api.Staged(
-                Attempt(step, 0), layout, bytes(8 * TENSORS), now + PATIENCE, False, False, copied=(now, now)
+                Attempt(step, 0), layout, bytes(8 * TENSORS), now + PATIENCE, False, (), copied=(now, now)
             )
             self.launch.stage(worker, Staging(self.link, staged, self.arena))
         for _ in self.workers:

@@ -28,7 +28,8 @@ from shardline import InvalidInputError, ShardlineError
 from shardline.bench.meters import peak_memory_bytes
 from shardline.coordinator import exchange
 from shardline.coordinator.launch.barrier import SaveBarrier
-from shardline.coordinator.launch.saves import prepare
+from shardline.coordinator.launch.commit import make_plan
+from shardline.coordinator.launch.membership import Membership
 from shardline.format.manifest import Manifest, pack_manifest, read_tensor_pages, unpack_manifest
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.segments import Segment
@@ -85,18 +86,18 @@ def frugally(most_bytes: int = 16 * MIB) -> Iterator[None]:
 @given(layouts)
 def test_layouts_are_planned_or_refused(data: bytes) -> None:
     with frugally():
-        (share,) = prepare(b"", {b"host": data}).shares.values()
+        (share,) = make_plan(b"", {b"host": data}).shares.values()
         assert 0 <= share.size <= sum(sizes_of(unpack_layout(data).boxes).tolist())
 
 
 def test_a_box_with_four_billion_corners_is_refused() -> None:
     layout, _ = layout_of([Box("w", "int8", (2,) * 32, (0,) * 32, (1,) * 32, 1)], rank=0)
     with frugally(512 * MIB), pytest.raises(InvalidInputError, match="too many axes"):
-        prepare(b"", {b"host": pack_layout(layout)})
+        make_plan(b"", {b"host": pack_layout(layout)})
 
 
 @thoroughly
-@given(bytes_like(pack_manifest(Manifest([SEGMENT], prepare(b"", {b"": pack_layout(LAYOUT)}).index))[1:]))
+@given(bytes_like(pack_manifest(Manifest([SEGMENT], make_plan(b"", {b"": pack_layout(LAYOUT)}).page_index))[1:]))
 def test_manifests(data: bytes) -> None:
     with frugally():
         index = unpack_manifest(b"\x01" + data).index
@@ -318,8 +319,8 @@ def hostile_tell(run: str, layout: bytes) -> api.Tell:
     """Takes a save of one rank in a new run all the way to the brink of its commit."""
     attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
     account = Account("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
-    save = api.HostSave(attempt, [0], 5.0, 0, False, b"digest", account=account)
-    (gathering := SaveBarrier(attempt, 1, {}, 0, 0)).add(save, 0)
+    save = api.HostSave(attempt, [0], 5.0, 0, [()], b"digest", account=account)
+    (gathering := SaveBarrier(attempt, 1, Membership(), 0, 0)).add(save, 0, 0)
     upload = api.Upload(attempt, 1, gathering.plan_digest())
     save.report = api.Report(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")
     refusal, member = Verdict(Attempt(2, 0), "failed", "why"), api.Member(1, 0, 1, False, 1)

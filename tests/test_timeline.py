@@ -16,6 +16,8 @@ from proxy import GET, PUT, before_nodes, holding
 
 from shardline.coordinator.chronicle import Chronicle, Diary
 from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.save import LeaderSave
 from shardline.errors import UnavailableError
 from shardline.format import FORMAT_VERSION
 from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
@@ -35,24 +37,27 @@ UPLOAD = Upload(ATTEMPT, 1, b"plan")
 
 def told(ranks: list[int], is_whole: bool = True, has_uploaded: bool = False) -> HostSave:
     report = Report(UPLOAD, [], b"", "") if has_uploaded else None
-    return HostSave(ATTEMPT, ranks, 600, 0, False, bytes(ranks) if is_whole else None, report)
+    return HostSave(ATTEMPT, ranks, 600, 0, [()], bytes(ranks) if is_whole else None, report)
 
 
 def test_a_save_in_flight_names_the_hosts_that_it_waits_for() -> None:
-    gathering = SaveBarrier(ATTEMPT, 6, dict(enumerate("aabbcc")), 100, 600)
-    gathering.add(told([0, 1]), 100)
-    gathering.add(told([2], is_whole=False), 101)
-    assert gathering.slowest_hosts(103) == [
+    (membership := Membership()).hosts = dict(enumerate("aabbcc"))
+    barrier = SaveBarrier(ATTEMPT, 6, membership, 100, 600)
+    barrier.add(told([0, 1]), 1, 100)
+    barrier.add(told([2], is_whole=False), 2, 101)
+    save = LeaderSave(barrier)
+    assert save.slowest_hosts(103) == [
         SlowHost("b", "rank 3", "copying", 3),
         SlowHost("c", "ranks 4, 5", "no word yet", 3),
     ]
-    gathering.add(told([2, 3]), 104)
-    gathering.add(told([4, 5]), 104)
-    gathering.open(UPLOAD, 105)
-    gathering.add(told([0, 1], has_uploaded=True), 106)
-    gathering.add(told([4, 5], has_uploaded=True), 106)
-    assert gathering.slowest_hosts(107) == [SlowHost("b", "ranks 2, 3", "uploading", 2)]
-    assert len(SaveBarrier(ATTEMPT, 99, {rank: str(rank) for rank in range(99)}, 0, 600).slowest_hosts(1)) == 8
+    barrier.add(told([2, 3]), 2, 104)
+    barrier.add(told([4, 5]), 3, 104)
+    save.upload, save.upload_began = UPLOAD, 105
+    barrier.add(told([0, 1], has_uploaded=True), 1, 106)
+    barrier.add(told([4, 5], has_uploaded=True), 3, 106)
+    assert save.slowest_hosts(107) == [SlowHost("b", "ranks 2, 3", "uploading", 2)]
+    membership.hosts = {rank: str(rank) for rank in range(99)}
+    assert len(LeaderSave(SaveBarrier(ATTEMPT, 99, membership, 0, 600)).slowest_hosts(1)) == 8
 
 
 def account(

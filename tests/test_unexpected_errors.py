@@ -66,8 +66,8 @@ def fails_and_then_commits(cluster: Cluster, run: str, switch: Path) -> None:
         "wire.local:Arena.of",
         "agent.save.host_layout:HostLayout.__init__",
         "agent.save.host_layout:HostLayout.segments",
-        "agent.save.upload:HostSaveState.describe",
-        "agent.launch:HostLaunch._start_upload",
+        "agent.save.state:HostSaveState.describe",
+        "agent.save.saves:HostSaves._begin_upload",
         "storage.writer:SegmentWriter.write",
     ],
 )

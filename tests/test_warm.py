@@ -14,7 +14,7 @@ from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 from proxy import PUT, before_nodes, holding
 from trainer import Trainer
 
-from shardline.agent import keeper as keeper_module
+from shardline.agent.save import warm_cache as keeper_module
 from shardline.agent.save.warm_cache import StagedSegment, WarmCache
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of

@@ -14,7 +14,9 @@ BUGS = {
     "no-pin": planted.BUGS["no-pin"]._replace(breaks="^pin"),
     "no-fsync": planted.BUGS["no-fsync"]._replace(breaks="unsafe commit|survives"),
     "no-redundancy-check": Bug(
-        "unsafe commit", "coordinator/launch/saves.py", {"await self._confirm(save, [*segments, *manifest])": "pass"}
+        "unsafe commit",
+        "coordinator/launch/commit.py",
+        {"await _require_redundancy(services, stored_as, [*segments, *manifest])": "pass"},
     ),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",
@@ -29,6 +31,12 @@ BUGS = {
         "wrong deletion|false catalog loss",
         "coordinator/admission.py",
         {"return lineage.outside(self.lineage, origin.terms)": "return []"},
+    ),
+    "any-restore-will-do": Bug("first save", "format/resuming.py", {"each.step <= step": "True"}),
+    "stale-job-takes-over": Bug("first save", "coordinator/rules.py", {"commits >= STALE_COMMITS or": ""}),
+    "age-not-taken-over": Bug("^fence", "coordinator/rules.py", {"for each in points if each.job)": "for each in ())"}),
+    "retention-of-each-launch": Bug(
+        "retention", "coordinator/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
     ),
     "stranger-elected": Bug("stranger", "coordinator/election.py", {"if not may_challenge():": "if False:"}),
     "unread-failure": planted.BUGS["unread-failure"]._replace(breaks="silent failure"),

@@ -13,6 +13,7 @@ import msgspec
 from shardline import runtime
 from shardline.agent.link import Link
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
+from shardline.format.records import Verdict
 from shardline.format.tables import pack_layout
 from shardline.wire import agent_api as api
 from shardline.wire.coordinator_api import LaunchId, Member
@@ -63,6 +64,19 @@ class _AgentEnd(Link):
         self.to_worker.put_nowait(None)
 
 
+class _Arenas:
+    """Says which arenas are ready as a real rank's would, but with no thread that prepares them."""
+
+    def __init__(self) -> None:
+        self._ready = {0}
+
+    def is_ready(self, slot: int) -> bool:
+        return slot in self._ready
+
+    def reserve(self, slot: int) -> None:
+        self._ready.add(slot)
+
+
 class Worker:
     """Has the calls of a `Checkpointer`. Make and use it inside its process."""
 
@@ -75,7 +89,7 @@ class Worker:
         timeout: float,
         memory: ProcessMemory | None = None,
     ) -> None:
-        self.protocol = WorkerProtocol(launch, member, self._send, memory)
+        self.protocol = WorkerProtocol(launch, member, self._send, _Arenas(), memory)
         self.on_news: Callable[[], None] = lambda: None
         self._cluster, self._process, self._timeout = cluster, process, timeout
         no_thread: Any = None
@@ -92,21 +106,29 @@ class Worker:
     async def join(self) -> None:
         self.protocol.admit(await self._ask(partial(api.Join, timeout=self._timeout), api.Admitted))
 
-    async def save(self, save: Save, state: State, deadline_seconds: float, overruns: bool) -> None:
+    async def save(
+        self, save: Save, state: State, deadline_seconds: float, overruns: bool, is_snapshot: bool = False
+    ) -> None:
         started = runtime.now()
-        if self.protocol.begin_save(save):
+        if isinstance(flight := self.protocol.begin_save(save, is_snapshot), Verdict):
             return
-        copy = self._stager.plan(state, save.step)
+        copy = self._stager.plan(state, save.step, slot=flight.slot)
         samples = copy.make(math.inf)
         assert samples is not None
         await asyncio.sleep(self._cluster.random.expovariate(100))
-        if overruns and (verdict := self.protocol.failure("The copy overran.", is_invalid=True)):
-            self.protocol.give_up(verdict)
+        if overruns:
+            self.protocol.give_up(Verdict(flight.attempt, "failed", "The copy overran.", is_invalid=True))
         else:
-            self.protocol.stage(copy.layout, samples, copy.arena, started + deadline_seconds, (started, runtime.now()))
+            copied = started, runtime.now()
+            self.protocol.stage(flight, copy.layout, samples, copy.arena, started + deadline_seconds, copied)
 
     async def wait(self, seconds: float | None) -> None:
-        await self._news.until(lambda: self.protocol.in_flight is None, seconds)
+        await self._news.until(lambda: not self.protocol.flights.undecided(), seconds)
+
+    async def commit_last_snapshot(self, seconds: float) -> None:
+        """Do what `close` does once no save is in flight."""
+        if closing := self.protocol.begin_closing():
+            await self._news.until(lambda: closing._outcome is not None, seconds)
 
     async def restore(self, state: State, step: int | None, rewind: bool) -> int | None:
         number, member, point = self.protocol.begin_restore(), self.protocol.member, None

@@ -149,23 +149,24 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
     return True
 
 
-def open_save(run: Run, token: str, wanted: OpenSave, intent: Intent) -> int | None:
+def open_save(
+    run: Run, token: str, attempt: Attempt, deadline_seconds: float, intent: Intent, sequence: int = 0
+) -> int | None:
     """Let the upload of a save or a snapshot begin. Return the serial to store it under, or None as `accept` explains.
 
     A launch has one open at a time, so this closes any other.
     """
-    attempt = wanted.attempt
     if not accept(run, token, attempt, intent):
         return None
     _require_replaceable(run, attempt.step, intent)
     launch = _unfenced(run, token)
-    if launch.committed_sequence and wanted.sequence <= launch.committed_sequence:
+    if launch.committed_sequence and sequence <= launch.committed_sequence:
         raise RefusedError(f"Step {attempt.step} is not committed, since a later save or snapshot has been.")
     if launch.open and launch.open.attempt != attempt:
         # A save is opened only once every rank has staged it, so each has given any earlier save up.
         abort_save(run, token, Verdict(launch.open.attempt, "failed", "The ranks went on to another save."))
     if launch.open is None:
-        launch.open = msgspec.structs.replace(wanted, serial=run.next_serial)
+        launch.open = OpenSave(attempt, run.next_serial, deadline_seconds, sequence)
         run.next_serial += 1
     return launch.open.serial
 

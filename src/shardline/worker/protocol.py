@@ -200,7 +200,7 @@ class WorkerProtocol:
             is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
             is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self.member.restores_done
             if not (save._is_handled or is_covered or is_rolled_back) and (why := save._why_not_committed()):
-                return NotSavedError(
+                return self.continuity.not_saved(
                     f"The last {kind}, of step {save.step}, {why} Use `commit` for a save that must not be missed."
                 )
         return None

@@ -215,7 +215,7 @@ class SaveBarrier:
             f"Step {step} was saved after different numbers of restores: {'; '.join(groups)}. Every call to `restore` "
             "counts, also one that raised, so after an error all ranks must try again, or none."
         )
-        return Verdict(self.attempt, "failed", reason, is_invalid=True, has_unequal_restores=True)
+        return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=True, has_unequal_restores=True)
 
     def _ranks_gone_on_to(self, other: "SaveBarrier") -> Set[int]:
         """The ranks that have left this save out, as far as the other one shows it."""

@@ -17,7 +17,7 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, State
 from shardline.coordinator.services import Services
 from shardline.errors import InvalidInputError, UnavailableError
-from shardline.format.records import Attempt, Checkpoint, Launch, OpenSave, Run, Verdict
+from shardline.format.records import Attempt, Checkpoint, Launch, Run, Verdict
 from shardline.plan.ranks import name_ranks
 from shardline.wire.coordinator_api import (
     CommitFailure,
@@ -228,8 +228,10 @@ class Saves:
         if save.is_snapshot and not self._is_open(save):
             save.upload_deadline = runtime.now() + self.membership.save_deadline
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
-        wanted = OpenSave(save.attempt, 0, save.deadline - runtime.now(), save.sequence)
-        if serial := await self._update(lambda run: rules.open_save(run, token, wanted, intent)):
+        attempt, seconds = save.attempt, save.deadline - runtime.now()
+        if serial := await self._update(
+            lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence)
+        ):
             self._is_accepted, save.upload = True, Upload(save.attempt, serial, save.plan.digest)
             save.upload_began = runtime.now()
             save.move(State.UPLOADING)

@@ -1,0 +1,179 @@
+"""Snapshots on real processes: held is not saved, and a failure loses no held step."""
+
+import contextlib
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from commands import shardline_json
+from harness import COMMITTED, PATIENCE, Cluster, Job, eventually, outcome_of, split, tensor_of
+from test_service_agent import has_exited
+
+from shardline import Checkpointer, InvalidInputError, NotSavedError, Save, Shard
+from shardline.wire.local import stop_agent
+
+
+def begin(job: Job, step: int, **options: Any) -> list[Save]:
+    return [ckpt.snapshot(step, {"w": split(tensor_of(step), ckpt.rank, job.size)}, **options) for ckpt in job.ranks]
+
+
+def snapshot(job: Job, *steps: int) -> set[str]:
+    return {outcome_of(begin(job, step)).status for step in steps}
+
+
+def crash(job: Job) -> None:
+    """The workers go as they would with an exception, and their agents stay."""
+    for ckpt in job.ranks:
+        with contextlib.suppress(ZeroDivisionError), ckpt:
+            raise ZeroDivisionError
+
+
+@contextlib.contextmanager
+def crashing(job: Job) -> Iterator[Job]:
+    try:
+        yield job
+    finally:
+        crash(job)
+
+
+def mirror_files(pid: int) -> list[Path]:
+    links = Path(f"/proc/{pid}/fd").iterdir()
+    return [link for link in links if link.exists() and "shardline-mirror" in os.readlink(link)]
+
+
+def test_a_held_snapshot_is_not_saved_and_costs_the_store_nothing(cluster: Cluster) -> None:
+    with cluster.launch("run", 4) as job:
+        assert snapshot(job, 1) == {"held"}
+        writes = cluster.status().catalog_writes
+        assert snapshot(job, *range(2, 12)) == {"held"}
+        assert cluster.status().catalog_writes == writes and not cluster.fragments("run")
+        assert cluster.steps("run") == [] and job.ranks[0].last_commit is None
+        with cluster.launch("run", 1, site="reader", read_only=True) as reader:
+            assert reader.restore_tensor(tensor_of(1))[0] is None
+        assert cluster.steps("run") == []
+    assert [(each.step, each.rescued) for each in cluster.listing("run")] == [(11, False)]
+    cluster.assert_restores("run", 11)
+
+
+@pytest.mark.parametrize(("hosts", "mirror", "status"), [(1, True, "held"), (3, True, "held"), (2, False, "staged")])
+def test_the_last_snapshot_is_rescued_when_the_workers_die(
+    healthy: Cluster, hosts: int, mirror: bool, status: str
+) -> None:
+    run = f"dying-{hosts}"
+    with crashing(healthy.launch(run, 3, hosts, mirror=mirror, keep_last=1)) as job:
+        job.commit(1)
+        assert snapshot(job, 2, 3, 4, 5, 6) == {status}
+    healthy.assert_restores(run, 6)
+    assert [(each.step, each.rescued) for each in healthy.listing(run)] == [(1, False), (6, True)]
+
+
+def test_a_partner_uploads_in_place_of_a_lost_host(cluster: Cluster) -> None:
+    with crashing(cluster.launch("run", 6, hosts=3)) as job:
+        assert snapshot(job, 1, 2, 3, 4) == {"held"}
+        os.kill(cluster.agent("host-1"), signal.SIGSTOP)
+    cluster.assert_restores("run", 4)
+
+
+def test_a_damaged_mirror_means_an_older_step(cluster: Cluster) -> None:
+    with crashing(cluster.launch("run", 2)) as job:
+        job.commit(1)
+        assert snapshot(job, 2) == {"held"}
+        (mirror,) = {os.stat(each).st_ino: each for each in mirror_files(cluster.agent("host-0"))}.values()
+        with open(mirror, "r+b") as file:
+            file.write(b"rot")
+        os.kill(cluster.agent("host-1"), signal.SIGSTOP)
+    with cluster.launch("run", 2, site="restart") as restart:
+        step, restored = restart.restore_tensor(tensor_of(1))
+    assert step == 1 and np.array_equal(restored, tensor_of(1))
+
+
+def test_snapshots_are_committed_by_the_clock_and_cause_no_skip(cluster: Cluster) -> None:
+    with cluster.launch("run", 2, commit_every=0.01) as job:
+        for step in range(1, 60):
+            assert snapshot(job, step) == {"held"}
+        eventually(lambda: all(ckpt.last_commit and ckpt.last_commit.step == 59 for ckpt in job.ranks))
+        for step in cluster.steps("run"):
+            cluster.assert_restores("run", step, named=True)
+    assert not any(each.rescued for each in cluster.listing("run"))
+
+
+def test_flush_commits_the_newest_snapshot_and_the_job_goes_on(cluster: Cluster) -> None:
+    with cluster.launch("run", 2) as job:
+        assert snapshot(job, 1, 2) == {"held"}
+        assert shardline_json(cluster, "flush", "run") == {"run": "run", "step": 2, "flushed": True}
+        cluster.assert_restores("run", 2)
+        assert not shardline_json(cluster, "flush", "run")["flushed"]
+        assert snapshot(job, 3) == {"held"}
+    assert cluster.steps("run") == [2, 3]
+
+
+def test_agents_that_are_told_to_stop_commit_first(cluster: Cluster) -> None:
+    with crashing(cluster.launch("run", 4)) as job:
+        assert snapshot(job, 1, 2) == {"held"}
+        agents = [cluster.agent(f"host-{number}") for number in range(2)]
+        for pid in agents:
+            os.kill(pid, signal.SIGTERM)
+        eventually(lambda: all(map(has_exited, agents)))
+        assert cluster.steps("run") == [2]
+        eventually(lambda: snapshot(job, 3) == {"held"})
+
+
+def test_the_workers_tell_a_new_agent_of_their_snapshots(cluster: Cluster) -> None:
+    with cluster.launch("run", 4) as job:
+        assert snapshot(job, 1, 2) == {"held"}
+        for host in ("host-0", "host-1"):
+            stop_agent(cluster.store, host)
+    cluster.assert_restores("run", 2)
+
+
+def test_a_launch_s_own_restore_discards_its_snapshots(healthy: Cluster) -> None:
+    with healthy.launch("rolled-back", 2) as job:
+        job.commit(1)
+        assert snapshot(job, 2, 3) == {"held"}
+        assert job.restore_tensor(tensor_of(1))[0] == 1
+    assert healthy.steps("rolled-back") == [1]
+
+
+def test_a_save_is_not_skipped_when_snapshots_have_every_arena(cluster: Cluster) -> None:
+    with cluster.launch("run", 2) as job:
+        assert snapshot(job, 1) == {"held"}
+        with cluster.frozen(cluster.processes("coordinator")[0].name):
+            waiting = [begin(job, step) for step in (2, 3, 4)]
+            assert outcome_of(waiting.pop()).status == "skipped"
+            saves = job.begin(5)
+        assert outcome_of(saves) == COMMITTED
+        assert outcome_of(waiting[1]).status == "skipped"
+        assert outcome_of(waiting[0]).status == "held"
+        assert snapshot(job, 6) == {"held"}
+    assert cluster.steps("run") == [5, 6]
+    cluster.assert_restores("run", 5, named=True)
+
+
+def test_snapshots_whose_copies_differ_stop_the_job_and_close_says_so(healthy: Cluster) -> None:
+    def take(ckpt: Checkpointer, step: int) -> Save:
+        return ckpt.snapshot(step, {"same everywhere": np.full(9, ckpt.rank)})
+
+    job = healthy.launch("differing", 2)
+    assert outcome_of([take(ckpt, 1) for ckpt in job.ranks]).status == "held"
+    for ckpt in job.ranks:
+        with pytest.raises(NotSavedError, match="same everywhere"):
+            ckpt.close()
+
+    with (
+        crashing(healthy.launch("differing", 2, commit_every=0.01)) as job,
+        pytest.raises(InvalidInputError, match="both"),
+    ):
+        for step in range(1000):
+            for save in [take(ckpt, step) for ckpt in job.ranks]:
+                save.wait(PATIENCE)
+    assert healthy.steps("differing") == []
+
+
+def test_a_snapshot_whose_shards_do_not_fit_fails_at_once(healthy: Cluster) -> None:
+    with healthy.launch("gap", 2) as job:
+        saves = [ckpt.snapshot(1, {"w": Shard(np.ones(2), (9,), (2 * ckpt.rank,))}) for ckpt in job.ranks]
+        assert outcome_of(saves).status == "failed"
