@@ -69,6 +69,21 @@ def test_storage_serves_only_the_share_of_a_host_that_is_lost(cluster: Cluster, 
     assert cluster.bytes_out_of_nodes() < WHOLE.nbytes / 2
 
 
+def test_a_job_that_goes_on_saving_spares_the_memory_that_its_successor_is_about_to_restore(cluster: Cluster) -> None:
+    nodes = before_nodes(cluster)
+    with cluster.launch("run", 2) as old, contextlib.ExitStack() as stack:
+        with holding(nodes, PUT) as upload:
+            last = old.begin(1, WHOLE)
+            upload.wait()
+            new = stack.enter_context(cluster.launch("run", 2, site="elsewhere"))
+            eventually(lambda: all(ckpt._stager.is_ready(1) for ckpt in old.ranks))
+        assert outcome_of(last).status == "committed"
+        old.commit(2, ~WHOLE)
+        zero_storage(cluster)
+        step, restored = new.restore_tensor(WHOLE, step=1)
+    assert step == 1 and np.array_equal(restored, WHOLE)
+
+
 def test_memory_that_a_failed_save_has_overwritten_is_not_served(cluster: Cluster) -> None:
     with cluster.launch("run", 2) as job:
         job.commit(1, WHOLE)

@@ -231,7 +231,7 @@ class HostLaunch:
                 continue
             if verdict.point:
                 self._last_commit_at = runtime.now()
-                self._services.keeper.settle(SaveId(self.id.run, verdict.point.serial), verdict)
+                self._services.keeper.settle(SaveId(self.id.run, verdict.point.serial), verdict, bool(view.successor))
             elif verdict.overdue:  # the ranks that missed this attempt must not use its number
                 part = self.saves.own.get(verdict.attempt)
                 for worker in self.present():

@@ -49,8 +49,11 @@ class WarmCache:
         kept.generations |= {arena: arena.generation for arena in arenas}
         kept.segments = {**kept.segments, **segments}
 
-    def settle(self, save: SaveId, verdict: Verdict) -> None:
+    def settle(self, save: SaveId, verdict: Verdict, has_successor: bool = False) -> None:
+        """A commit replaces the older saves, except the one before it while a newer job may be restoring that."""
         older = [each for each in self._kept if each.run == save.run and each.serial < save.serial]
+        if has_successor and (intact := [each for each in older if self._kept[each].is_unchanged]):
+            older.remove(max(intact, key=lambda each: each.serial))
         for useless in older if verdict.status == "committed" else [save]:
             self._kept.pop(useless, None)
 

@@ -1,0 +1,81 @@
+# Snapshots are saves that stop early
+
+## The problem
+
+With a save every 20 minutes and two failures a day, Shardline lost 1,226 accelerator seconds a day and PyTorch DCP 1,291.
+In both, 1,200 s were work that had to be redone, so no gain in the speed of a save could move the number. Only a fresher
+checkpoint can. Committing after every step would wear the disks out, but most failures leave the hosts' memory intact, and
+most of the others take one host.
+
+## The shape
+
+A snapshot takes the same path as a save until every rank has staged it, and waits there. If it is ever committed, it goes on
+by the same path too. So the nodes, the stripes, the manifest and the restore did not change at all, and a snapshot can be
+restored onto any layout because a restore only ever sees commits.
+
+The save had no named states before this. The leader inferred them from four fields and the position of a coroutine, and its
+loop for a launch waited for the whole commit. That is why a job that was fenced during its commit heard of it 10 s late. Now
+the worker (`worker/flights.py`), the agent (`agent/save/state.py`) and the leader (`coordinator/launch/save.py`) each have a
+table, and the commit is a task of its own (`coordinator/launch/commit.py`).
+
+The choices below were made by argument, before any code ran, unless a figure is given.
+
+### "Held" is an outcome and not a state
+
+The first sketch had `HELD` as a state between `STAGED` and `UPLOADING`. Then a commit must wait for the mirror, or skip a state
+and lose the outcome, and a commit that fails has no state to go back to. With the outcome in a field of its own, the mirror and
+the upload run side by side, and a failed commit simply returns the snapshot to `STAGED`.
+
+A snapshot that is committed before its mirror is done keeps its arena until the mirror ends. Calling it "held" at the commit would
+have been true to the promise and false to the word.
+
+### "Failed" is final without the catalog
+
+A snapshot must cost no catalog write, but a failure that only one leader knows of can be undone by the next. So a host mirrors its
+part only once a leader has said that the snapshot is whole. Until then the host has the only copy of its part, and it drops that
+copy before it tells its workers "failed". After that it never says "failed", whatever a later leader concludes, but "staged".
+
+The first version of this argument forgot the agent's death. Its replacement could not know whether the part had been mirrored. So
+the agent passes the leader's word on to its workers before it sends a byte, and they repeat it to a new agent.
+
+The price is that two ranks can hear different outcomes of one snapshot, if the leader changes at the wrong moment. Each is true.
+
+### One ring for all hosts, and not a partner for each
+
+| Option | Mirrors that one host can hold | |
+|---|---|---|
+| Each host tries the next candidate when its partner fails | 6 or more | Needs no word from the leader, but the memory is not bounded by the host's own share. |
+| The leader shifts the whole ring after a failure | 3 | Chosen. The snapshot that met the failure is only staged. |
+
+Each host learns only its own partner. A list of all agents in the view would have been 84 MB for each change at 2,048 hosts.
+
+### A save takes a snapshot's arena if it must
+
+An explicit `save` may find all three arenas in use, and must not be skipped. A fourth arena would raise a host's need from six times
+its share to seven, and its first use would stall the trainer for the page faults. So the save takes the arena of the newest snapshot
+that has no outcome. The worker cannot call that snapshot "skipped" by itself, since the agent may have mirrored it a moment ago. The
+agent sees the arena's generation move, and the leader decides.
+
+### A restart asks whether the workers live
+
+The simplest rule is that any restore commits the run's newest snapshot. Then an evaluator that restores every few minutes makes the
+store write 5 TB each time. So the restore waits until it has heard from every worker of the old launch, which takes under 3 s, and asks
+for the commit only if one is gone or silent.
+
+### A new leader waits for the hosts
+
+A restart used to wait only for saves that its leader had heard of. After a change of leader it resumed from the older step, and the
+staged save then committed. Now it gives the old launch's hosts 10 s to call. So that a job which ended long ago costs no such wait, the
+leader notes the end of a writing launch in the catalog. That is one more write for each launch, and it serves saves and snapshots alike.
+
+### An agent that must go has the snapshot committed first
+
+The agent that workers start hands their sockets to the host's service agent when that returns, and sockets do not carry mirrors. It
+could exit and let the workers repeat themselves, but if the workers died in that moment on a host and on its partner, a held snapshot
+would be lost. It does what it does on SIGTERM instead: it takes no new snapshots, has the newest committed, and then leaves.
+
+### Old failures are not news
+
+Every failed save used to be written to the catalog, and each new leader wrote all of a host's old ones again: 60 writes for 60 old
+failures. A failure that a host or a worker has decided is final as it stands, since that host has dropped its part. It needs a write only
+to close a save that is open. What a host cannot decide alone now travels with its part (`PartFailure`), and not among its refusals.
