@@ -255,7 +255,8 @@ class Saves:
         # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
         is_impatient = save.is_snapshot or save.is_given_up or self.schedule.is_requested
         if is_impatient and (silent := barrier.silent_ranks(now, LOST_HOST_SECONDS, save.upload)):
-            reason = f"No host that has {name_ranks(silent)} of step {save.attempt.step} answers."
+            who = "A restore" if save.is_given_up else "The leader"
+            reason = f"{who} did not wait for step {save.attempt.step}: the host of {name_ranks(silent)} is silent."
             return Verdict(save.attempt, "failed", reason)
         return barrier.why_overdue(now, save.deadline, save.upload)
 
