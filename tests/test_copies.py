@@ -132,7 +132,7 @@ def test_pipeline_stages_do_not_get_each_other_s_moments(healthy: Cluster) -> No
         optimizer = torch.optim.AdamW(model.parameters())
         model[f"layer{rank}"](torch.randn(4, 128)).square().sum().backward()
         optimizer.step()
-        return {"model": model, "optimizer": optimizer}
+        return {"model": model, "optimizer": optimizer.state_dict()}  # This has only the parameters' positions.
 
     def join(rank: int) -> Checkpointer:
         options = {"rank": rank, "world_size": 2, "launch": "a", "host": healthy.host("host-0"), "timeout": PATIENCE}
@@ -177,7 +177,7 @@ def test_may_differ_must_be_a_list_of_patterns(patterns: Any) -> None:
 
 def save_batch_norm(store: str, host: str) -> tuple[str, bool]:
     torch.manual_seed(0)
-    model = torch.nn.parallel.DistributedDataParallel(torch.nn.BatchNorm1d(4))
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.BatchNorm1d(4), broadcast_buffers=False)
     model(torch.randn(8, 4) + dist.get_rank()).sum().backward()
     options: dict[str, Any] = {"host": host, "timeout": PATIENCE}
     with shardline.torch.Checkpointer(store, "batch-norm-refused", **options) as ckpt:
@@ -192,7 +192,7 @@ def save_batch_norm(store: str, host: str) -> tuple[str, bool]:
     return reason, is_committed
 
 
-def test_batch_norm_statistics_under_ddp_need_the_option(healthy: Cluster) -> None:
+def test_batch_norm_statistics_that_ddp_does_not_broadcast_need_the_option(healthy: Cluster) -> None:
     for reason, is_committed in on_ranks(healthy, 2, save_batch_norm, healthy.host("host-0")):
         assert "'model.module.running_mean' differs between ranks 0, 1" in reason
         assert is_committed

@@ -4,6 +4,7 @@ import io
 import secrets
 import threading
 from collections.abc import Callable, Iterator
+from copy import deepcopy
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -260,3 +261,39 @@ def test_an_object_with_fewer_keys_is_warned_of(ckpt: Checkpointer, caplog: pyte
     ckpt.restore({"app": (app := Holder(count=0))})
     assert app.state == {"count": 1}
     assert "'app.best'" in caplog.text
+
+
+HISTORY = [{"loss": 2.0, 3: {"seen": [{"a": 1}], "none": {}}}, {"loss": 1.0}]
+OTHER_HISTORIES = [[], [{"loss": 0.0}], [{"loss": 0.0}] * 3, [{}, {"other": 0}], [[{"loss": 0.0}]], None]
+
+
+@pytest.mark.parametrize("saved", [HISTORY, [HISTORY, [HISTORY]], []], ids=["flat", "nested", "empty"])
+def test_a_list_of_plain_dicts_comes_back_whole(healthy: Cluster, ckpt: Checkpointer, saved: Any) -> None:
+    commit(ckpt, {"history": saved, "app": Holder(history=saved)})
+    with healthy.launch(ckpt.run, 1, read_only=True) as job:
+        for fresh in OTHER_HISTORIES:
+            ckpt.restore(state := {"history": deepcopy(fresh), "app": (app := Holder(history=deepcopy(fresh)))})
+            job.ranks[0].restore(of_numpy := {"history": deepcopy(fresh)})
+            assert [state["history"], app.state["history"], of_numpy["history"]] == [saved] * 3
+
+
+def test_a_list_that_was_saved_entry_by_entry_is_not_cut_short(ckpt: Checkpointer) -> None:
+    """DCP saves a list of dicts under these names, and so did earlier versions."""
+    commit(ckpt, {"history.0.loss": 2.0, "history.1.loss": 1.0})
+    ckpt.restore(state := {"history": [{"loss": 0.0}, {"loss": 0.0}]})
+    assert state["history"] == [{"loss": 2.0}, {"loss": 1.0}]
+    with pytest.raises(InvalidInputError, match=r"no place for 'history\.1\.loss'"):
+        ckpt.restore({"history": [{"loss": 0.0}]})
+
+
+@pytest.mark.parametrize(
+    ("saved", "fresh"), [({1: 0.5}, {}), ([{"loss": torch.ones(())}] * 2, [{"loss": torch.ones(())}])]
+)
+def test_an_empty_dict_or_a_shorter_list_of_tensors_is_warned_of(
+    ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, saved: Any, fresh: Any
+) -> None:
+    commit(ckpt, {"seen": saved})
+    ckpt.restore({"seen": saved})
+    assert not caplog.text
+    ckpt.restore({"seen": fresh})
+    assert "'seen.1" in caplog.text

@@ -6,10 +6,14 @@ from typing import Any
 import torch
 
 from shardline.errors import InvalidInputError
-from shardline.torch.tensors import parts_of, storage_id
+from shardline.plan.boxes import Tensor
+from shardline.torch.tensors import dtype_named, identity_of
 
 PARAMETER_ORDER = "shardline_parameter_order"
-"""The entry, beside an optimizer's `state`, that has the name of the parameter at each position."""
+"""The entry, beside an optimizer's `state`, that has the name of the parameter at each position.
+
+Only older checkpoints have it. An optimizer whose parameters have names is now stored under those names.
+"""
 
 
 def is_optimizer_state(value: object) -> bool:
@@ -30,21 +34,65 @@ def parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.Tensor]:
     return [parameter for group in getattr(optimizer, "param_groups", []) for parameter in group["params"]]
 
 
-def parameter_orders(
-    optimizers: Mapping[str, torch.optim.Optimizer], tensors: Mapping[str, torch.Tensor]
-) -> dict[str, list[str | None]]:
-    """Return, for each optimizer, the names that its parameters have among `tensors`. A tied one has its least."""
-    own = tuple(f"{name}.state." for name in optimizers)
-    others = [name for name in tensors if not name.startswith(own)] if optimizers else []
-    names = {_identity_of(tensors[name]): name for name in sorted(others, reverse=True)}
-    orders = {name: [names.get(_identity_of(each)) for each in parameters_of(optimizers[name])] for name in optimizers}
-    return {name: order for name, order in orders.items() if any(order)}
+def numbers_of(state: Any) -> list[int]:
+    return [number for group in state["param_groups"] for number in group["params"]]
 
 
-def _identity_of(tensor: torch.Tensor) -> object:
-    """Equal for a parameter and its entry in a `state_dict()`. Parameters may be views of one flat buffer."""
-    local = parts_of(tensor)[-1]
-    return storage_id(local), local.storage_offset(), local.numel()
+def parameter_order(optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> list[str | None]:
+    """Return the names that the optimizer's parameters have among `tensors`. A tied one has its least."""
+    names = {identity_of(tensors[name]): name for name in sorted(tensors, reverse=True)}
+    return [names.get(identity_of(each)) for each in parameters_of(optimizer)]
+
+
+def shape_by_position(name: str, state: Any, optimizer: torch.optim.Optimizer, saved: Sequence[Tensor]) -> None:
+    """Give a `state_dict()` the entries that the checkpoint has. Schedulers add keys to an optimizer's groups."""
+    groups = {str(number): group for number, group in enumerate(state["param_groups"])}
+    pairs = zip(numbers_of(state), parameters_of(optimizer), strict=True)
+    owners = {str(number): (parameter, state["state"].get(number, {})) for number, parameter in pairs}
+    for each in saved:
+        match each.name.removeprefix(f"{name}.").split("."):
+            case ["state", owner, _, *_] if owner in owners:
+                pass
+            case ["state", *_]:
+                raise no_place(each.name, "it is of another optimizer, or was saved by way of `get_state_dict`.")
+            case ["param_groups", number, key] if number in groups and key not in groups[number]:
+                groups[number][key] = blank(each)
+    state["state"] = {int(owner): entries for owner, entries in blank_state(name, owners, saved).items()}
+
+
+def blank_state(name: str, owners: Mapping[str, tuple[Any, Any]], saved: Sequence[Tensor]) -> dict[str, Any]:
+    """Return the `state` to fill. `owners` has each parameter and its present entries, under its stored name.
+
+    An optimizer makes a parameter's state at its first step, so the checkpoint must say which entries there are.
+    Those that exist already are filled in place.
+    """
+    state: dict[str, Any] = {}
+    for each in saved:
+        owner = path = each.name.removeprefix(f"{name}.state.")
+        while owner not in owners and "." in owner:
+            owner = owner.rpartition(".")[0]
+        if path != each.name and owner != path and owner in owners:
+            parameter, held = owners[owner]
+            key, is_nested, _ = path.removeprefix(f"{owner}.").partition(".")
+            if key not in (entries := state.setdefault(owner, dict(held))):
+                if is_nested:
+                    raise no_place(each.name, "a fresh optimizer cannot be given nested state.")
+                entries[key] = blank(each, parameter)
+    return state
+
+
+def blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor | None:
+    """Moments are sharded as their parameter is."""
+    if not saved.is_array:
+        return None
+    dtype = dtype_named(saved.dtype, saved.name)
+    if parameter is not None and saved.shape == parameter.shape and not saved.name.endswith(".step"):
+        return torch.empty_like(parameter, dtype=dtype)
+    return torch.empty(saved.shape, dtype=dtype, device="cpu")
+
+
+def no_place(name: str, reason: str) -> InvalidInputError:
+    return InvalidInputError(f"The state has no place for {name!r}: {reason}")
 
 
 def refuse_reordered(name: str, saved: Sequence[str | None], present: Sequence[str | None]) -> None:
@@ -55,8 +103,8 @@ def refuse_reordered(name: str, saved: Sequence[str | None], present: Sequence[s
         if parameter in positions and not is_in_place:
             raise InvalidInputError(
                 f"{parameter!r} was parameter {positions[parameter]} of {name!r} and is now parameter {position}, so "
-                "it would get another's state. Give the optimizer its parameters in the order that they had. State "
-                "that is saved by way of torch's `get_state_dict` goes by name, and allows any order."
+                "it would get another's state. Give the optimizer its parameters in the order that they had. An "
+                "optimizer that is saved and restored beside its model goes by name, and allows any order."
             )
 
 
@@ -73,7 +121,7 @@ def refuse_reordered_groups(name: str, state: Any, restored: Mapping[str, Any]) 
 def load_state_dict_uncast(stateful: Any, state: Any) -> None:
     """Torch's optimizers cast what they load to each parameter's dtype, which would round float32 master weights."""
     is_cast = isinstance(stateful, torch.optim.Optimizer) and is_numbered(state)
-    numbers = [number for group in state["param_groups"] for number in group["params"]] if is_cast else []
+    numbers = numbers_of(state) if is_cast else []
     entries = [state["state"].get(number) for number in numbers]
     stateful.load_state_dict(state)
     if is_cast:

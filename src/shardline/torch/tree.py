@@ -1,8 +1,10 @@
 """A PyTorch state as the flat one that the worker's library takes, and the way back.
 
-Names are those that DCP gives, so checkpoints can pass between the two.
+Names are those that DCP gives, so checkpoints can pass between the two. The exceptions are a list of plain dicts, which
+is one value here, and an optimizer beside its model, which `by_name` describes.
 """
 
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from typing import Any
@@ -13,22 +15,31 @@ from torch.distributed.tensor import DTensor
 
 from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Tensor
+from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
     is_numbered,
     is_optimizer_state,
     load_state_dict_uncast,
-    parameter_orders,
+    no_place,
+    numbers_of,
+    parameter_order,
+    parameters_of,
     refuse_reordered,
     refuse_reordered_groups,
+    shape_by_position,
 )
-from shardline.torch.tensors import Sharder, dtype_named
+from shardline.torch.tensors import Sharder
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker import PerRank, Shard
 from shardline.worker.state import State, gains_keys, require_saved_keys
 
 Contents = Callable[[str], list[Tensor]]
 """What a checkpoint has under a prefix."""
+
+_LEAVES = torch.Tensor, np.ndarray, Shard, PerRank
+_PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
+_SCALARS = frozenset((bool, int, float, str, type(None)))
 
 
 class Tree:
@@ -44,12 +55,12 @@ class Tree:
         """The entries that the program gave as Shards."""
         self.objects: dict[str, Any] = {}
         """Those whose `state_dict()` was taken."""
-        self._numbered: dict[str, torch.optim.Optimizer] = {}
-        """The optimizers whose state goes by their parameters' positions."""
+        self._numbered: dict[str, tuple[Any, Any]] = {}
+        """Optimizers that number their parameters, with their state. They are visited last, when names are known."""
         self._sharder = sharder
         for key, value in _items(state):
             self._visit(f"{key}", value)
-        self._add_parameter_orders()
+        self._visit_optimizers(dict(self.tensors))
 
     def _visit(self, name: str, value: Any) -> None:
         if isinstance(value, torch.Tensor):
@@ -66,10 +77,16 @@ class Tree:
             self._add(name, self._per_rank(name, value))
         elif is_stateful(value):
             self._visit(name, self._state_of(name, value))
-        elif _is_branch(value):
+        elif self._is_branch(name, value):
             self._enter(name, value)
         else:
             self._add(name, self._plain(name, value))
+
+    def _is_branch(self, name: str, value: Any) -> bool:
+        """A list of plain values and plain dicts is one value, so it comes back at any length. So is any tuple."""
+        if isinstance(value, list):
+            return _holds_leaves(value) or (_is_fixed_list(name) and _holds_dicts(value))
+        return isinstance(value, Mapping)
 
     def _enter(self, name: str, branch: Any) -> None:
         for key, item in _items(branch):
@@ -85,14 +102,18 @@ class Tree:
         # The method may have been replaced on the object itself, as torch's `_patch_model_state_dict` does.
         if getattr(stateful.state_dict, "__func__", None) is torch.nn.Module.state_dict:
             return stateful.state_dict(keep_vars=True)  # Detaching every DTensor would take longer than all else here.
-        state = stateful.state_dict()
-        if isinstance(stateful, torch.optim.Optimizer) and is_numbered(state):
-            self._numbered[name] = stateful
-        return state
+        return self._unless_numbered(name, stateful, stateful.state_dict())
 
-    def _add_parameter_orders(self) -> None:
-        for name, order in parameter_orders(self._numbered, self.tensors).items():
-            self._add(f"{name}.{PARAMETER_ORDER}", order)
+    def _unless_numbered(self, name: str, stateful: Any, state: Any) -> Any:
+        is_usual = isinstance(stateful, torch.optim.Optimizer) and is_numbered(state)
+        if not is_usual or len(numbers_of(state)) != len(parameters_of(stateful)):
+            return state
+        self._numbered[name] = stateful, state
+        return {}
+
+    def _visit_optimizers(self, tensors: dict[str, torch.Tensor]) -> None:
+        for name, (optimizer, state) in list(self._numbered.items()):
+            self._enter(name, Naming.of(optimizer, tensors).stored(state))
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
         value = wrapper.value
@@ -115,19 +136,23 @@ class Outline(Tree):
 class Template(Tree):
     """A state to be filled. Tensors are filled in place, and `settle` does the rest."""
 
-    def __init__(self, state: State, sharder: Sharder, contents: Contents) -> None:
+    def __init__(self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues) -> None:
         self._state = state
-        self._contents = contents
+        self._ask_contents = contents
+        self._listings: dict[str, list[Tensor]] = {}
+        self._read_values = read_values
         self._state_dicts: dict[str, Any] = {}
         self._branches: dict[str, Any] = {}
         self._saved_of_objects: set[str] = set()
+        self._saved_of_short_branches: set[str] = set()
         self._orders: dict[str, list[str | None]] = {}
+        self._named: dict[str, NamedTarget] = {}
         super().__init__(state, sharder)
-        unasked = self._saved_of_objects - self.flat.keys()
-        self.passed_over = sorted(name for name in unasked if not name.endswith(f".{PARAMETER_ORDER}"))
-        """What objects saved and do not ask for now. Other ranks may, as the stages of a pipeline do."""
-        for name in self.passed_over:
+        unasked = {name for name in self._saved_of_objects - self.flat.keys() if not name.endswith(PARAMETER_ORDER)}
+        for name in sorted(unasked):
             self._require_optional(name)
+        self.passed_over = sorted(unasked | (self._saved_of_short_branches - self.flat.keys()))
+        """What objects, lists and empty dicts do not ask for now. Other ranks may, as the stages of a pipeline do."""
 
     def settle(self) -> None:
         for name, branch in self._branches.items():
@@ -136,31 +161,55 @@ class Template(Tree):
             refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
         self._settle_branch("", self._state)
 
-    def _add_parameter_orders(self) -> None:
-        for name, order in parameter_orders(self._numbered, self.tensors).items():
+    def _contents(self, prefix: str) -> list[Tensor]:
+        """Ask the store only for what no earlier answer covers."""
+        for known, listing in self._listings.items():
+            if prefix.startswith(known):
+                return [each for each in listing if each.name.startswith(prefix)]
+        self._listings[prefix] = listing = self._ask_contents(prefix)
+        return listing
+
+    def _visit_optimizers(self, tensors: dict[str, torch.Tensor]) -> None:
+        for name, (optimizer, state) in list(self._numbered.items()):
+            if saved_group_keys(name, saved := self._contents(f"{name}.")):
+                self._named[name] = NamedTarget(name, state, optimizer, tensors, saved, self._read_values)
+                self._enter(name, self._named[name].stored)
+                continue
+            shape_by_position(name, state, optimizer, saved)
+            self._enter(name, state)
             if f"{name}.{PARAMETER_ORDER}" in self._saved_of_objects:
-                self._orders[name] = order
+                self._orders[name] = parameter_order(optimizer, tensors)
                 self._add(f"{name}.{PARAMETER_ORDER}", None)
 
+    def _is_branch(self, name: str, value: Any) -> bool:
+        """DCP, and earlier versions of Shardline, store each entry of a list of plain dicts under its own name."""
+        if not isinstance(value, list) or _holds_leaves(value) or not _holds_dicts(value):
+            return super()._is_branch(name, value)
+        saved = [each.name for each in self._contents(name) if each.name.startswith(f"{name}.")]
+        if not _is_fixed_list(name):
+            self._saved_of_objects.update(saved)  # A shorter list is then refused, and not cut short.
+        return bool(saved)
+
     def _enter(self, name: str, branch: Any) -> None:
-        if is_optimizer_state(branch) and name not in self._state_dicts:
-            saved = [each.name for each in self._contents(f"{name}.state.")]
+        if is_optimizer_state(branch) and name not in self._state_dicts and name not in self._named:
+            saved = [each.name for each in self._contents(f"{name}.") if each.name.startswith(f"{name}.state.")]
             refuse_fresh_optimizer(name, branch, saved)
+            if is_numbered(branch) and saved_group_keys(name, self._contents(f"{name}.")):
+                self._numbered[name] = None, branch
+                return
             self._saved_of_objects.update(saved)
         if gains_keys(branch):
             require_saved_keys(name, branch, self._contents(f"{name}."))
+        elif isinstance(branch, list) or (not branch and name not in self._state_dicts):
+            self._saved_of_short_branches.update(each.name for each in self._contents(f"{name}."))
         self._branches[name] = branch
         super()._enter(name, branch)
 
     def _state_of(self, name: str, stateful: Any) -> Any:
         self.objects[name] = stateful
         self._state_dicts[name] = state = stateful.state_dict()
-        saved = self._contents(f"{name}.")
-        self._saved_of_objects.update(each.name for each in saved)
-        if isinstance(stateful, torch.optim.Optimizer) and is_numbered(state):
-            self._numbered[name] = stateful
-            _shape_as_saved(stateful, state, name, saved)
-        return state
+        self._saved_of_objects.update(each.name for each in self._contents(f"{name}."))
+        return self._unless_numbered(name, stateful, state)
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
         if (merge := wrapper.merge) is None:
@@ -182,8 +231,10 @@ class Template(Tree):
             parent = parent.rpartition(".")[0]
         if isinstance(self.objects.get(parent), torch.nn.Module):
             return  # A stage of a pipeline may have no parameters at all.
+        if parent.removesuffix(".state") in self._named:
+            return  # Or none that have any state yet.
         if isinstance(branch := self._branches.get(parent), list) or not branch:
-            raise _no_place(name, f"{parent!r} is empty, or shorter than it was. Give it the entries that it had.")
+            raise no_place(name, f"{parent!r} is empty, or shorter than it was. Give it the entries that it had.")
 
     def _settle(self, name: str, value: Any) -> Any:
         """Return what belongs where `value` is."""
@@ -195,7 +246,10 @@ class Template(Tree):
             value.value = from_plain(name, self.flat[name].value, value.value)
         elif is_stateful(value):
             load_state_dict_uncast(value, self._settle(name, self._state_dicts[name]))
-        elif _is_branch(value):
+        elif name in self._named:
+            self._settle_branch(f"{name}.", self._named[name].stored)
+            value.update(self._named[name].state_dict())
+        elif name in self._branches:
             self._settle_branch(f"{name}.", value)
         else:
             return from_plain(name, self.flat[name], value)
@@ -221,44 +275,6 @@ def refuse_fresh_optimizer(name: str, value: Any, saved: Iterable[str]) -> None:
         )
 
 
-def _shape_as_saved(optimizer: torch.optim.Optimizer, state: Any, name: str, contents: list[Tensor]) -> None:
-    """An optimizer makes a parameter's state at its first step, and schedulers add keys to its groups.
-
-    So the checkpoint says which entries there are. Those that exist already are filled in place.
-    """
-    groups = {str(number): group for number, group in enumerate(state["param_groups"])}
-    numbers = [number for group in groups.values() for number in group["params"]]
-    parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-    owners = {str(number): parameter for number, parameter in zip(numbers, parameters, strict=True)}
-    held, state["state"] = state["state"], {}
-    for saved in contents:
-        match saved.name.removeprefix(f"{name}.").split("."):
-            case ["state", owner, key, *deeper] if owner in owners:
-                entries = state["state"].setdefault(int(owner), dict(held.get(int(owner), {})))
-                if key not in entries:
-                    if deeper:
-                        raise _no_place(saved.name, "a fresh optimizer cannot be given nested state.")
-                    entries[key] = _blank(saved, owners[owner])
-            case ["state", *_]:
-                raise _no_place(saved.name, "it is of another optimizer, or was saved by way of `get_state_dict`.")
-            case ["param_groups", number, key] if number in groups and key not in groups[number]:
-                groups[number][key] = _blank(saved)
-
-
-def _no_place(name: str, reason: str) -> InvalidInputError:
-    return InvalidInputError(f"The state has no place for {name!r}: {reason}")
-
-
-def _blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor | None:
-    """Moments are sharded as their parameter is."""
-    if not saved.is_array:
-        return None
-    dtype = dtype_named(saved.dtype, saved.name)
-    if parameter is not None and saved.shape == parameter.shape and not saved.name.endswith(".step"):
-        return torch.empty_like(parameter, dtype=dtype)
-    return torch.empty(saved.shape, dtype=dtype, device="cpu")
-
-
 def _is_array(value: object) -> bool:
     """What the worker's library takes as it is."""
     if isinstance(value, list | tuple):
@@ -266,12 +282,22 @@ def _is_array(value: object) -> bool:
     return isinstance(value, Shard | np.ndarray)
 
 
-def _is_branch(value: object) -> bool:
-    """As in DCP, a list of plain values is one value, and so is any tuple."""
-    if isinstance(value, list):
-        leaves = torch.Tensor | np.ndarray | Shard | PerRank
-        return any(isinstance(item, leaves) or is_stateful(item) or _is_branch(item) for item in value)
-    return isinstance(value, Mapping)
+def _holds_leaves(value: Any) -> bool:
+    """Whether a list or a dict has something in it, at any depth, that cannot be part of a plain value."""
+    if type(value) in _SCALARS:
+        return False
+    if isinstance(value, list) or type(value) in _PLAIN_MAPPINGS:
+        return any(map(_holds_leaves, value.values() if isinstance(value, dict) else value))
+    return isinstance(value, (*_LEAVES, Mapping)) or is_stateful(value) or _is_array(value)
+
+
+def _is_fixed_list(name: str) -> bool:
+    """Torch's own lists of plain dicts never grow, so they keep DCP's names, by which `dcp.load` asks for them."""
+    return name.rpartition(".")[2] in ("param_groups", "_schedulers")
+
+
+def _holds_dicts(items: list[Any]) -> bool:
+    return any(isinstance(item, Mapping) or (isinstance(item, list) and _holds_dicts(item)) for item in items)
 
 
 def _items(branch: Any) -> list[tuple[Any, Any]]:

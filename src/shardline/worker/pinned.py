@@ -1,6 +1,7 @@
 """A checkpoint that a launch has chosen, and that retention spares while it is read."""
 
 from functools import partial
+from typing import Any
 
 from shardline.format.records import Checkpoint
 from shardline.format.tables import pack_layout
@@ -22,6 +23,11 @@ class Pinned:
         """The tensors and plain values whose names begin so, in order of name."""
         ask = partial(api.AskContents, serial=self.checkpoint.serial, prefix=prefix)
         return self._link.ask_for(ask, api.Contents, self._timeout).tensors
+
+    def values(self, names: list[str]) -> dict[str, Any]:
+        """Read these plain values, in a read of their own."""
+        self.fill(Filling(values := dict.fromkeys(names), 0, 1, self.checkpoint.world_size))
+        return values
 
     def fill(self, filling: Filling) -> None:
         for name, mapping in filling.growing.items():

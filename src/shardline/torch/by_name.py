@@ -1,0 +1,242 @@
+"""Stores an optimizer's state under its parameters' names, so that it fits any split of the layers.
+
+PyTorch numbers the parameters of each optimizer from 0, so the stages of a pipeline would all have a `state.0`. Here a
+parameter has the name of its entry in the rank's state, as in `optimizer.state.model.embed.weight.exp_avg`.
+
+A parameter group is stored as `param_groups.<number>-<hash of its names>`. Ranks with the same group hold copies of
+it, and ranks with other parameters do not collide. Its `params` is JSON, with a list of names for each parameter.
+"""
+
+import copy
+import hashlib
+import json
+import operator
+from collections import defaultdict
+from collections.abc import Callable, Container, Mapping, Sequence
+from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
+
+import torch
+
+from shardline.errors import InvalidInputError
+from shardline.format.values import pack_value
+from shardline.plan.boxes import Tensor
+from shardline.torch.optimizers import blank, blank_state, no_place, numbers_of, parameters_of, refuse_reordered
+from shardline.torch.tensors import identity_of
+from shardline.torch.values import to_plain
+
+ReadValues = Callable[[list[str]], Mapping[str, Any]]
+"""Reads the plain values of these names from the checkpoint."""
+
+_UNNAMED = "#"
+"""Begins the name that is made up for a parameter which the state does not have."""
+_OTHER_STATE = "shardline_other_state"
+"""The entry for what an optimizer keeps in its `state` under keys that are not parameters."""
+_MEMBERSHIP = "params", "param_names"
+
+
+class Group(NamedTuple):
+    key: str
+    names: list[list[str]]
+    """All the names of each parameter, since a tied one has several. Its state is stored under the first."""
+    names_as_json: str
+
+    @property
+    def number(self) -> int:
+        return int(self.key.partition("-")[0])
+
+
+def name_groups(groups: Sequence[Sequence[Any]], tensors: Mapping[str, torch.Tensor]) -> list[Group]:
+    """Look up each group's parameters among `tensors`."""
+    known = defaultdict(list)
+    for name in sorted(tensors):
+        known[identity_of(tensors[name])].append(name)
+    found = [[[] if each is None else known[identity_of(each)] for each in group] for group in groups]
+    named = []
+    for number, names in enumerate(found):
+        # A group with no names at all says nothing about its stage, so then the optimizer's other groups must.
+        digest = hashlib.blake2b(json.dumps(names if any(names) else found).encode(), digest_size=8).hexdigest()
+        key = f"{number}-{digest}"
+        names = [each or [f"{_UNNAMED}{key}-{position}"] for position, each in enumerate(names)]
+        named.append(Group(key, names, json.dumps(names)))
+    return named
+
+
+class Naming:
+    """The names of one optimizer's parameters. Looking them up takes milliseconds, so saves share the result."""
+
+    _latest: WeakKeyDictionary[torch.optim.Optimizer, "Naming"] = WeakKeyDictionary()
+
+    def __init__(self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> None:
+        self._parameters = [list(group["params"]) for group in optimizer.param_groups]
+        self._entries = list(tensors)
+        self._groups = name_groups(self._parameters, tensors)
+        self._names = [names[0] for group in self._groups for names in group.names]
+        self._has_names = not all(name.startswith(_UNNAMED) for name in self._names)
+
+    @classmethod
+    def of(cls, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> "Naming":
+        naming = cls._latest.get(optimizer)
+        if naming is None or not naming._is_current(optimizer, tensors):
+            naming = cls._latest[optimizer] = cls(optimizer, tensors)
+        return naming
+
+    def stored(self, state: Mapping[str, Any]) -> Mapping[str, Any]:
+        """Return the optimizer's `state_dict()` as it is saved. Without its model, it stays by position."""
+        if not self._has_names:
+            return state
+        others = dict(state["state"])
+        pairs = zip(self._names, numbers_of(state), strict=True)
+        stored = {**state, "state": {name: others.pop(number) for name, number in pairs if number in others}}
+        stored["param_groups"] = {
+            group.key: {**options, "params": group.names_as_json}
+            for group, options in zip(self._groups, state["param_groups"], strict=True)
+        }
+        if others:
+            stored[_OTHER_STATE] = (others,)  # A tuple is one plain value, so the keys come back with their types.
+        return stored
+
+    def _is_current(self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> bool:
+        if len(optimizer.param_groups) != len(self._parameters) or list(tensors) != self._entries:
+            return False
+        pairs = zip(optimizer.param_groups, self._parameters, strict=True)
+        return all(len(now["params"]) == len(old) and all(map(operator.is_, now["params"], old)) for now, old in pairs)
+
+
+def saved_group_keys(name: str, saved: Sequence[Tensor]) -> list[str]:
+    """Return the keys of the optimizer's groups in a checkpoint, or none if that has it by position."""
+    prefix = f"{name}.param_groups."
+    keys = {each.name.removeprefix(prefix).partition(".")[0] for each in saved if each.name.startswith(prefix)}
+    return sorted(key for key in keys if "-" in key and key.partition("-")[0].isdigit())
+
+
+class NamedTarget:
+    """Restores an optimizer that was stored by name. The caller fills `stored`, and then asks for `state_dict`."""
+
+    def __init__(
+        self,
+        name: str,
+        state: dict[str, Any],
+        optimizer: torch.optim.Optimizer | None,
+        tensors: Mapping[str, torch.Tensor],
+        saved: Sequence[Tensor],
+        read_values: ReadValues,
+    ) -> None:
+        """`optimizer` is None if the program gave only its `state_dict()`."""
+        self._name, self._state, self._numbers = name, state, numbers_of(state)
+        parameters: list[Any] = parameters_of(optimizer) if optimizer else [None] * len(self._numbers)
+        remaining = iter(parameters)
+        self._groups = name_groups(
+            [[next(remaining) for _ in each["params"]] for each in state["param_groups"]], tensors
+        )
+        keys = saved_group_keys(name, saved)
+        self._has_positions_too = any(each.name == f"{name}.param_groups.0.params" for each in saved)
+        self._saved_names = self._find_saved_names(keys, saved, read_values)
+        held = [state["state"].get(number, {}) for number in self._numbers]
+        owners = dict(zip(self._saved_names, zip(parameters, held, strict=True), strict=True))
+        self.stored = {**state, "state": blank_state(name, owners, saved)}
+        self.stored["param_groups"] = {key: self._blank_group(key, saved) for key in keys}
+        if any(each.name == f"{name}.{_OTHER_STATE}" for each in saved):
+            self.stored[_OTHER_STATE] = (state["state"],)  # Tensors that it has already are filled in place.
+
+    def state_dict(self) -> dict[str, Any]:
+        """Return what the optimizer can load. Raise if one of its parameters or groups has no counterpart."""
+        stored = dict(self.stored)
+        saved = [_parse(key, options["params"]) for key, options in stored["param_groups"].items()]
+        sources = [self._sources_of(group, saved) for group in self._groups]
+        (entries,) = stored.pop(_OTHER_STATE, ({},))
+        taken = set()
+        for number, name in zip(self._numbers, self._saved_names, strict=True):
+            if name in stored["state"]:  # Parameters that were tied, and no longer are, must not share their moments.
+                entries[number] = copy.deepcopy(stored["state"][name]) if name in taken else stored["state"][name]
+                taken.add(name)
+        groups = [
+            self._restored_group(group, present, [source for source, _ in found], saved)
+            for group, present, found in zip(self._groups, self._state["param_groups"], sources, strict=True)
+        ]
+        return stored | {"state": entries, "param_groups": groups}
+
+    def _find_saved_names(self, keys: list[str], saved: Sequence[Tensor], read_values: ReadValues) -> list[str]:
+        """Return the name under which each parameter's state was stored, if it had any.
+
+        The saved groups always tell, but a read before the main one keeps the hosts from sharing blocks. So they are
+        read first only if a group has changed, and has a parameter whose own names lead to no state.
+        """
+        with_state = {each.name.removeprefix(f"{self._name}.state.").rpartition(".")[0] for each in saved}
+        if all(_is_found(group, keys, with_state) for group in self._groups):
+            lists = [names for group in self._groups for names in group.names]
+            return [next((name for name in names if name in with_state), names[0]) for names in lists]
+        values = read_values([f"{self._name}.param_groups.{key}.params" for key in keys])
+        groups = [_parse(key, values[f"{self._name}.param_groups.{key}.params"]) for key in keys]
+        return [name for group in self._groups for _, name in self._sources_of(group, groups)]
+
+    def _sources_of(self, group: Group, saved: list[Group]) -> list[tuple[Group, str]]:
+        """Return, for each parameter, the saved group that had it and the name under which its state was stored."""
+        saved = [each for each in saved if each.key == group.key] or saved
+        known = {name: (each, names[0]) for each in saved for names in each.names for name in names}
+        alike = [each for each in saved if each.number == group.number]
+        is_unique, sources = len(alike) == 1 and not self._has_positions_too, []
+        for position, names in enumerate(group.names):
+            source = next((known[name] for name in names if name in known), None)
+            # Position decides only where one side has no name, and only if all ranks saved the same group.
+            if source is None and is_unique and len(alike[0].names) == len(group.names):
+                there = alike[0].names[position][0]
+                source = (alike[0], there) if _UNNAMED in (names[0][0], there[0]) else None
+            if source is None:
+                what = "a parameter that is not in the state" if names[0].startswith(_UNNAMED) else repr(names[0])
+                raise InvalidInputError(
+                    f"Group {group.number} of {self._name!r} has {what}, and the saved optimizer has no match for "
+                    "that. Put the model in the state too, and add new parameters to the optimizer after the restore."
+                )
+            sources.append(source)
+        return sources
+
+    def _blank_group(self, key: str, saved: Sequence[Tensor]) -> dict[str, Any]:
+        prefix, group = f"{self._name}.param_groups.{key}.", dict[str, Any]()
+        for each in saved:
+            if each.name.startswith(prefix):
+                option, is_nested, _ = each.name.removeprefix(prefix).partition(".")
+                like = [present[option] for present in self._state["param_groups"] if option in present]
+                if is_nested and not like:
+                    raise no_place(each.name, "a fresh optimizer cannot be given nested options.")
+                group[option] = copy.deepcopy(like[0]) if is_nested else blank(each)
+        return group
+
+    def _restored_group(self, group: Group, present: Any, sources: list[Group], saved: list[Group]) -> dict[str, Any]:
+        """A group takes its options from the saved groups that had its parameters, which must agree."""
+        stored = self.stored["param_groups"]
+        alike = [each for each in saved if each.number == group.number]
+        origins = [stored[key] for key in sorted({each.key for each in sources or alike[:1]})] or [{}]
+        options = {option: value for option, value in origins[0].items() if option not in _MEMBERSHIP}
+        for other in origins[1:]:
+            for option in sorted((options.keys() | other.keys()) - {*_MEMBERSHIP}):
+                if not _is_equal(options.get(option), other.get(option)):
+                    raise InvalidInputError(
+                        f"Group {group.number} of {self._name!r} has parameters that were saved with {option}="
+                        f"{options.get(option)!r} and with {other.get(option)!r}. Put them in separate groups."
+                    )
+        # A scheduler has a list of the groups' rates, so it would give a group that has moved another's rate.
+        rates = [stored[each.key].get("initial_lr") for each in alike]
+        if "initial_lr" in options and not any(_is_equal(options["initial_lr"], rate) for rate in rates):
+            raise InvalidInputError(
+                f"The parameters in group {group.number} of {self._name!r} were saved in group {sources[0].number}, "
+                "so a scheduler would give them the wrong learning rate. Give the groups the order that they had."
+            )
+        if group.names and group.names[0][0].startswith(_UNNAMED):
+            refuse_reordered(self._name, origins[0].get("param_names", []), present.get("param_names", []))
+        for option, value in options.items():
+            if isinstance(value, torch.Tensor) and isinstance(present.get(option), torch.Tensor):
+                options[option] = value.to(present[option].device)
+        return {**present, **copy.deepcopy(options)}
+
+
+def _parse(key: str, names_as_json: str) -> Group:
+    return Group(key, json.loads(names_as_json), names_as_json)
+
+
+def _is_found(group: Group, keys: Container[str], with_state: Container[str]) -> bool:
+    return group.key in keys or all(any(name in with_state for name in names) for names in group.names)
+
+
+def _is_equal(left: object, right: object) -> bool:
+    return pack_value(to_plain("", left)) == pack_value(to_plain("", right))

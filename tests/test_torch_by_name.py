@@ -1,0 +1,192 @@
+"""An optimizer beside its model is stored under its parameters' names, and resumes on any split of the layers."""
+
+import secrets
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from unittest import mock
+
+import pytest
+import torch
+from harness import PATIENCE, Cluster
+from torch import nn
+from torch_ranks import random_tensor
+
+from shardline import InvalidInputError
+from shardline.torch import Checkpointer, by_name
+from shardline.worker.pinned import Pinned
+
+
+class Run:
+    """Each call is a launch of its own, with a rank for each state."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster, self._name = cluster, secrets.token_hex(8)
+
+    def save(self, *states: Any) -> None:
+        outcomes = self._launch(states, lambda ckpt, state: ckpt.save(1, state).wait(PATIENCE))
+        assert [outcome.reason for outcome in outcomes if outcome.status != "committed"] == []
+
+    def restore(self, *states: Any) -> None:
+        assert set(self._launch(states, Checkpointer.restore)) == {1}
+
+    def _launch(self, states: Sequence[Any], work: Any) -> list[Any]:
+        options: Any = {"launch": secrets.token_hex(8), "host": self._cluster.host("host-0"), "timeout": PATIENCE}
+
+        def on_rank(rank: int) -> Any:
+            with Checkpointer(self._cluster.store, self._name, rank=rank, world_size=len(states), **options) as ckpt:
+                return work(ckpt, states[rank])
+
+        with ThreadPoolExecutor(len(states)) as pool:
+            return list(pool.map(on_rank, range(len(states))))
+
+
+@pytest.fixture
+def run(healthy: Cluster) -> Run:
+    return Run(healthy)
+
+
+@pytest.fixture
+def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        yield ckpt
+
+
+def stage(layers: str, is_trained: bool = False, tied: str = "", frozen: str = "") -> Any:
+    """Weights decay and biases do not. Layer z has no bias, so a stage of it alone has an empty group."""
+    model: Any = nn.ModuleDict({key: nn.Linear(3, 3, bias=key != "z") for key in layers})
+    if tied:
+        model[tied[1]].weight = model[tied[0]].weight
+    for key in set(frozen) & set(layers):
+        model[key].requires_grad_(False)
+    weights, biases = ([each for each in model.parameters() if each.ndim == ndim] for ndim in (2, 1))
+    optimizer = torch.optim.AdamW([{"params": weights}, {"params": biases}])
+    state = {"model": model, "optimizer": optimizer}
+    if is_trained:
+        optimizer.param_groups[0].update(lr=0.3, weight_decay=0.1, note="decay")
+        optimizer.param_groups[1].update(lr=0.2, weight_decay=0.0)
+        step(state)
+    return state
+
+
+def step(state: Any) -> None:
+    for name, parameter in state["model"].named_parameters():
+        parameter.grad = random_tensor(sum(name.encode()), parameter.shape) if parameter.requires_grad else None
+    state["optimizer"].step()
+
+
+def summary(*states: Any) -> dict[str, Any]:
+    """Each parameter's values, state and options, under each of its names."""
+    found = {}
+    for state in states:
+        optimizer = state["optimizer"]
+        options = {each: group | {"params": None} for group in optimizer.param_groups for each in group["params"]}
+        for name, parameter in state["model"].named_parameters(remove_duplicate=False):
+            entries = {key: value.tolist() for key, value in optimizer.state.get(parameter, {}).items()}
+            found[name] = parameter.tolist(), entries, options[parameter]
+    return found
+
+
+@pytest.mark.parametrize("split", ["ab cd z", "abcdz", "a bcd z", "zdc ba"])
+def test_pipeline_stages_resume_on_any_split_in_one_read(run: Run, split: str) -> None:
+    run.save(*(old := [stage(layers, is_trained=True) for layers in ("ab", "cd", "z")]))
+    with mock.patch.object(Pinned, "values", side_effect=AssertionError("Hosts share blocks only in the first read.")):
+        run.restore(*(new := [stage(layers) for layers in split.split()]))
+    assert summary(*new) == summary(*old)
+    for state in old + new:
+        step(state)
+    assert summary(*new) == summary(*old)
+
+
+@pytest.mark.parametrize("split", ["a b c", "abc"])
+def test_a_frozen_stage_gets_no_state(run: Run, split: str) -> None:
+    run.save(*(old := [stage(layers, is_trained=True, frozen="a") for layers in "abc"]))
+    run.restore(*(new := [stage(layers, frozen="a") for layers in split.split()]))
+    assert summary(*new) == summary(*old)
+
+
+@pytest.mark.parametrize("split", ["ab c", "abc"])
+def test_each_name_of_a_tied_weight_leads_to_its_state(run: Run, split: str) -> None:
+    run.save(old := stage("abc", is_trained=True, tied="ac"))
+    run.restore(*(new := [stage(layers) for layers in split.split()]))
+    assert summary(*new) == summary(old)
+    moments = [entries["exp_avg"].data_ptr() for state in new for entries in state["optimizer"].state.values()]
+    assert len(set(moments)) == len(moments)
+
+
+def test_groups_in_another_order_keep_their_options_unless_a_scheduler_counts_on_it(healthy: Cluster) -> None:
+    (run := Run(healthy)).save(old := stage("ab", is_trained=True))
+    (new := stage("ab"))["optimizer"].param_groups.reverse()
+    run.restore(new)
+    assert summary(new) == summary(old)
+
+    torch.optim.lr_scheduler.LambdaLR(old["optimizer"], lambda _: 1)
+    (run := Run(healthy)).save(old)
+    with pytest.raises(InvalidInputError, match="a scheduler would give them the wrong learning rate"):
+        run.restore(new)
+
+
+def test_groups_with_different_options_cannot_be_merged(run: Run) -> None:
+    run.save(stage("a", is_trained=True))
+    model = stage("a")["model"]
+    with pytest.raises(InvalidInputError, match=r"saved with lr=0\.3 and with 0\.2"):
+        run.restore({"model": model, "optimizer": torch.optim.AdamW(model.parameters())})
+
+
+def test_a_parameter_that_the_saved_optimizer_lacked_does_not_get_another_s_state(run: Run) -> None:
+    model = stage("ab")["model"]
+    step(old := {"model": model, "optimizer": torch.optim.AdamW(model["a"].parameters())})
+    run.save(old)
+    with pytest.raises(InvalidInputError, match=r"has 'model\.b\.weight', and the saved optimizer has no match"):
+        run.restore({"model": model, "optimizer": torch.optim.AdamW(model["b"].parameters())})
+
+
+def test_without_its_model_an_optimizer_goes_by_position_unless_stages_saved_it(healthy: Cluster) -> None:
+    (run := Run(healthy)).save(old := stage("ba", is_trained=True))
+    new = stage("ba", is_trained=True)
+    step(new)
+    run.restore({"model": new["model"], "optimizer": (plain := new["optimizer"].state_dict())})
+    new["optimizer"].load_state_dict(plain)
+    assert summary(new) == summary(old)
+
+    for other in (stage("b", is_trained=True), {"optimizer": stage("b", is_trained=True)["optimizer"]}):
+        (run := Run(healthy)).save(stage("a", is_trained=True), other)
+        with pytest.raises(InvalidInputError, match="Put the model in the state too"):
+            run.restore({"optimizer": stage("b")["optimizer"]})
+
+
+def test_parameters_outside_the_state_and_state_of_no_parameter_stay_with_their_stage(run: Run) -> None:
+    def with_extra(layers: str, seed: int) -> Any:
+        state = stage(layers)
+        state["optimizer"].add_param_group({"params": [extra := nn.Parameter(torch.ones(2))]})
+        if seed:
+            extra.grad = random_tensor(seed, (2,))
+            step(state)
+            state["optimizer"].state["count"] = torch.tensor([7])
+        return state
+
+    run.save(*(old := [with_extra("a", 1), with_extra("b", 2)]))
+    run.restore(*(new := [with_extra("a", 0), with_extra("b", 0)]))
+    for left, right in zip(old, new, strict=True):
+        torch.testing.assert_close(*(each["optimizer"].state_dict()["state"] for each in (left, right)), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("has_order", [False, True])
+def test_a_checkpoint_that_has_the_optimizer_by_position_restores(run: Run, has_order: bool) -> None:
+    old = stage("ba", is_trained=True)
+    order = {"shardline_parameter_order": ["model.b.weight", "model.a.weight", "model.b.bias", "model.a.bias"]}
+    run.save(old | {"optimizer": old["optimizer"].state_dict() | (order if has_order else {})})
+    run.restore(new := stage("ba"))
+    assert summary(new) == summary(old)
+
+
+def test_names_are_looked_up_again_only_when_the_optimizer_or_the_state_has_changed(ckpt: Checkpointer) -> None:
+    state = stage("ab", is_trained=True)
+    with mock.patch.object(by_name, "name_groups", wraps=by_name.name_groups) as look_up:
+        for number in range(1, 5):
+            if number == 3:
+                state["optimizer"].param_groups[0]["params"].reverse()
+            assert ckpt.save(number, state).wait(PATIENCE).status == "committed"
+    assert look_up.call_count == 2
+    ckpt.restore(new := stage("ab"))
+    assert summary(new) == summary(state)
