@@ -95,3 +95,10 @@ The [rules changed](continuing-a-run.md), and these tests with them.
 | `test_verbs.py`, `test_import_races.py` | A later launch names `keep_every=0`, since it would follow the run. A job restores before it saves over an import. |
 | The history checker | `check_first_save.py` judges all three refusals in both directions. Its steps are drawn ahead, so writers whose slip is another one pass `overwrite=True`. The floor and the planted bug for steps that a fresh start kept gave way to two floors and three bugs. An abandoned step may go at the next commit, and a rewind alone no longer excuses a missing step. |
 | The simulator | The probe lost its excuse for a run that it found empty. The auditor's rule that a job which has not restored retires nothing became the rule that its save is not accepted. |
+## Optimizers by name, and DDP's buffers
+
+Four tests expected refusals of programs that now work. Each keeps its assertions, on the form of state that still has the danger.
+
+- `test_reordered_parameters_are_refused_by_their_names_in_the_model` and `test_a_restore_that_is_refused_after_it_has_read_everything_does_not_count` save the optimizer by position, as earlier versions did.
+- `test_pipeline_stages_do_not_get_each_other_s_moments` saves the optimizer's `state_dict()`, which has only positions.
+- `test_batch_norm_statistics_under_ddp_need_the_option` turns off DDP's broadcast of buffers, and is now `test_batch_norm_statistics_that_ddp_does_not_broadcast_need_the_option`.

@@ -8,9 +8,12 @@ from unittest import mock
 
 import pytest
 import torch
+import torch.distributed as dist
 from harness import PATIENCE, Cluster
 from torch import nn
-from torch_ranks import random_tensor
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch_ranks import on_ranks, random_tensor
 
 from shardline import InvalidInputError
 from shardline.torch import Checkpointer, by_name
@@ -190,3 +193,32 @@ def test_names_are_looked_up_again_only_when_the_optimizer_or_the_state_has_chan
     assert look_up.call_count == 2
     ckpt.restore(new := stage("ab"))
     assert summary(new) == summary(state)
+
+
+def save_two_sharded_stages_and_resume_as_one(store: str, run: str) -> None:
+    """Four ranks share three rows, so the last holds nothing of any parameter."""
+
+    def sharded(layers: str, mesh: Any) -> Any:
+        model = nn.ModuleDict({key: nn.Linear(3, 3) for key in layers})
+        for layer in model.values():
+            fully_shard(layer, mesh=mesh)
+        return {"model": model, "optimizer": torch.optim.AdamW(model.parameters())}
+
+    def moments(state: Any) -> dict[str, Any]:
+        entries, named = state["optimizer"].state, state["model"].named_parameters()
+        return {name: entries[each]["exp_avg"].full_tensor().tolist() for name, each in named}
+
+    mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("stage", "dp"))["dp"]
+    old, new = sharded(["ab", "c"][dist.get_rank() // 2], mesh), sharded("cba", init_device_mesh("cpu", (4,)))
+    nn.Sequential(*old["model"].values())(torch.randn(2, 3)).square().sum().backward()
+    old["optimizer"].step()
+    with Checkpointer(store, run) as ckpt:
+        assert ckpt.save(1, old).wait(PATIENCE).status == "committed"
+        ckpt.restore(new)
+        assert ckpt.save(2, new).wait(PATIENCE).status == "committed"
+    restored = moments(new)
+    assert all(restored[name] == saved for name, saved in moments(old).items())
+
+
+def test_sharded_stages_resume_on_another_split_and_mesh(healthy: Cluster) -> None:
+    on_ranks(healthy, 4, save_two_sharded_stages_and_resume_as_one, secrets.token_hex(8))

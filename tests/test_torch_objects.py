@@ -212,3 +212,63 @@ def save_and_restore_in_opposite_orders(store: str, run: str) -> None:
 
 def test_ranks_may_have_their_keys_in_different_orders(healthy: Cluster) -> None:
     on_ranks(healthy, 2, save_and_restore_in_opposite_orders, secrets.token_hex(8))
+
+
+@pytest.mark.parametrize("home", [torch.Tensor.detach, Remote], ids=["host", "device"])
+@pytest.mark.parametrize("shape", [(), (3,), (2, 600, 600)])
+def test_one_tensor_cannot_take_two_saved_values(ckpt: Checkpointer, home: Any, shape: Any) -> None:
+    latest, best = random_tensor(1, shape), random_tensor(2, shape)
+    commit(ckpt, {"latest": latest, "tied": latest, "best": best})
+    fresh = home(memory := torch.zeros(shape))
+    with pytest.raises(InvalidInputError, match="'best' and 'latest' are one object"):
+        ckpt.restore({"latest": fresh, "best": fresh})
+    ckpt.restore({"latest": fresh, "tied": fresh})
+    assert is_identical(memory, latest)
+
+
+def test_a_model_does_not_get_the_weights_of_its_best_step(ckpt: Checkpointer) -> None:
+    commit(ckpt, {"model": nn.Linear(2, 2), "top": nn.Linear(2, 2).state_dict()})
+    with pytest.raises(InvalidInputError, match=r"'model\.bias' and 'top\.bias' are one object"):
+        ckpt.restore({"model": (model := nn.Linear(2, 2)), "top": model.state_dict()})
+
+
+def test_one_dict_cannot_take_two_saved_values(ckpt: Checkpointer) -> None:
+    commit(ckpt, {"best": {"loss": 1.0}, "last": {"loss": 2.0}, "same": {"loss": 2.0}})
+    with pytest.raises(InvalidInputError, match=r"'best\.loss' and 'last\.loss' are one object"):
+        ckpt.restore(dict.fromkeys(["best", "last"], fresh := {"loss": 0.0}))
+    ckpt.restore(dict.fromkeys(["same", "last"], fresh))
+    assert fresh == {"loss": 2.0}
+
+
+@pytest.mark.parametrize("rate", [float, torch.tensor])
+def test_a_sequence_of_schedulers_resumes_in_its_second_part(ckpt: Checkpointer, rate: Any) -> None:
+    def scheduled(steps: int) -> Any:
+        optimizer, kinds = torch.optim.SGD([torch.ones(1)], rate(0.1)), torch.optim.lr_scheduler
+        scheduler = kinds.SequentialLR(optimizer, [kinds.LinearLR(optimizer), kinds.StepLR(optimizer, 1)], [2])
+        for _ in range(steps):
+            optimizer.step()
+            scheduler.step()
+        return {"optimizer": optimizer, "scheduler": scheduler}
+
+    commit(ckpt, old := scheduled(4))
+    ckpt.restore(new := scheduled(0))
+    assert new["scheduler"].state_dict() == old["scheduler"].state_dict()
+
+
+def test_a_lazy_module_starts_and_resumes(ckpt: Checkpointer) -> None:
+    def lazy() -> Any:
+        model = nn.Sequential(nn.LazyLinear(2), nn.LazyBatchNorm1d())
+        return {"model": model, "optimizer": torch.optim.AdamW(model.parameters())}
+
+    def train(state: Any) -> Any:
+        state["model"](random_tensor(1, (4, 3))).square().sum().backward()
+        state["optimizer"].step()
+        state["optimizer"].zero_grad()
+        return state["model"].state_dict()
+
+    old = lazy()
+    assert ckpt.restore(old) is None
+    train(old)
+    commit(ckpt, old)
+    ckpt.restore(new := lazy())
+    torch.testing.assert_close(train(new), train(old), rtol=0, atol=0)

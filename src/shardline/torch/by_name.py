@@ -19,11 +19,10 @@ from weakref import WeakKeyDictionary
 import torch
 
 from shardline.errors import InvalidInputError
-from shardline.format.values import pack_value
 from shardline.plan.boxes import Tensor
 from shardline.torch.optimizers import blank, blank_state, no_place, numbers_of, parameters_of, refuse_reordered
 from shardline.torch.tensors import identity_of
-from shardline.torch.values import to_plain
+from shardline.torch.values import is_equal
 
 ReadValues = Callable[[list[str]], Mapping[str, Any]]
 """Reads the plain values of these names from the checkpoint."""
@@ -210,14 +209,14 @@ class NamedTarget:
         options = {option: value for option, value in origins[0].items() if option not in _MEMBERSHIP}
         for other in origins[1:]:
             for option in sorted((options.keys() | other.keys()) - {*_MEMBERSHIP}):
-                if not _is_equal(options.get(option), other.get(option)):
+                if not is_equal(options.get(option), other.get(option)):
                     raise InvalidInputError(
                         f"Group {group.number} of {self._name!r} has parameters that were saved with {option}="
                         f"{options.get(option)!r} and with {other.get(option)!r}. Put them in separate groups."
                     )
         # A scheduler has a list of the groups' rates, so it would give a group that has moved another's rate.
         rates = [stored[each.key].get("initial_lr") for each in alike]
-        if "initial_lr" in options and not any(_is_equal(options["initial_lr"], rate) for rate in rates):
+        if "initial_lr" in options and not any(is_equal(options["initial_lr"], rate) for rate in rates):
             raise InvalidInputError(
                 f"The parameters in group {group.number} of {self._name!r} were saved in group {sources[0].number}, "
                 "so a scheduler would give them the wrong learning rate. Give the groups the order that they had."
@@ -236,7 +235,3 @@ def _parse(key: str, names_as_json: str) -> Group:
 
 def _is_found(group: Group, keys: Container[str], with_state: Container[str]) -> bool:
     return group.key in keys or all(any(name in with_state for name in names) for names in group.names)
-
-
-def _is_equal(left: object, right: object) -> bool:
-    return pack_value(to_plain("", left)) == pack_value(to_plain("", right))

@@ -76,7 +76,7 @@ def blank_state(name: str, owners: Mapping[str, tuple[Any, Any]], saved: Sequenc
             key, is_nested, _ = path.removeprefix(f"{owner}.").partition(".")
             if key not in (entries := state.setdefault(owner, dict(held))):
                 if is_nested:
-                    raise no_place(each.name, "a fresh optimizer cannot be given nested state.")
+                    raise no_place(each.name, "a fresh optimizer cannot be given nested state. Let it step once first.")
                 entries[key] = blank(each, parameter)
     return state
 

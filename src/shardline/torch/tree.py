@@ -7,14 +7,17 @@ is one value here, and an optimizer beside its model, which `by_name` describes.
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
+from itertools import chain
 from typing import Any
 
 import numpy as np
 import torch
 from torch.distributed.tensor import DTensor
+from torch.nn.parameter import is_lazy
 
 from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Tensor
+from shardline.torch.aliases import Aliases
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
@@ -127,7 +130,8 @@ class Outline(Tree):
     """For `prepare` when there is nothing to restore. Asking a fresh optimizer for its state can change it."""
 
     def _state_of(self, name: str, stateful: Any) -> Any:
-        return stateful.state_dict() if isinstance(stateful, torch.nn.Module) else {}
+        state = stateful.state_dict() if isinstance(stateful, torch.nn.Module) else {}
+        return {key: value for key, value in state.items() if not is_lazy(value)}
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
         return PerRank(None)
@@ -147,7 +151,11 @@ class Template(Tree):
         self._saved_of_short_branches: set[str] = set()
         self._orders: dict[str, list[str | None]] = {}
         self._named: dict[str, NamedTarget] = {}
+        self._values: set[str] = set()
         super().__init__(state, sharder)
+        self._aliases = Aliases(self.tensors, self.flat)
+        for name in self._aliases.first_rows:
+            self.dtensors.pop(name, None)  # A restore with `broadcast` would replace their boxes.
         unasked = {name for name in self._saved_of_objects - self.flat.keys() if not name.endswith(PARAMETER_ORDER)}
         for name in sorted(unasked):
             self._require_optional(name)
@@ -155,6 +163,7 @@ class Template(Tree):
         """What objects, lists and empty dicts do not ask for now. Other ranks may, as the stages of a pipeline do."""
 
     def settle(self) -> None:
+        self._aliases.refuse_different(self._branches, self._values)
         for name, branch in self._branches.items():
             refuse_reordered_groups(name, branch, self.flat)
         for name, order in self._orders.items():
@@ -207,8 +216,14 @@ class Template(Tree):
 
     def _state_of(self, name: str, stateful: Any) -> Any:
         self.objects[name] = stateful
-        self._state_dicts[name] = state = stateful.state_dict()
-        self._saved_of_objects.update(each.name for each in self._contents(f"{name}."))
+        saved = self._contents(f"{name}.")
+        self._saved_of_objects.update(each.name for each in saved)
+        if isinstance(stateful, torch.nn.Module):
+            _materialize(name, stateful, saved)
+        state = stateful.state_dict()
+        if isinstance(stateful, torch.optim.lr_scheduler.LRScheduler):
+            state = _unshared(state)  # A fresh SequentialLR shares its `_last_lr` with its first scheduler.
+        self._state_dicts[name] = state
         return self._unless_numbered(name, stateful, state)
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
@@ -221,6 +236,7 @@ class Template(Tree):
         return replace(wrapper, value=None, merge=merge_plain)
 
     def _plain(self, name: str, value: Any) -> Any:
+        self._values.add(name)
         # The caller's own empty list may mean "no boxes of this tensor". An object's asks for what was saved.
         return [] if isinstance(value, list) and not value and name not in self._saved_of_objects else None
 
@@ -273,6 +289,24 @@ def refuse_fresh_optimizer(name: str, value: Any, saved: Iterable[str]) -> None:
             f"'{name}.state' is empty, so {lost[0]!r} and {len(lost) - 1} more would not be restored. Use torch's "
             "`get_state_dict`, or give the optimizer itself to `shardline.torch.Checkpointer`."
         )
+
+
+def _materialize(name: str, module: torch.nn.Module, saved: list[Tensor]) -> None:
+    """A lazy module's tensors have no shape until its first pass, so they take the saved one."""
+    tensors: Any = chain(module.named_parameters(name), module.named_buffers(name))
+    lazy = {key: tensor for key, tensor in tensors if is_lazy(tensor)}
+    for each in saved:
+        if each.name in lazy:
+            lazy[each.name].materialize(each.shape)
+
+
+def _unshared(value: Any) -> Any:
+    """Return a copy in which no two entries are one tensor, list or dict."""
+    if type(value) is dict:
+        return {key: _unshared(item) for key, item in value.items()}
+    if type(value) is list:
+        return [_unshared(item) for item in value]
+    return value.clone() if isinstance(value, torch.Tensor) else value
 
 
 def _is_array(value: object) -> bool:

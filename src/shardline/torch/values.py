@@ -11,6 +11,7 @@ from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.tensor import DTensor
 
 from shardline.errors import InvalidInputError
+from shardline.format.values import pack_value
 from shardline.torch.tensors import bytes_of, dtype_named, name_of, require_dense
 from shardline.worker import PerRank, Shard
 
@@ -67,6 +68,11 @@ def from_plain(name: str, value: Any, old: Any = None) -> Any:
                 return io.BytesIO(data)
     olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple | deque) else {}
     return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key)))
+
+
+def is_equal(left: object, right: object) -> bool:
+    """Whether two plain values would be saved as the same bytes."""
+    return pack_value(to_plain("", left)) == pack_value(to_plain("", right))
 
 
 def _tensor(dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object) -> torch.Tensor:
