@@ -222,3 +222,11 @@ def save_two_sharded_stages_and_resume_as_one(store: str, run: str) -> None:
 
 def test_sharded_stages_resume_on_another_split_and_mesh(healthy: Cluster) -> None:
     on_ranks(healthy, 4, save_two_sharded_stages_and_resume_as_one, secrets.token_hex(8))
+
+
+def test_a_parameter_outside_the_state_does_not_get_the_state_of_one_that_moved(run: Run) -> None:
+    model, outside = nn.Linear(2, 2, bias=False), nn.Parameter(torch.ones(2, 2))
+    step(old := {"model": model, "optimizer": torch.optim.AdamW([model.weight, outside])})
+    run.save(old)
+    with pytest.raises(InvalidInputError, match="has a parameter that is not in the state"):
+        run.restore({"model": model, "optimizer": torch.optim.AdamW([outside, model.weight])})

@@ -174,13 +174,15 @@ class NamedTarget:
         saved = [each for each in saved if each.key == group.key] or saved
         known = {name: (each, names[0]) for each in saved for names in each.names for name in names}
         alike = [each for each in saved if each.number == group.number]
+        present = {name for each in self._groups for names in each.names for name in names}
         is_unique, sources = len(alike) == 1 and not self._has_positions_too, []
         for position, names in enumerate(group.names):
             source = next((known[name] for name in names if name in known), None)
             # Position decides only where one side has no name, and only if all ranks saved the same group.
             if source is None and is_unique and len(alike[0].names) == len(group.names):
-                there = alike[0].names[position][0]
-                source = (alike[0], there) if _UNNAMED in (names[0][0], there[0]) else None
+                there = alike[0].names[position]
+                if there[0].startswith(_UNNAMED) or (names[0].startswith(_UNNAMED) and present.isdisjoint(there)):
+                    source = alike[0], there[0]
             if source is None:
                 what = "a parameter that is not in the state" if names[0].startswith(_UNNAMED) else repr(names[0])
                 raise InvalidInputError(

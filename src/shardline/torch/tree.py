@@ -194,7 +194,9 @@ class Template(Tree):
         """DCP, and earlier versions of Shardline, store each entry of a list of plain dicts under its own name."""
         if not isinstance(value, list) or _holds_leaves(value) or not _holds_dicts(value):
             return super()._is_branch(name, value)
-        saved = [each.name for each in self._contents(name) if each.name.startswith(f"{name}.")]
+        if any(each.name == name for each in self._contents(name)):
+            return False
+        saved = [each.name for each in self._contents(f"{name}.")]
         if not _is_fixed_list(name):
             self._saved_of_objects.update(saved)  # A shorter list is then refused, and not cut short.
         return bool(saved)
