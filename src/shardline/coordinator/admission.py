@@ -34,6 +34,8 @@ class _Vote(NamedTuple):
     at: float
     agrees: bool
     """Whether the node has caught up with this store, and knows of no term that the catalog does not."""
+    knows_more: bool
+    """Whether the node is of this store, and knows of a term that the catalog does not."""
 
 
 class Admission:
@@ -42,6 +44,8 @@ class Admission:
         self.lineage: tuple[Term, ...] = ()
         self.members: Collection[str] = ()
         """The names of the nodes that vote: the witnesses, as the catalog lists them."""
+        self.nodes: Collection[str] = ()
+        """The names of all nodes that the catalog lists, witnesses or not."""
         self._votes: dict[str, _Vote] = {}
         self._refusals: dict[tuple[str, str], _Refusal] = {}
 
@@ -54,8 +58,9 @@ class Admission:
         return [each for each in self.refused() if self._refusals[each.name, each.address].has_notes]
 
     def count_vote(self, name: str, origin: Origin, has_caught_up: bool) -> None:
-        agrees = has_caught_up and origin.store_id == self.store_id and not self.unknown_terms(origin)
-        self._votes[name] = _Vote(runtime.now(), agrees)
+        is_ours = origin.store_id == self.store_id
+        knows_more = is_ours and bool(self.unknown_terms(origin))
+        self._votes[name] = _Vote(runtime.now(), is_ours and has_caught_up and not knows_more, knows_more)
 
     def unknown_terms(self, origin: Origin) -> list[Term]:
         return lineage.outside(self.lineage, origin.terms)
@@ -77,7 +82,11 @@ class Admission:
                 "Check its --store, or start it on an empty folder."
             )
             raise self.refuse(name, address, reason, is_outvoted=True)
-        if lineage.is_majority(sum(vote is None or vote.agrees for vote in votes), len(votes)):
+        # Witnesses that have lost their notes are no evidence against the catalog, and there may be only three
+        # witnesses. So unless half of them know more than the catalog, the other nodes may also vouch for it. The
+        # suspect then counts as silent, which is safe: a leader begins only if it hears a witness of every commit.
+        is_uncontested = lineage.is_majority(sum(vote is None or not vote.knows_more for vote in votes), len(votes))
+        if self._most_may_agree(self.members) or (is_uncontested and self._most_may_agree(self.nodes)):
             reason = "its disk has a history that the catalog does not know. It waits until more nodes have answered."
             raise self.refuse(name, address, reason)
 
@@ -103,6 +112,10 @@ class Admission:
 
     def accept(self, name: str, address: str) -> None:
         self._refusals.pop((name, address), None)
+
+    def _most_may_agree(self, names: Collection[str]) -> bool:
+        """Whether most of these nodes agree with the catalog, or have yet to answer."""
+        return lineage.is_majority(sum(vote is None or vote.agrees for vote in map(self._votes.get, names)), len(names))
 
     def _forget_stopped(self) -> None:
         oldest = runtime.now() - _FORGET_SECONDS

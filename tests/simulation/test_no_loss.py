@@ -1,0 +1,69 @@
+"""Faults that once stopped an intact store, or cost it a save or a checkpoint."""
+
+import asyncio
+
+import pytest
+
+from shardline.errors import CatalogLostError
+from simulation.cluster import Cluster, Shape
+from simulation.copies import COPY, rehearsed
+from simulation.disk import Drive, Folder
+from simulation.history import History
+from simulation.programs import Action
+from simulation.scenario import play
+from simulation.test_cases import finish, start
+from simulation.test_kept import keep, ls
+
+
+async def leave_three_witnesses(cluster: Cluster) -> None:
+    """Kill all nodes but the first three, slowly enough for the leader to take each out of the quorum."""
+    for node in list(cluster.nodes)[3:]:
+        cluster.kill(node)
+        await asyncio.sleep(3)
+    assert any(text.startswith("3 nodes are witnesses") for _, _, text in cluster.trace)
+
+
+@pytest.mark.parametrize("name", ["spare", "node0"])
+def test_one_node_of_a_copy_does_not_stop_a_store_whose_few_witnesses_have_lost_their_notes(name: str) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        copy = Drive()
+        copy.root = rehearsed(cluster.drives["node0"].root, cluster.random) or copy.root
+        await leave_three_witnesses(cluster)
+        cluster.kill("coordinator0")
+        for node in ("node0", "node1"):
+            cluster.kill(node)
+            cluster.drives[node].root = Folder()
+        for each in ("coordinator0", "node0", "node1", "node3", "node4"):  # node5 stays away, so the leader waits
+            if each != name:
+                cluster.start(each)
+        await asyncio.sleep(2)
+        address = cluster.address_of(name) if name in cluster.nodes else "stray:7100"
+        cluster.start_node(COPY, name, address, copy, cluster.store)
+        await asyncio.sleep(5)
+        assert not [text for _, _, text in cluster.trace if "catalog is behind" in text]
+        cluster.kill(COPY)
+        cluster.start_servers()
+        assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
+
+    play(script, Shape(domains=6))
+
+
+def test_a_few_witnesses_still_show_a_rollback_to_many_nodes_that_were_away() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        await leave_three_witnesses(cluster)
+        cluster.kill("coordinator0")
+        before = dict(cluster.etcd.keys)
+        cluster.start("coordinator0")
+        await asyncio.sleep(10)
+        cluster.kill("coordinator0")
+        cluster.etcd.keys = before
+        cluster.start_servers()
+        await asyncio.sleep(10)
+        with pytest.raises(CatalogLostError):
+            await ls(cluster)
+        assert [each.name for each in cluster.violations] == ["storm: false catalog loss"]
+        cluster.violations.clear()  # the auditor was not told of the rollback
+
+    play(script, Shape(domains=7))
