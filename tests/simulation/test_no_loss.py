@@ -5,13 +5,16 @@ import asyncio
 import pytest
 
 from shardline.errors import CatalogLostError
+from shardline.wire.messages import Message
+from shardline.wire.node_api import PutFragment
 from simulation.cluster import Cluster, Shape
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder
 from simulation.history import History
-from simulation.programs import Action
+from simulation.loop import Process
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.test_cases import finish, start
+from simulation.test_cases import MODEL, finish, start
 from simulation.test_kept import keep, ls
 
 
@@ -67,3 +70,28 @@ def test_a_few_witnesses_still_show_a_rollback_to_many_nodes_that_were_away() ->
         cluster.violations.clear()  # the auditor was not told of the rollback
 
     play(script, Shape(domains=7))
+
+
+def test_a_node_that_restarts_in_a_save_is_used_again_by_a_host_that_cannot_do_without_it() -> None:
+    """The host reaches two of three servers. If it gives up on one, it waits 30 s for each disk of the third."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        def restart_once(sender: Process, target: str, message: Message) -> None:
+            if isinstance(message, PutFragment) and target == "server0":
+                cluster.taps.remove(restart_once)
+                is_due.set()
+
+        is_due = asyncio.Event()
+        await keep(cluster, history, 1)
+        cluster.kill("node1")
+        await asyncio.sleep(2)
+        cluster.network.cuts += [({"host0"}, {"server2"}), ({"server2"}, {"host0"})]
+        cluster.taps.append(restart_once)
+        job = Job(cluster, history, MODEL, Program([Action("save")], 1, overwrite=True, first_step=10))
+        await is_due.wait()
+        cluster.kill("node0")
+        await asyncio.sleep(0.1)
+        cluster.start("node0")
+        assert await finish(job, 25) == ["committed"]
+
+    play(script, Shape(domains=3, disks=2))

@@ -1,6 +1,7 @@
 """Makes segments durable."""
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -60,6 +61,8 @@ class SegmentWriter:
         self._save = save
         self._nodes = nodes
         self._failed: dict[str, ShardlineError] = {}
+        self._retry_at: dict[str, float] = {}
+        """When each node that has broken a connection gets its one second try. It has probably restarted."""
         self._slow_until: dict[str, float] = {}
         self._last_queued: dict[str, float] = {}
         self._began = runtime.now()
@@ -109,6 +112,9 @@ class SegmentWriter:
     def _candidates(self) -> dict[str, str]:
         """The nodes to write to, with their domains."""
         nodes, now = self._nodes(), runtime.now()
+        for node in [node for node, when in self._retry_at.items() if when <= now and node in nodes.up]:
+            self._failed.pop(node, None)
+            self._retry_at[node] = math.inf
         usable = {node: domain for node, domain in nodes.domains_by_node().items() if node not in self._failed}
         well = {node: domain for node, domain in usable.items() if node not in nodes.sick}
         trusted = {node: domain for node, domain in well.items() if node not in nodes.avoided}
@@ -208,13 +214,14 @@ class SegmentWriter:
                 if is_late and not any(self._may_be_a_hiccup(puts[put], section_started) for put in pending):
                     self.avoid(puts[put] for put in pending)
                     return
-            elif sent >= len(pending) and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
+            elif sent >= len(pending):
                 half_at = half_at or now
                 # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
                 since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
                 are_sick = all(puts[put] in self._nodes().sick for put in pending)
                 seconds_min = _STRAGGLER_SECONDS_MIN if are_sick else _CRAWLER_SECONDS_MIN
-                if now - since > max(seconds_min, 4 * (half_at - started)):
+                is_late = now - since > max(seconds_min, 4 * (half_at - started))
+                if is_late and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
                     self._failed.update({puts[put]: UnavailableError(f"{puts[put]} is too slow") for put in pending})
                     return
 
@@ -245,5 +252,7 @@ class SegmentWriter:
                 await stream.send(records)
         except ShardlineError as error:
             self._failed[stream.node] = error
+            if isinstance(error.__cause__, ConnectionError):
+                self._retry_at.setdefault(stream.node, runtime.now() + _OUTAGE_SECONDS)
             return False
         return True
