@@ -1,5 +1,7 @@
 import asyncio
 import contextlib
+import errno
+import mmap
 import os
 import random
 import socket
@@ -42,6 +44,26 @@ def held(disk: Disk) -> set[int]:
     """The serials of the saves of which some fragment is listed as intact."""
     bits = {shelf.save.serial: unpack_holdings([shelf.holding or b""])[2] for shelf in disk.page(None).shelves}
     return {serial for serial, each in bits.items() if (each % (1 << DAMAGED)).any()}
+
+
+@pytest.mark.parametrize(
+    ("name", "is_damage"),
+    [
+        *((name, True) for name in ("EIO", "ENODATA", "EILSEQ", "EBADMSG", "EUCLEAN", "EREMOTEIO")),
+        *((name, False) for name in ("EMFILE", "ENFILE", "ENOMEM")),
+    ],
+)
+def test_a_fragment_that_cannot_be_read_is_damaged_unless_the_node_was_short_of_something(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str, is_damage: bool
+) -> None:
+    def fail(*_: object) -> int:
+        raise OSError(getattr(errno, name), name)
+
+    disk, (fragment, records) = Disk(tmp_path), fragment_of(1)
+    put(disk, fragment, records)
+    monkeypatch.setattr(os, "preadv", fail)
+    assert not disk.inspect(fragment, 0, memoryview(mmap.mmap(-1, SECTION_BYTES)))
+    assert held(disk) == (set() if is_damage else {1})
 
 
 def test_a_put_syncs_the_file_before_it_has_its_name_and_then_every_new_folder(
