@@ -205,13 +205,21 @@ def test_surplus_copies_go_once_the_nodes_have_been_calm(monkeypatch: pytest.Mon
     play(script, Shape(domains=7, spares=1))
 
 
-@pytest.mark.parametrize("trouble", ["each is asked for the other", "the twin has rotted", "it is its own twin"])
-def test_no_request_makes_the_last_good_copy_go(trouble: str) -> None:
+@pytest.mark.parametrize(
+    ("trouble", "gap"),
+    [
+        *(("each is asked for the other", gap) for gap in (0, 0.01, 1)),
+        ("the twin has rotted", 0),
+        ("it is its own twin", 0),
+    ],
+)
+def test_no_request_makes_the_last_good_copy_go(trouble: str, gap: float) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         def address(node: str) -> str:
             return f"{cluster.nodes[node]}:{7100 + list(cluster.nodes).index(node)}"
 
-        async def drop(node: str, twin: str) -> None:
+        async def drop(node: str, twin: str, after_seconds: float) -> None:
+            await asyncio.sleep(after_seconds)
             request = DropSurplus(fragment, note.version, note.term_id, address(twin))
             await Client(TOKEN).call(address(node), request, Done)
 
@@ -221,17 +229,23 @@ def test_no_request_makes_the_last_good_copy_go(trouble: str) -> None:
         fragment = rebuilds[0].fragment
         note = max((note for each in notes for note in each.notes if note.key == "run.main"), key=lambda n: n.version)
         (path,) = (each for each in paths if f"{fragment.segment.id:016x}" in each)
-        junior, senior = sorted(holders_of(cluster, path), key=fragment.seniority_on)
-        pairs, left = [(junior, senior), (senior, junior)], [senior]
+        first, second = holders_of(cluster, path)
+        pairs, fewest = [(first, second), (second, first)], 1
         if trouble == "the twin has rotted":
             cluster.kill("coordinator0")
-            file = dict(cluster.drives[senior].root.durable_files())[path]
-            file.data, file.is_rotten, left = bytes(len(file.data)), True, [junior, senior]
+            file = dict(cluster.drives[second].root.durable_files())[path]
+            file.data, file.is_rotten, pairs, fewest = bytes(len(file.data)), True, [(first, second)], 2
         elif trouble == "it is its own twin":
-            pairs, left = [(junior, junior), (senior, senior)], [junior, senior]
+            pairs, fewest = [(first, first), (second, second)], 2
+        for node in (first, second):  # so that one request is still under way when the other comes
+            cluster.drives[node].read_seconds = 0.02
         process = cluster.new_process("old leader", "desk")
-        await asyncio.gather(*(process.spawn(drop(*pair)) for pair in pairs), return_exceptions=True)
-        assert holders_of(cluster, path) == sorted(left)
+        drops = (process.spawn(drop(*pair, number * gap)) for number, pair in enumerate(pairs))
+        await asyncio.gather(*drops, return_exceptions=True)
+        left = holders_of(cluster, path)
+        assert len(left) >= fewest
+        if gap and trouble == "each is asked for the other":
+            assert left == [second]
 
     play(script, Shape(domains=7, spares=1))
 

@@ -5,7 +5,7 @@ its agent dies and another begins again. A commit is final, and so is its manife
 be dead, whoever leads and whatever becomes of the catalog.
 
 Surplus copies are left when a node comes back whose fragments were rebuilt elsewhere. The leader only suggests that one
-should go. Its node first has the other copy read in full, and gives way only to a senior one.
+should go. Its node first has the other copy read in full, and keeps its own if that one is about to go too.
 
 Nothing else is collected here. In particular, a save that the catalog does not know is not dead.
 """
@@ -13,6 +13,7 @@ Nothing else is collected here. In particular, a save that the catalog does not 
 import asyncio
 import contextlib
 import logging
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -57,19 +58,23 @@ def find_strays(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]
     return strays
 
 
-def find_surplus(save: SaveId, census: Census) -> list[Surplus]:
-    """At most one copy of each segment, without which the segment still has its full width in the right domains."""
-    census = census.only(np.flatnonzero(census.has_surplus() & ~census.has_damage())[:_SURPLUS_AT_ONCE])
-    names, found = {census.places[node][0]: node.name for node in census.nodes}, []
+def find_surplus(save: SaveId, donors: Sequence[str], census: Census) -> list[Surplus]:
+    """At most one copy of each segment, without which the segment still has its full width in the right places.
+
+    `donors` are the addresses of the nodes that may lose a copy. The first of them that can spare one is chosen.
+    """
+    census = census.only(np.flatnonzero(census.has_surplus() & ~census.has_damage()))
+    ranks, found = {address: rank for rank, address in enumerate(donors)}, list[Surplus]()
     for segment, copies in zip(census.segments, census.copies(), strict=True):
-        for index, address in copies:
-            fragment, rest = Fragment(save, segment, index), [each for each in copies if each != (index, address)]
-            twins = (other for same, other in copies if same == index)
-            _, senior = max((fragment.seniority_on(names[other]), other) for other in twins)
+        counts = Counter(index for index, _ in copies)
+        for _, index, address in sorted((ranks[at], i, at) for i, at in copies if at in ranks and counts[i] > 1):
+            rest = [each for each in copies if each != (index, address)]
             in_place = well_placed(rest, census.domains, census.limits[segment.width])
-            if senior != address and len(in_place) >= segment.width:
-                found.append(Surplus(fragment, address, senior))
+            if index in in_place and len(in_place) >= segment.width:
+                found.append(Surplus(Fragment(save, segment, index), address, in_place[index]))
                 break
+        if len(found) >= _SURPLUS_AT_ONCE:
+            break
     return found
 
 
@@ -129,8 +134,9 @@ class Collector:
         """Return whether there may be more. Each costs the reading of a fragment, so they go singly, when idle."""
         if self._fleet.is_store_busy:
             return True
-        census = (await self._library.census(save)).among([node for node in self._fleet.up() if not node.disk_fault])
-        surplus = await ask(census, partial(find_surplus, save))
+        census = await self._library.census(save)
+        nodes = [node for node in self._fleet.up() if not node.disk_fault]
+        surplus = await ask(census.among(nodes), partial(find_surplus, save, [node.address for node in nodes]))
         for fragment, address, twin in surplus:
             if self._fleet.is_store_busy or not self._is_calm():
                 break

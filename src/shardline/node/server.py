@@ -72,6 +72,7 @@ class Node:
         self._inbound = Turnstile(Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)))
         self._outbound = Turnstile(self._read_buffers)
         self._traffic = api.Traffic()
+        self._dropping: set[api.Fragment] = set()
         self._has_served = False
         self._has_trash = asyncio.Event()
 
@@ -100,9 +101,11 @@ class Node:
                 await self._get(fragment, blocks, connection)
                 return None
             case api.Inspect(fragment, section):
+                if request.is_for_a_drop:
+                    self._require_not_dropping(fragment)
                 sections = range(fragment.segment.sections) if section is None else [section]
                 async with reassuring(connection):
-                    return api.Inspected(await self._inspect(fragment, sections), self._name)
+                    return api.Inspected(await self._inspect(fragment, sections))
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 async with reassuring(connection):
@@ -181,12 +184,25 @@ class Node:
         return True
 
     async def _drop_surplus(self, request: api.DropSurplus) -> None:
-        """This is safe however late the request comes, and whatever another leader asks of the twin meanwhile."""
-        fragment, inspect = request.fragment, api.Inspect(request.fragment)
-        twin = await self._client.call(request.twin, inspect, api.Inspected, silence_seconds=TRANSFER_SECONDS)
-        if not (twin.is_intact and twin.node and fragment.seniority_on(twin.node) > fragment.seniority_on(self._name)):
-            raise RefusedError("A node keeps its copy of a fragment, since the other is damaged or junior.")
-        await self._monitor.call("write", self._disk.drop_surplus, request)
+        """This is safe however late the request comes, and whatever another leader asks of the twin meanwhile.
+
+        A node marks its copy before it asks the twin, and vouches for no copy that it has marked. So of two nodes that
+        are each asked to rely on the other, at least one is refused.
+        """
+        self._require_not_dropping(fragment := request.fragment)
+        self._dropping.add(fragment)
+        try:
+            inspect = api.Inspect(fragment, is_for_a_drop=True)
+            twin = await self._client.call(request.twin, inspect, api.Inspected, silence_seconds=TRANSFER_SECONDS)
+            if not twin.is_intact:
+                raise RefusedError("A node keeps its copy of a fragment, since the other is damaged or gone.")
+            await self._monitor.call("write", self._disk.drop_surplus, request)
+        finally:
+            self._dropping.remove(fragment)
+
+    def _require_not_dropping(self, fragment: api.Fragment) -> None:
+        if fragment in self._dropping:
+            raise RefusedError("A node is already about to delete its copy of the fragment.")
 
     async def _scrub(self) -> None:
         await Scrub(self._disk, self._traffic, self._inspect).run()
