@@ -2,9 +2,12 @@
 
 import random
 from collections import Counter
+from itertools import combinations
 from unittest import mock
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from shardline.coordinator import needs
 from shardline.coordinator.census import Census
@@ -69,6 +72,23 @@ def test_repair_lists_only_its_most_urgent_jobs_and_still_counts_all(monkeypatch
     jobs, health = needs.list_jobs(save, nodes, nodes, census), needs.assess(nodes, census)
     assert [(job.margin, job.fragment.segment.id) for _, job in jobs] == [(0, 20), (0, 20), (1, 1), (1, 2), (1, 3)]
     assert health == needs.Health(tolerates=0, lacking=21, homeless=0)
+
+
+@given(st.sets(st.tuples(st.integers(0, 5), st.sampled_from(list(disks([3] * 3)))), max_size=10))
+def test_as_many_fragments_are_in_place_as_can_each_have_a_node_of_their_own(copies: set[tuple[int, str]]) -> None:
+    def is_spread(pairs: tuple[tuple[int, str], ...]) -> bool:
+        is_apart = len({index for index, _ in pairs}) == len({name for _, name in pairs}) == len(pairs)
+        return is_apart and max(Counter(domains[name] for _, name in pairs).values(), default=0) <= 2
+
+    save, segment, domains = SaveId("run", 1), Segment(1, 1, 4, 2), disks([3] * 3)
+    nodes = [NodeState(name, name, up=True, domain=domain) for name, domain in domains.items()]
+    for each in nodes:
+        each.holdings[save] = pack_holding((segment.id, index, True) for index, name in copies if name == each.name)
+    census = Census.take(nodes, save, [segment])
+    most = max(size for size in range(7) if any(map(is_spread, combinations(copies, size))))
+    (in_place,) = (tuple(each.items()) for each in census.intact())
+    assert set(in_place) <= copies and is_spread(in_place)
+    assert len(in_place) == most == segment.width - census.lacking()[0]
 
 
 def node(name: str, domain: str, holds: bool) -> NodeState:

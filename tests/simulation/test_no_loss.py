@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from shardline.coordinator import collector
 from shardline.errors import CatalogLostError
 from shardline.wire.messages import Message
 from shardline.wire.node_api import PutFragment
@@ -16,6 +17,7 @@ from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 from simulation.test_cases import MODEL, finish, start
 from simulation.test_kept import keep, ls
+from simulation.test_upkeep import fragments_on
 
 
 async def leave_three_witnesses(cluster: Cluster) -> None:
@@ -95,3 +97,23 @@ def test_a_node_that_restarts_in_a_save_is_used_again_by_a_host_that_cannot_do_w
         assert await finish(job, 25) == ["committed"]
 
     play(script, Shape(domains=3, disks=2))
+
+
+def test_repair_and_the_collector_leave_each_fragment_of_a_stripe_on_its_own_disk(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 20)
+        for node in cluster.nodes_on("server0"):
+            cluster.kill(node)
+            await asyncio.sleep(20)
+            cluster.start(node)
+            await asyncio.sleep(2)
+        await asyncio.sleep(90)
+        held = [(node, *path.rsplit(".", 1)) for node in cluster.nodes for path in fragments_on(cluster, node)]
+        segments = {segment for _, segment, _ in held}
+        assert len({(node, segment) for node, segment, _ in held}) == len(held), "a disk has two of a stripe"
+        assert len({(segment, index) for _, segment, index in held}) == len(held) == 6 * len(segments)
+
+    monkeypatch.setattr(collector, "CALM_SECONDS", 30)
+    play(script, Shape(domains=3, disks=3))

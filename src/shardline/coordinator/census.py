@@ -131,8 +131,9 @@ class Census:
         widths = np.array([segment.width for segment in self.segments], np.int64)
         limits = np.array(self.limits, np.uint8)[widths]
         in_place: Ints = np.minimum(np.bitwise_count(self._held_by_domain), limits).sum(axis=0, dtype=np.int64)
-        if self._has_copies.any():  # only these rare ones need to be worked out
-            in_place[self._has_copies] = list(map(len, self.only(np.flatnonzero(self._has_copies)).intact()))
+        has_two_on_a_node = (np.bitwise_count(self._bits & _INTACT_BITS) > 1).any(axis=0)
+        if (is_irregular := self._has_copies | has_two_on_a_node).any():  # only these rare ones need to be worked out
+            in_place[is_irregular] = list(map(len, self.only(np.flatnonzero(is_irregular)).intact()))
         return widths - in_place
 
     def unplaceable(self, writable: Collection[NodeState]) -> Ints:
@@ -165,7 +166,7 @@ class Census:
         return is_so
 
     def intact(self) -> list[dict[int, str]]:
-        """For each segment, node addresses by fragment index, with no more in a domain than belong there."""
+        """For each segment, node addresses by fragment index: one on a node, and no more in a domain than belong."""
         rows = zip(self.segments, self._list(self._bits & _INTACT_BITS), strict=True)
         return [well_placed(holders, self.domains, self.limits[segment.width]) for segment, holders in rows]
 

@@ -4,8 +4,8 @@ A segment is written with one fragment in each domain, but need not be found tha
 the store knew of domains, a node may have moved to another domain, and repair leaves spare copies behind.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from itertools import combinations, count
 
 import numpy as np
@@ -13,6 +13,8 @@ import numpy as np
 from shardline.format.segments import M_MAX
 from shardline.plan.boxes import Ints
 from shardline.storage.holding import Bits
+
+_SINK = object()
 
 
 def tolerated_losses(held: Bits, k: Ints) -> Ints:
@@ -48,31 +50,33 @@ def room_for(limit: int, domain_sizes: Iterable[int]) -> int:
 
 
 def well_placed(holders: Collection[tuple[int, str]], domains: Mapping[str, str], limit: int) -> dict[int, str]:
-    """Keep the most pairs of fragment index and node that have no index twice, and at most `limit` in any domain.
+    """Keep the most pairs of fragment index and node that have no index or node twice, and at most `limit` in a domain.
 
     Taking the first that fit would not do: it can overlook the very copy that repair has made to spread the segment.
+    So this finds a maximum flow from the indexes, through their nodes and the nodes' domains.
     """
-    chosen = dict(holders)
-    if len(chosen) == len(holders) == len({domains[node] for node in chosen.values()}):
+    chosen, nodes = dict(holders), dict.fromkeys(node for _, node in holders)
+    used = [domains[node] for node in nodes]
+    is_spread = len(set(used)) == len(used) or max(map(used.count, used)) <= limit
+    if is_spread and len(chosen) == len(holders) == len(nodes):
         return chosen
-    copies, chosen, used = defaultdict(list), {}, Counter[str]()
+    edges = defaultdict[Hashable, list[Hashable]](list)
     for index, node in holders:
-        copies[index].append(node)
+        edges[index].append(node)
+    for node in nodes:
+        edges[node].append(domain := ("domain", domains[node]))  # a domain may have the same name as a node
+        edges[domain] = [_SINK] * limit
 
-    def place(index: int, tried: set[str]) -> bool:
-        """Count one of the fragment's copies, if need be by counting another fragment elsewhere than before."""
-        for node in sorted(copies[index], key=lambda node: used[domains[node]] >= limit):
-            if (domain := domains[node]) in tried:
-                continue
-            tried.add(domain)
-            if used[domain] < limit:
-                used[domain] += 1
-            elif not any(place(other, tried) for other, held in list(chosen.items()) if domains[held] == domain):
-                continue
-            chosen[index] = node
-            return True
+    def augment(start: Hashable, seen: set[Hashable]) -> bool:
+        """Find a path to the sink, and turn its edges around, so that a later path can undo this one's choices."""
+        seen.add(start)
+        for end in edges[start]:
+            if end is _SINK or (end not in seen and augment(end, seen)):
+                edges[start].remove(end)
+                edges[end].append(start)
+                return True
         return False
 
-    for index in copies:
-        place(index, set())
-    return chosen
+    for index in chosen:
+        augment(index, set())
+    return {index: node for index, node in holders if index in edges[node]}
