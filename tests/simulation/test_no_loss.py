@@ -6,14 +6,15 @@ import pytest
 
 from shardline.coordinator import collector
 from shardline.errors import CatalogLostError
-from shardline.wire.messages import Message
+from shardline.plan import save as save_plan
+from shardline.wire.messages import Continue, Message
 from shardline.wire.node_api import PutFragment
 from simulation.cluster import Cluster, Shape
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder
 from simulation.history import History
 from simulation.loop import Process
-from simulation.programs import Action, Job, Program
+from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 from simulation.test_cases import MODEL, finish, start
 from simulation.test_kept import keep, ls
@@ -117,3 +118,32 @@ def test_repair_and_the_collector_leave_each_fragment_of_a_stripe_on_its_own_dis
 
     monkeypatch.setattr(collector, "CALM_SECONDS", 30)
     play(script, Shape(domains=3, disks=3))
+
+
+@pytest.mark.parametrize("fault", ["restarts", "stalls"])
+def test_a_save_commits_if_one_node_is_lost_in_mid_stream_and_another_dies_before_the_commit(
+    monkeypatch: pytest.MonkeyPatch, fault: str
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        def watch(sender: Process, target: str, message: Message) -> None:
+            if isinstance(message, Continue):
+                holders.append(cluster.nodes_on(target)[0])
+                is_streaming.set()
+            elif isinstance(message, PutFragment) and sender.name == "coordinator0":
+                is_uploaded.set()
+
+        holders, is_streaming, is_uploaded = list[str](), asyncio.Event(), asyncio.Event()
+        cluster.taps.append(watch)
+        job = Job(cluster, history, Model("main", (1100, 8192)), Program([Action("save")], 1))
+        await is_streaming.wait()
+        if fault == "restarts":
+            cluster.kill(holders[0])
+            cluster.start(holders[0])
+        else:
+            cluster.processes[holders[0]].pause()
+        await is_uploaded.wait()
+        cluster.kill(holders[1])
+        assert await finish(job, 30) == ["committed"]
+
+    monkeypatch.setattr(save_plan, "SEGMENTS_AT_ONCE", 1)  # so that 69 MiB make one segment of three sections
+    play(script, Shape(domains=8, spares=2))

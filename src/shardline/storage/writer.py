@@ -1,9 +1,10 @@
 """Makes segments durable."""
 
 import asyncio
+import contextlib
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -132,14 +133,11 @@ class SegmentWriter:
         After losing a node, the segment is sealed as soon as it can be. The rest of its bytes then get a whole stripe
         elsewhere, and a second loss cannot make the host send gigabytes again.
         """
-        streams, checksums = list[FragmentStream](), []
+        streams, checksums, before, began = list[FragmentStream](), [], 0, runtime.now()
         try:
             for section in range(segment.sections):
                 before = len(streams)
-                async with self._buffers.borrow() as buffer:
-                    records = carve(buffer, segment.width, segment.records_size(segment.section(section)))
-                    part = slice_spans(spans, section * SECTION_BYTES, SECTION_BYTES)
-                    await in_thread(encode, segment, part, records, section)
+                async with self._encoded(segment, spans, section) as records:
                     checksums.append(checksums_in(segment, records[0]))
                     if section == 0:
                         await self._open(segment, stripe, records, number, streams)
@@ -156,24 +154,69 @@ class SegmentWriter:
         if len(streams) < stripe.needed:
             return None
         segment = segment.sealed_at(len(checksums))
+        if len(streams) < before:
+            await self._top_up(segment, stripe, spans, number, streams, (runtime.now() - began) / segment.sections)
         return Written(segment, slice_spans(spans, 0, segment.size), np.concatenate(checksums))
+
+    async def _top_up(
+        self,
+        segment: Segment,
+        stripe: Stripe,
+        spans: Ints,
+        number: int,
+        durable: list[FragmentStream],
+        section_seconds: float,
+    ) -> None:
+        """Send the fragments that were lost in mid-stream to other nodes, if there are any.
+
+        Repair begins only after the commit, so the save would otherwise fail if one more of this segment's nodes died
+        before then. The segment is safe already. So this tries once, and gives a node up if it takes twice as long for
+        a section as the segment did.
+        """
+        domains, holders = self._candidates(), {each.node for each in durable}
+        order = self._placement_order(domains, stripe, number)
+        free = [node for node in order if node not in holders and self._slow_until.get(node, 0) < runtime.now()]
+        taken = [domain for node, domain in self._nodes().domains_by_node().items() if node in holders]
+        streams = self._new_streams(segment, durable, first_with_room(free, domains, stripe.per_domain, taken))
+        try:
+            for section in range(segment.sections):
+                if not streams:
+                    return
+                async with self._encoded(segment, spans, section) as records:
+                    parts = {each: records[each.index] for each in streams}
+                    streams = await self._send(parts, stripe, runtime.now() - 2 * section_seconds, len(durable))
+        finally:
+            await close_all(streams)
+
+    @contextlib.asynccontextmanager
+    async def _encoded(self, segment: Segment, spans: Ints, section: int) -> AsyncIterator[list[memoryview]]:
+        """One section's records for each fragment, in a borrowed buffer."""
+        async with self._buffers.borrow() as buffer:
+            records = carve(buffer, segment.width, segment.records_size(segment.section(section)))
+            part = slice_spans(spans, section * SECTION_BYTES, SECTION_BYTES)
+            await in_thread(encode, segment, part, records, section)
+            yield records
+
+    def _placement_order(self, domains: dict[str, str], stripe: Stripe, number: int) -> list[str]:
+        return placement_order(domains, self._nodes().weights, stripe, f"{self._save.run} {self._save.serial}", number)
+
+    def _new_streams(self, segment: Segment, others: list[FragmentStream], nodes: list[str]) -> list[FragmentStream]:
+        """Give each fragment that the other streams do not carry to one of the nodes, as far as those go."""
+        missing = sorted(set(range(segment.width)) - {each.index for each in others})
+        return [
+            FragmentStream(self._client, node, Fragment(self._save, segment, index), partial(self._hear, node))
+            for index, node in zip(missing, nodes, strict=False)
+        ]
 
     async def _open(
         self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int, streams: list[FragmentStream]
     ) -> None:
         """Add a stream for each fragment, by sending a node the first section. Another is tried for each that fails."""
         started, domains, taken = runtime.now(), self._candidates(), list[str]()
-        seed = f"{self._save.run} {self._save.serial}"
-        untried = placement_order(domains, self._nodes().weights, stripe, seed, number)
-        while True:
-            missing = sorted(set(range(segment.width)) - {each.index for each in streams})
-            if not (nodes := first_with_room(untried, domains, stripe.per_domain, taken)[: len(missing)]):
-                return
+        untried = self._placement_order(domains, stripe, number)
+        while new := self._new_streams(segment, streams, first_with_room(untried, domains, stripe.per_domain, taken)):
+            tried, nodes = {each: records[each.index] for each in new}, {each.node for each in new}
             untried = [node for node in untried if node not in nodes]
-            tried = {}
-            for index, node in zip(missing, nodes, strict=False):
-                fragment = Fragment(self._save, segment, index)
-                tried[FragmentStream(self._client, node, fragment, partial(self._hear, node))] = records[index]
             streams += (opened := await self._send(tried, stripe, started, len(streams)))
             taken += [domains[each.node] for each in opened]
             if len(streams) >= stripe.needed:  # a spare fragment does not wait for each disk of a slow server in turn
