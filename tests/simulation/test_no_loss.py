@@ -1,24 +1,29 @@
 """Faults that once stopped an intact store, or cost it a save or a checkpoint."""
 
 import asyncio
+from collections import Counter
+from pathlib import Path
 
 import pytest
 
 from shardline.coordinator import collector
 from shardline.errors import CatalogLostError
+from shardline.limits import RESERVED_BYTES
+from shardline.node.filesystem import Usage
 from shardline.plan import save as save_plan
 from shardline.wire.messages import Continue, Message
 from shardline.wire.node_api import PutFragment
+from shardline.wire.operator_api import GetStatus, Status
 from simulation.cluster import Cluster, Shape
 from simulation.copies import COPY, rehearsed
-from simulation.disk import Drive, Folder
+from simulation.disk import Drive, Folder, Mount
 from simulation.history import History
 from simulation.loop import Process
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 from simulation.test_cases import MODEL, finish, start
-from simulation.test_kept import keep, ls
-from simulation.test_upkeep import fragments_on
+from simulation.test_kept import call, keep, ls
+from simulation.test_upkeep import fragments_on, holders_of, leave_surplus
 
 
 async def leave_three_witnesses(cluster: Cluster) -> None:
@@ -146,4 +151,70 @@ def test_a_save_commits_if_one_node_is_lost_in_mid_stream_and_another_dies_befor
         assert await finish(job, 30) == ["committed"]
 
     monkeypatch.setattr(save_plan, "SEGMENTS_AT_ONCE", 1)  # so that 69 MiB make one segment of three sections
+    play(script, Shape(domains=8, spares=2))
+
+
+LARGE, LARGE_FRAGMENT_BYTES = Model("main", (128, 512)), 128 * 512 * 8 // 4
+
+
+def limit_disks(monkeypatch: pytest.MonkeyPatch, fragments: float) -> None:
+    """Give each disk room for so many fragments of `LARGE`."""
+
+    def usage(mount: Mount, _: Path) -> Usage:
+        total = RESERVED_BYTES + int(fragments * LARGE_FRAGMENT_BYTES)
+        used = sum(len(file.data) for _, file in mount._drive.root.durable_files())
+        return Usage(total, used, max(total - used, 0))
+
+    monkeypatch.setattr(Mount, "usage", usage)
+
+
+def test_repair_leaves_room_for_the_next_saves(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The disks that are left could not hold all that the two dead ones had."""
+
+    async def save(cluster: Cluster, history: History, count: int) -> None:
+        program = Program([Action("restore"), *[Action("save")] * count], 1, keep_last=24)
+        assert await finish(Job(cluster, history, LARGE, program), 600) == ["committed"] * count
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await save(cluster, history, 24)
+        cluster.kill("node0")
+        cluster.kill("node1")
+        await asyncio.sleep(60)
+        status = await call(cluster, GetStatus(), Status)
+        assert not [node.name for node in status.nodes if node.disk_fault]
+        assert status.repair.rebuilt and status.repair.homeless == status.repair.lacking > 0
+        assert (await ls(cluster))[-1] == 2
+        await save(cluster, history, 2)
+        cluster.start_servers()
+        await asyncio.sleep(30)
+        await save(cluster, history, 24)
+
+    limit_disks(monkeypatch, 24)
+    play(script, Shape(domains=8, spares=2))
+
+
+def test_the_latest_checkpoint_gets_its_margin_back_even_if_that_leaves_no_room(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await finish(Job(cluster, history, LARGE, Program([Action("save")], 1)))
+        for node in [node for node in cluster.nodes if len(fragments_on(cluster, node)) == 2][:2]:
+            cluster.kill(node)
+        await asyncio.sleep(30)
+        assert await ls(cluster) in ([1], [2])
+
+    limit_disks(monkeypatch, 1.2)
+    play(script, Shape(domains=8, spares=2))
+
+
+def test_a_full_disk_loses_its_surplus_at_once_and_the_others_wait() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        paths = await leave_surplus(cluster, history)
+        ((full, _),) = Counter(holders_of(cluster, path)[1] for path in paths).most_common(1)
+        expected = {path: [node for node in holders_of(cluster, path) if node != full] for path in paths}
+        cluster.drives[full].is_full = True
+        await asyncio.sleep(45)
+        assert {path: holders_of(cluster, path) for path in paths} == expected
+        assert {len(each) for each in expected.values()} == {1, 2} and set(await ls(cluster)) == {2}
+
     play(script, Shape(domains=8, spares=2))

@@ -6,6 +6,7 @@ be dead, whoever leads and whatever becomes of the catalog.
 
 Surplus copies are left when a node comes back whose fragments were rebuilt elsewhere. The leader only suggests that one
 should go. Its node first has the other copy read in full, and keeps its own if that one is about to go too.
+A copy on a disk that is short of room goes first, and waits neither for calm nor for an idle store.
 
 Nothing else is collected here. In particular, a save that the catalog does not know is not dead.
 """
@@ -23,6 +24,7 @@ import numpy as np
 from shardline import runtime
 from shardline.coordinator.census import Census
 from shardline.coordinator.fleet import Fleet, ask
+from shardline.coordinator.headroom import is_short_of_room
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import NodeState
 from shardline.errors import ShardlineError
@@ -87,6 +89,7 @@ class Collector:
         """The version of each checkpoint's holdings in the last round."""
         self._clean: dict[SaveId, object] = {}
         """How things stood when each last had nothing to collect."""
+        self._no_room: set[NodeState] = set()
         self._nodes_version = 0
         self._nodes_changed_at = runtime.now()
 
@@ -96,6 +99,10 @@ class Collector:
             await asyncio.sleep(_PAUSE_SECONDS)
             checkpoints, before, is_calm = dict(self._library.checkpoints()), self._seen, self._is_calm()
             self._seen = {save: self._fleet.version_of(save) for save in checkpoints}
+            no_room = {node for node in self._fleet.up() if is_short_of_room(node, self._fleet.headroom)}
+            if no_room - self._no_room:
+                self._clean = {}
+            self._no_room = no_room
             self._clean = {save: each for save, each in self._clean.items() if save in checkpoints}
             for save, version in self._seen.items():
                 is_clean = self._clean.get(save) in ((version, True), (version, is_calm))
@@ -103,7 +110,7 @@ class Collector:
                     await asyncio.sleep(0)
                     with contextlib.suppress(ShardlineError):  # the manifest is out of reach, or has been retired
                         has_strays = await self._drop_strays(save, checkpoints[save])
-                        has_surplus = is_calm and await self._drop_surplus(save)
+                        has_surplus = await self._drop_surplus(save, is_calm)
                         if not (has_strays or has_surplus):
                             self._clean[save] = version, is_calm
 
@@ -130,20 +137,30 @@ class Collector:
                         log.info("%s has deleted %d stray segments of run %r", node.name, len(ids), save.run)
         return True
 
-    async def _drop_surplus(self, save: SaveId) -> bool:
+    async def _drop_surplus(self, save: SaveId, is_calm: bool) -> bool:
         """Return whether there may be more. Each costs the reading of a fragment, so they go singly, when idle."""
-        if self._fleet.is_store_busy:
-            return True
+        is_postponed = is_calm and self._fleet.is_store_busy
+        if not self._no_room and (is_postponed or not is_calm):
+            return is_postponed
         census = await self._library.census(save)
-        nodes = [node for node in self._fleet.up() if not node.disk_fault]
-        surplus = await ask(census.among(nodes), partial(find_surplus, save, [node.address for node in nodes]))
+        nodes = [node for node in self._fleet.staying() if not node.disk_fault or node.disk_fault.kind == "full"]
+        urgent = {node.address for node in self._no_room}
+        # A node deletes nothing unless it has the run's newest note, and its refusal would hold up the others.
+        note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
+        informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(note)]
+        donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]
+        surplus = await ask(census.among(nodes), partial(find_surplus, save, donors))
         for fragment, address, twin in surplus:
-            if self._fleet.is_store_busy or not self._is_calm():
-                break
-            request = DropSurplus(fragment, *self._note_of(save), twin)
-            await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
-        return bool(surplus)
+            is_calm = is_calm and not self._fleet.is_store_busy and self._is_calm()
+            if is_calm or address in urgent:
+                request = DropSurplus(fragment, *self._note_of(save), twin)
+                await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
+        return is_postponed or bool(surplus) or len(informed) < len(nodes)
 
     def _note_of(self, save: SaveId) -> tuple[int, int]:
         note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
         return note.version, note.term_id
+
+
+def _free_fraction(node: NodeState) -> float:
+    return node.inventory.free_bytes / max(node.inventory.total_bytes, 1) if node.inventory else 1

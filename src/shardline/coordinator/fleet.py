@@ -56,6 +56,8 @@ class Fleet:
         self.changed = Pulse()
         self.admission = Admission()
         self.is_store_busy = False
+        self.headroom = 0.0
+        """The fraction of each disk that is kept for the next saves."""
         self.suspects = Suspects(self.nodes)
         self._client = client
         self._background = background

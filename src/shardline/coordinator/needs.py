@@ -69,17 +69,25 @@ def _pick(segment: Segment, nodes: Sequence[str]) -> str:
     return min(nodes, key=lambda node: segment.id * zlib.crc32(node.encode()) % _PRIME)
 
 
-def assess(up: Sequence[NodeState], census: Census) -> Health:
-    """What a draining node holds can be read, but does not count as being in place."""
+def assess(up: Sequence[NodeState], census: Census, no_room: Container[str] = ()) -> Health:
+    """What a draining node holds can be read, but does not count as being in place.
+
+    `no_room` has the addresses of the nodes that need what they have free for the next saves.
+    """
     staying = [node for node in up if not node.is_draining]
     lacking, tolerates = census.among(staying).lacking(), census.among(up).tolerance()
-    writable = {node for node in staying if node.is_writable}
+    writable = {node for node in staying if node.is_writable and node.address not in no_room}
     homeless = census.only(np.flatnonzero(lacking)).among(staying).unplaceable(writable) if tolerates >= 0 else lacking
     return Health(tolerates, int(lacking.sum()), int(homeless.sum()))
 
 
 def list_jobs(
-    save: SaveId, up: Sequence[NodeState], expected: Sequence[NodeState], census: Census, avoided: Container[str] = ()
+    save: SaveId,
+    up: Sequence[NodeState],
+    expected: Sequence[NodeState],
+    census: Census,
+    avoided: Container[str] = (),
+    no_room: Container[str] = (),
 ) -> list[tuple[str, Job]]:
     """Each with the address of the node that should do it, and the least margin first."""
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
@@ -87,7 +95,7 @@ def list_jobs(
     (needy,) = np.nonzero((census.among(staying).lacking() > 0) | reachable.has_damage())
     needy = needy[reachable.tolerances()[needy].argsort(kind="stable")]
     parts = (census.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE))
-    needs = chain.from_iterable(_needs(save, part, up, staying, awaited, avoided) for part in parts)
+    needs = chain.from_iterable(_needs(save, part, up, staying, awaited, avoided, no_room) for part in parts)
     return list(islice(needs, JOBS_MAX))
 
 
@@ -98,9 +106,11 @@ def _needs(
     staying: Sequence[NodeState],
     awaited: Sequence[NodeState],
     avoided: Container[str],
+    no_room: Container[str],
 ) -> Iterator[tuple[str, Job]]:
     down = [node for node in census.nodes if node not in up]
     addresses, reachable = [census.places[node][0] for node in staying if node.is_writable], census.among(up)
+    roomy = [address for address in addresses if address not in no_room]
     unwritable = {census.places[node][0] for node in up if not node.is_writable}
     domains = census.domains | reachable.domains  # a node that is down may have left its address to another
     holders = (census.among(nodes).intact() for nodes in (staying, awaited))
@@ -114,7 +124,9 @@ def _needs(
             if len(held) >= segment.width:
                 targets = {index: node for index, node in damaged.items() if node not in unwritable}
             else:
-                targets = assign(segment, held, damaged, addresses, domains, limit, readable, away, avoided)
+                # Replacing a damaged fragment where it lies takes no room.
+                nodes = roomy + [node for node in damaged.values() if node in no_room and node in addresses]
+                targets = assign(segment, held, damaged, nodes, domains, limit, readable, away, avoided)
             sound = [node for node in in_place.values() if node not in avoided]
             for index, node in targets.items():
                 yield node, Job(margin, Fragment(save, segment, index), copies, sound)

@@ -2,6 +2,7 @@
 
 The nodes move the bytes (node/rebuild.py); this decides in which order, and from where. Segments with no margin left
 come first. Then comes each run's newest checkpoint, which a restart would read, then each run's second, and so on.
+Repair leaves room on each disk for the next saves (headroom.py), unless a run's latest checkpoint has no margin left.
 
 A checkpoint is examined again only when the nodes, or what they hold of it, have changed. Its jobs are listed only when
 their turn is near.
@@ -20,6 +21,7 @@ from shardline import runtime
 from shardline.coordinator.census import Census
 from shardline.coordinator.drain import Drain
 from shardline.coordinator.fleet import Fleet, ask
+from shardline.coordinator.headroom import headroom_fraction, is_short_of_room
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.needs import JOBS_MAX, Health, Job, assess, list_jobs
@@ -81,6 +83,9 @@ class Repair:
         """By segment and node, the jobs that are under way, or have just ended."""
         self._avoid_until: dict[str, float] = {}
         self._avoided: set[str] = set()
+        self._no_room: set[str] = set()
+        self._bytes_unreported: Counter[str] = Counter()
+        """For each node, what it has rebuilt so lately that its last survey may not count it."""
         self._bytes_read: Counter[str] = Counter()
         """From each node, since repair last had nothing to do."""
         self._working: dict[str, asyncio.Task[None]] = {}
@@ -105,6 +110,7 @@ class Repair:
         while True:
             launches = (launch for run in self._ledger.runs.values() for launch in run.launches)
             self._fleet.is_store_busy = any(launch.open or launch.pins for launch in launches)
+            self._fleet.headroom = headroom_fraction(self._ledger.runs.values(), self._fleet.staying())
             await asyncio.sleep(SURVEY_SECONDS)
 
     async def _find_jobs(self) -> dict[str, deque[Job]]:
@@ -116,6 +122,11 @@ class Repair:
             self._avoided = avoided
             for finding in self._findings.values():
                 finding.jobs = None
+        if (no_room := {node.address for node in self._fleet.up() if self._has_no_room(node)}) != self._no_room:
+            self._no_room, self._queues = no_room, {}
+            for finding in self._findings.values():
+                if finding.census:
+                    finding.version = finding.jobs = None
         await self._examine_changed()
         queues: dict[str, deque[Job]] = defaultdict(deque)
         for node, job in self._not_held(await self._list_most_urgent()):
@@ -144,7 +155,7 @@ class Repair:
         finding = _Finding(fleet.version_of(save), self._nodes_look(), None, fleet.up(), self._returning())
         try:
             census = await self._library.census(save)
-            health = await ask(census, partial(assess, finding.up))
+            health = await ask(census, partial(assess, finding.up, no_room=self._no_room))
         except ShardlineError:  # the manifest comes first, and is tried again in the next round
             census, health = Census.take(fleet.nodes.values(), save, checkpoint.manifest), Health(-1, 1, 1)
             finding.version = None
@@ -172,7 +183,9 @@ class Repair:
                 stop, finding.listed_at = min(stop, runtime.now() + _LISTING_SECONDS), runtime.now()
                 await asyncio.sleep(0)
                 expected = [*finding.up, *finding.returning]
-                finding.jobs = await ask(census, partial(list_jobs, save, finding.up, expected, avoided=self._avoided))
+                no_room = () if self._may_use_headroom(save) else self._no_room
+                listing = partial(list_jobs, save, finding.up, expected, avoided=self._avoided, no_room=no_room)
+                finding.jobs = await ask(census, listing)
             for node, job in finding.jobs:
                 if (job.margin <= 0) == is_urgent:
                     jobs.append((node, job))
@@ -180,6 +193,15 @@ class Repair:
             if len(jobs) >= JOBS_MAX or max(room.values(), default=0) <= 0:
                 break
         return jobs
+
+    def _has_no_room(self, node: NodeState) -> bool:
+        return is_short_of_room(node, self._fleet.headroom, self._bytes_unreported[node.address])
+
+    def _may_use_headroom(self, save: SaveId) -> bool:
+        """A run cannot do without its latest checkpoint, so that must be able to lose a domain, whatever it costs."""
+        if not self._no_room or self.health[save].tolerates > 0:
+            return False
+        return any(each.serial == save.serial for each in self._ledger.run(save.run).checkpoints[-1:])
 
     def _not_held(self, jobs: list[tuple[str, Job]]) -> list[tuple[str, Job]]:
         return [(node, job) for node, job in jobs if (job.fragment.segment.id, node) not in self._held_until]
@@ -199,7 +221,10 @@ class Repair:
         return [node for node in down if runtime.now() - node.last_seen < _AWAY_SECONDS]
 
     async def _work(self, node: str) -> None:
+        states = [each for each in self._fleet.up() if each.address == node]
         while queue := self._queues.get(node):
+            if node not in self._no_room and any(map(self._has_no_room, states)):
+                return  # its queue was made while it had room, and the next round makes another
             job = queue.popleft()
             save, key = job.fragment.save, (job.fragment.segment.id, node)
             if self._fleet.is_dead(save):
@@ -216,6 +241,8 @@ class Repair:
             else:
                 self._held_until[key] = runtime.now() + _SURVEYED_SECONDS
                 self.rebuilt += 1
+                self._bytes_unreported.update(written := {node: job.fragment.segment.fragment_size})
+                asyncio.get_running_loop().call_later(_SURVEYED_SECONDS, self._bytes_unreported.subtract, written)
 
     def _least_read_first(self, job: Job) -> list[tuple[int, str]]:
         """The node reads from the first k, and turns to the others only if one of those fails or lags."""

@@ -94,7 +94,7 @@ class RepairInfo(msgspec.Struct):
     lacking: int
     """Fragments that are not intact on a node that is up and not draining, or that crowd a failure domain."""
     homeless: int
-    """Those of them that have no node to go to."""
+    """Those of them that have no node to go to. A node that needs its room for the next saves does not count."""
     rebuilt: int
     tolerates: int | None
     """How many failure domains the least safe checkpoint can lose."""
