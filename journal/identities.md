@@ -42,3 +42,14 @@ record is not an ancestor of the chosen one, or whose retirement rests on a term
 
 The identity file alone would lock out every folder of an older release, and any whose identity has rotted. So one valid note or fragment also proves a folder to be a node's, and even then
 the node deletes only names that it could have made. The identity is renewed at the next write and not by a timer, so that a node does not race with somebody who is removing its folder.
+
+## When the witnesses are few
+
+In seeds 5001841 and 5010359, one node of a copy made a leader take its intact catalog for lost. In both, outages had shrunk the quorum to three witnesses, and two of those had then lost their notes or
+had another store's disk. Only witnesses voted. The rule was to believe the stranger as soon as they could no longer outvote it, although most of the store's nodes agreed with the catalog, and none agreed with the stranger.
+
+Letting all nodes *outvote* it would be unsafe: nodes that were away for long know nothing of a real commit on the three. So they can only make it wait. A waiting node counts as silent, and a leader
+begins only if it has heard a witness of every commit, so waiting can give no wrong answer. The stranger is still believed if half of the witnesses know of a term that the catalog does not, which is what a real rollback looks like.
+
+The price is in one rare case: the catalog is really rolled back, a witness has lost its disk too, and most nodes have been away. `status` then says that the leader waits for nodes and names the refused one,
+where it used to say that the catalog is lost.

@@ -95,3 +95,8 @@ The [rules changed](continuing-a-run.md), and these tests with them.
 | `test_verbs.py`, `test_import_races.py` | A later launch names `keep_every=0`, since it would follow the run. A job restores before it saves over an import. |
 | The history checker | `check_first_save.py` judges all three refusals in both directions. Its steps are drawn ahead, so writers whose slip is another one pass `overwrite=True`. The floor and the planted bug for steps that a fresh start kept gave way to two floors and three bugs. An abandoned step may go at the next commit, and a rewind alone no longer excuses a missing step. |
 | The simulator | The probe lost its excuse for a run that it found empty. The auditor's rule that a job which has not restored retires nothing became the rule that its save is not accepted. |
+## Surplus copies without seniority
+
+`test_no_request_makes_the_last_good_copy_go` asked that the senior copy be the one that is left, and [seniority is gone](room-and-spread.md#two-fragments-of-a-stripe-on-one-disk). It still asks that a good copy
+stays when each node is told to rely on the other, when the other copy has rotted, and when a node is named as its own twin. The first is now tried with the requests at once, 10 ms apart and 1 s apart. If they come at once,
+both copies may stay; otherwise exactly the second must. With a rotten twin, only the node with the good copy is asked, since the other may now rightly delete its rotten one. Without the mark that replaces seniority, three of the five cases fail.

@@ -51,7 +51,7 @@ Three days is chosen, not tuned. No pass over a disk of that size has been run.
 
 Surplus copies were first left alone, since two leaders, or one leader's late request, might each delete another copy. The two months below showed that they cannot be.
 Seniority, a hash of the fragment and the node's name, ends that race without relying on the leader: the most senior copy is never deleted. The price is that a junior copy stays if it is the
-better placed one.
+better placed one. That price proved too high, and [a mark has replaced seniority](room-and-spread.md#two-fragments-of-a-stripe-on-one-disk).
 
 Ten minutes are longer than a seed of the simulator. So 250 seeds were also run with no such wait and a round every half second. They deleted 2,191 strays and 190 surplus copies, and broke nothing.
 
