@@ -102,3 +102,8 @@ Four tests expected refusals of programs that now work. Each keeps its assertion
 - `test_reordered_parameters_are_refused_by_their_names_in_the_model` and `test_a_restore_that_is_refused_after_it_has_read_everything_does_not_count` save the optimizer by position, as earlier versions did.
 - `test_pipeline_stages_do_not_get_each_other_s_moments` saves the optimizer's `state_dict()`, which has only positions.
 - `test_batch_norm_statistics_under_ddp_need_the_option` turns off DDP's broadcast of buffers, and is now `test_batch_norm_statistics_that_ddp_does_not_broadcast_need_the_option`.
+## Surplus copies without seniority
+
+`test_no_request_makes_the_last_good_copy_go` asked that the senior copy be the one that is left, and [seniority is gone](room-and-spread.md#two-fragments-of-a-stripe-on-one-disk). It still asks that a good copy
+stays when each node is told to rely on the other, when the other copy has rotted, and when a node is named as its own twin. The first is now tried with the requests at once, 10 ms apart and 1 s apart. If they come at once,
+both copies may stay; otherwise exactly the second must. With a rotten twin, only the node with the good copy is asked, since the other may now rightly delete its rotten one. Without the mark that replaces seniority, three of the five cases fail.
