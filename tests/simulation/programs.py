@@ -102,7 +102,7 @@ class Job:
         name, size, random = f"launch{len(history.launches)}", program.world_size, cluster.random
         self.launch = Launch(model.run, name, size, program.overwrite, program.keep_last, cluster.loop.now)
         self.launch.keep_every, self.launch.save_deadline = program.keep_every, program.save_deadline
-        self.launch.elder = program.elder and program.elder.launch
+        self.launch.elder = program.elder.launch if program.elder else None
         self.memories: list[ProcessMemory] = (
             program.elder.memories if program.elder else [ProcessMemory() for _ in range(size)]
         )
