@@ -161,7 +161,7 @@ def test_a_stripe_of_two_goes_around_a_server_that_its_host_cannot_reach() -> No
         cluster.kill("node5")
         cluster.network.cuts.append(({"host0"}, {"server0"}))
         for step in range(3):  # each save begins on another node
-            job = Job(cluster, history, MODEL, Program([Action("save")], 1, first_step=step))
+            job = Job(cluster, history, MODEL, Program([Action("save")], 1, overwrite=True, first_step=step))
             assert await finish(job) == ["committed"]
 
     play(script, Shape(domains=3, disks=2, spares=1))
