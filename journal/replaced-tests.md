@@ -95,3 +95,15 @@ The [rules changed](continuing-a-run.md), and these tests with them.
 | `test_verbs.py`, `test_import_races.py` | A later launch names `keep_every=0`, since it would follow the run. A job restores before it saves over an import. |
 | The history checker | `check_first_save.py` judges all three refusals in both directions. Its steps are drawn ahead, so writers whose slip is another one pass `overwrite=True`. The floor and the planted bug for steps that a fresh start kept gave way to two floors and three bugs. An abandoned step may go at the next commit, and a rewind alone no longer excuses a missing step. |
 | The simulator | The probe lost its excuse for a run that it found empty. The auditor's rule that a job which has not restored retires nothing became the rule that its save is not accepted. |
+## Only a look at the status handles a failure
+
+These changed because [the rules](handling-failures.md) did.
+
+| Test | Change |
+|---|---|
+| `test_silence`: a state that cannot be saved | It fails two saves before the one that must raise. One rank looks at a `status`, and the other only waits. |
+| `test_silence`: a last save that was skipped; `test_overlap`: the stall limit; `test_copies`: batch norm; `test_memory`: ranks that ask at once; `test_torch_sharded`: a `Partial` placement; `test_torch_objects`: a restore that raised | Each only waited or read the `reason`, after which `close` now raises. Each now looks at the `status` too. |
+| `test_races`: a late rank after a rollback | Both saves must still fail, and the right bytes must commit afterwards. Both reasons now name the unequal restores, and the next `save` must raise. |
+| `test_torchrun`: a job killed during a save | The example now ends with `commit`, so `recorded_training.py` leaves that out in the trials that are meant to save nothing. |
+| The history checker's "saves copies that differ" | It leaves two failures unread, and waits for both. `save` must raise after two, and must not after one. |
+| The simulator's `close` | A step that the rank has committed since its last restore counts as saved. |

@@ -208,7 +208,9 @@ class Checkpointer:
             raise kind(f"Step {step} did not commit (failed). {error}") from error
         if save is self._protocol.in_flight:
             self._wait_within_deadline()
-        if why := save._why_not_committed():
+        with self._link.lock:  # another thread takes the save out of flight, and only then gives it its outcome
+            why = save._why_not_committed()
+        if why:
             save._has_raised = True
             raise self._protocol.continuity.not_saved(f"Step {step} {why}")
 
