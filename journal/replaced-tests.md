@@ -95,3 +95,27 @@ The [rules changed](continuing-a-run.md), and these tests with them.
 | `test_verbs.py`, `test_import_races.py` | A later launch names `keep_every=0`, since it would follow the run. A job restores before it saves over an import. |
 | The history checker | `check_first_save.py` judges all three refusals in both directions. Its steps are drawn ahead, so writers whose slip is another one pass `overwrite=True`. The floor and the planted bug for steps that a fresh start kept gave way to two floors and three bugs. An abandoned step may go at the next commit, and a rewind alone no longer excuses a missing step. |
 | The simulator | The probe lost its excuse for a run that it found empty. The auditor's rule that a job which has not restored retires nothing became the rule that its save is not accepted. |
+## Optimizers by name, and DDP's buffers
+
+Four tests expected refusals of programs that now work. Each keeps its assertions, on the form of state that still has the danger.
+
+- `test_reordered_parameters_are_refused_by_their_names_in_the_model` and `test_a_restore_that_is_refused_after_it_has_read_everything_does_not_count` save the optimizer by position, as earlier versions did.
+- `test_pipeline_stages_do_not_get_each_other_s_moments` saves the optimizer's `state_dict()`, which has only positions.
+- `test_batch_norm_statistics_under_ddp_need_the_option` turns off DDP's broadcast of buffers, and is now `test_batch_norm_statistics_that_ddp_does_not_broadcast_need_the_option`.
+## Surplus copies without seniority
+
+`test_no_request_makes_the_last_good_copy_go` asked that the senior copy be the one that is left, and [seniority is gone](room-and-spread.md#two-fragments-of-a-stripe-on-one-disk). It still asks that a good copy
+stays when each node is told to rely on the other, when the other copy has rotted, and when a node is named as its own twin. The first is now tried with the requests at once, 10 ms apart and 1 s apart. If they come at once,
+both copies may stay; otherwise exactly the second must. With a rotten twin, only the node with the good copy is asked, since the other may now rightly delete its rotten one. Without the mark that replaces seniority, three of the five cases fail.
+## Only a look at the status handles a failure
+
+These changed because [the rules](handling-failures.md) did.
+
+| Test | Change |
+|---|---|
+| `test_silence`: a state that cannot be saved | It fails two saves before the one that must raise. One rank looks at a `status`, and the other only waits. |
+| `test_silence`: a last save that was skipped; `test_overlap`: the stall limit; `test_copies`: batch norm; `test_memory`: ranks that ask at once; `test_torch_sharded`: a `Partial` placement; `test_torch_objects`: a restore that raised | Each only waited or read the `reason`, after which `close` now raises. Each now looks at the `status` too. |
+| `test_races`: a late rank after a rollback | Both saves must still fail, and the right bytes must commit afterwards. Both reasons now name the unequal restores, and the next `save` must raise. |
+| `test_torchrun`: a job killed during a save | The example now ends with `commit`, so `recorded_training.py` leaves that out in the trials that are meant to save nothing. |
+| The history checker's "saves copies that differ" | It leaves two failures unread, and waits for both. `save` must raise after two, and must not after one. |
+| The simulator's `close` | A step that the rank has committed since its last restore counts as saved. |

@@ -200,7 +200,9 @@ class Checkpointer:
             raise kind(f"Step {step} did not commit (failed). {error}") from error
         if save._outcome is None:
             self._wait_within_deadline(snapshots=False)
-        if why := save._why_not_committed():
+        with self._link.lock:  # another thread takes the save out of flight, and only then gives it its outcome
+            why = save._why_not_committed()
+        if why:
             save._has_raised = True
             raise self._protocol.continuity.not_saved(f"Step {step} {why}")
 
@@ -230,7 +232,8 @@ class Checkpointer:
             seconds = None if deadline is None else max(deadline - time.monotonic(), 0)
             if not (copying.can_be_waited_for and copying.save._until_over(seconds)):
                 raise TimeoutError(f"The outcome of step {copying.save.step} is not known yet.")
-        return save.wait(0) if (save := self._protocol.last_not_skipped) else None
+        with self._link.lock:  # the thread that has taken a save out of flight may not have given it its outcome yet
+            return save.wait(0) if (save := self._protocol.last_not_skipped) else None
 
     def wait_staged(self) -> None:
         """Return when no save or snapshot is copying the state any more."""
