@@ -27,6 +27,7 @@ from simulation.disk import File, Mount
 from simulation.doubts import Doubts
 from simulation.history import History, Launch
 from simulation.loop import Process
+from simulation.snapshot_checks import SnapshotChecks
 from simulation.succession import Succession, why_retention_is_wrong
 from simulation.witnesses import Witnesses, note_in
 
@@ -58,6 +59,7 @@ class Auditor:
         self.asked_to_drain: set[str] = set()
         self.doubts = Doubts(cluster, lambda: self.store, self.asked_to_drain)
         self.witnesses = Witnesses(cluster)
+        self.snapshots = SnapshotChecks(cluster, history)
         self.blocks_read = 0.0
         """How many blocks the agents have asked the nodes for. One fragment's record is 1/k of a block."""
         self._cluster, self._history = cluster, history
@@ -124,11 +126,11 @@ class Auditor:
     def check_outcomes(self) -> None:
         """Call this at the end. Nobody may hear of a commit that the loss of the catalog could still undo."""
         for version in self._history.committed():
-            heard = min(call.heard for call in version.calls if call.status == "committed")
-            if heard < self._settled.get(
+            if version.confirmed < self._settled.get(
                 (version.launch, version.step), self._settled.get((None, version.step), math.inf)
             ):
                 self._cluster.violate("safety", "unwitnessed commit", f"{version} was confirmed before it was settled")
+        self.snapshots.check_record()
 
     def margins(self, nodes: Collection[str], in_nodes: bool = False) -> Iterator[tuple[SaveId, Segment, int]]:
         """How many domains, or nodes, each segment of each checkpoint can lose, if only these nodes count."""
@@ -154,6 +156,7 @@ class Auditor:
         self.has_lost_catalog = True
         notes = [note_in(value) for key, (value, _) in self._cluster.etcd.keys.items() if key.startswith(_RECORDS)]
         self.doubts.note_catalog_loss(notes)
+        self.snapshots.catalog_lost_at = self._cluster.loop.now
         self.witnesses.reread(notes)
         runs = (msgspec.msgpack.decode(note.body, type=Run) for note in notes if note.key != STORE_KEY)
         before, self.runs = self.runs, {run.name: run for run in runs}
@@ -233,6 +236,7 @@ class Auditor:
             self._succession.start_over(run)
         if not is_recovered:
             self._check_kept_steps(before, run)
+            self.snapshots.follow(before, run)
             commit = next((each for each in run.checkpoints if each not in before.checkpoints), None)
             if commit:
                 self._check_commit(SaveId(run.name, commit.serial), commit)

@@ -19,6 +19,7 @@ from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder
 from simulation.etcd import MEMBERS
 from simulation.loop import Process
+from simulation.snapshot_checks import launches_on
 
 _MOMENTS = (
     *("PutFragment", "PutFragment", "KeepNotes", "KeepNotes", "Tell", "Told", "GetShare", "Watched"),
@@ -30,7 +31,9 @@ SECTOR_ERRORS = errno.EIO, errno.ENODATA, errno.EILSEQ
 
 
 class Storm:
-    def __init__(self, cluster: Cluster, auditor: Auditor, foreign_disk: Folder) -> None:
+    def __init__(self, cluster: Cluster, auditor: Auditor, foreign_disk: Folder, has_snapshots: bool = False) -> None:
+        self._has_snapshots = has_snapshots
+        self._moments = _MOMENTS + ("BeginMirror", "PutMirror", "PutMirror") * has_snapshots
         self.counts = Counter[str]()
         self._cluster, self._auditor, self._foreign_disk = cluster, auditor, foreign_disk
         self._network, self._random = cluster.network, cluster.random
@@ -67,6 +70,8 @@ class Storm:
             self._sick_catalog: 1.5,
             self._lose_catalog: 1.5 * self._auditor.may_lose_catalog,
         }
+        if self._has_snapshots:
+            kinds |= {self._stop_agent: 1, self._rot_mirror: 2}
         # Each seed leaves some kinds out and stresses others, since a bug that needs three of a kind hides in a mix.
         weights = [weight * self._random.choice([0, 1, 1, 1, 3]) + 1e-9 for weight in kinds.values()]
         self._cluster.loop.call_later(seconds, self._is_over.set)
@@ -79,7 +84,7 @@ class Storm:
     async def _at_a_bad_moment(self, fault: Callable[[], Awaitable[None]]) -> None:
         aim: Sequence[str] = ()
         if self._random.random() < 0.6:
-            aim = await next_message(self._cluster, self._random.choice(_MOMENTS), 2)
+            aim = await next_message(self._cluster, self._random.choice(self._moments), 2)
             await asyncio.sleep(self._random.choice([0, 2, 6]) * self._random.random() * self._network.latency)
         if not self._is_over.is_set():
             self._aim = aim
@@ -113,6 +118,15 @@ class Storm:
             name = self._choose([name for name in names if name.startswith("agent")] * 4 + names)
             self._begin("kill", name)
             self._cluster.kill(name)
+
+    async def _stop_agent(self) -> None:
+        if hosts := list(self._cluster.living_agents()):
+            self._begin("agent told to stop", host := self._choose(hosts))
+            self._cluster.stop_agent(host)
+
+    async def _rot_mirror(self) -> None:
+        if rot_snapshot(self._cluster, self._choose(self._cluster.hosts), in_mirror=True):
+            self.counts["rot in a mirror"] += 1
 
     async def _kill(self, name: str) -> None:
         if self._cluster.is_alive(name):
@@ -405,6 +419,20 @@ class Storm:
             )
             etcd.keys, etcd.revision = keys, revision
             self._auditor.reread_catalog()
+
+
+def rot_snapshot(cluster: Cluster, host: str, in_mirror: bool) -> bool:
+    """Flip a bit in the newest snapshot of which the host has checksums. Return False if there is none."""
+    parts = [part for launch in launches_on(cluster, host) for part in launch.saves.parts()]
+    if not (
+        parts := [part for part in parts if part.is_mirror == in_mirror and part.checksums and not part.is_overwritten]
+    ):
+        return False
+    part, piece = parts[-1], cluster.random.choice(sorted(parts[-1].checksums))
+    part.arenas[piece.rank].view[piece.offset + cluster.random.randrange(piece.size)] ^= 4
+    cluster.note(f"rot in {'a mirror' if in_mirror else 'an arena'}: step {part.attempt.step} on {host}", "FAULT")
+    cluster.memory_losses.append((cluster.loop.now, host))
+    return True
 
 
 async def next_message(cluster: Cluster, kind: str, seconds: float) -> list[str]:

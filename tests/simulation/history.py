@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline import Shard
-from shardline.format.records import Status
+from shardline.format.records import Attempt, Status
 
 _POSITION_BITS = 24
 
@@ -37,6 +37,9 @@ class Launch:
     save_deadline: float = math.inf
     elder: "Launch | None" = None
     """An earlier launch of the same processes, whose step and age this one takes over."""
+    hosts: set[str] = field(default_factory=set)
+    failed: float = math.inf
+    """When the first of its workers exited, died or began to hang for good."""
 
     @property
     def job(self) -> "Launch":
@@ -55,6 +58,10 @@ class SaveCall:
     began: float
     status: Status | None = None
     heard: float = math.inf
+    is_snapshot: bool = False
+    attempt: Attempt | None = None
+    confirmed: float = math.inf
+    """For a snapshot, when this rank heard that the store had committed it."""
 
 
 @dataclass(eq=False)
@@ -71,9 +78,15 @@ class Version:
         return f"step {self.step} of {self.launch} after {self.restores} restores"
 
     @property
+    def confirmed(self) -> float:
+        """When a rank first heard that it was committed."""
+        times = (call.heard if call.status == "committed" else call.confirmed for call in self.calls)
+        return min(times, default=math.inf)
+
+    @property
     def earliest_commit(self) -> float:
         """When the last rank made its first call that may have committed. Infinite if some rank has made none."""
-        hopeful = [call for call in self.calls if call.status in (None, "committed")]
+        hopeful = [call for call in self.calls if call.status not in ("failed", "skipped")]
         ranks = range(self.launch.world_size)
         return max(min((call.began for call in hopeful if call.rank == rank), default=math.inf) for rank in ranks)
 
@@ -145,7 +158,7 @@ class History:
 
     def committed(self, run: str | None = None) -> list[Version]:
         versions = (each for each in self.versions.values() if run in (None, each.launch.run))
-        return [each for each in versions if any(call.status == "committed" for call in each.calls)]
+        return [each for each in versions if each.confirmed < math.inf]
 
     def check(self) -> Iterator[tuple[str, str]]:
         """Yield the name and the details of each violation."""
@@ -158,9 +171,7 @@ class History:
                 yield "one step", f"the ranks of {launch} got {' and '.join(map(str, got))} from restore {number}"
 
         # A version is known to be committed once a rank has heard so, or a restore has read it.
-        known: dict[Version, float] = {}
-        for version in self.committed():
-            known[version] = min(call.heard for call in version.calls if call.status == "committed")
+        known = {version: version.confirmed for version in self.committed()}
         for restore in returned:
             if restore.version:
                 known[restore.version] = min(restore.ended, known.get(restore.version, math.inf))
@@ -174,7 +185,7 @@ class History:
                 yield "final outcome", f"step {step} of {run} is listed, though no save of it can have committed"
         for version in self.versions.values():
             # A rank may learn of a skip from the store, but some rank must have made it, at once.
-            skipped = [call for call in version.calls if call.status == "skipped"]
+            skipped = [call for call in version.calls if call.status == "skipped" and not call.is_snapshot]
             if skipped and not any(call.heard == call.began for call in skipped):
                 yield "never queued", f"{version} was skipped, though no rank had a save in flight"
 
@@ -226,5 +237,5 @@ def _check_freshness(restore: Restore, asked: float, writes: list[_Write]) -> It
 def _last_possible(write: _Write) -> float:
     """A step that was saved twice from the same state may have committed both times."""
     if isinstance(write.what, Version) and len(calls := write.what.calls) > write.what.launch.world_size:
-        return max(call.heard for call in calls)
+        return max(math.inf if call.is_snapshot else call.heard for call in calls)
     return write.latest

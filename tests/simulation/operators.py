@@ -12,6 +12,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from shardline.cli.flush import until_committed
 from shardline.cli.verify import _verify
 from shardline.errors import CatalogLostError, NotFoundError, NotSavedError, RefusedError, ShardlineError
 from shardline.format.records import SaveId
@@ -50,6 +51,7 @@ STATUS_SECONDS = 30.0
 
 class Operator:
     def __init__(self, cluster: Cluster, history: History, auditor: Auditor, models: list[Model]) -> None:
+        self.flushes = False
         self._cluster, self._history, self._auditor, self._models = cluster, history, auditor, models
         self._random = cluster.random
         self._commands: list[asyncio.Task[object]] = []
@@ -69,6 +71,8 @@ class Operator:
             self._drain: 1,
             self._recover: 1,
         }
+        if self.flushes:
+            verbs[self._flush] = 3
         while True:
             await asyncio.sleep(self._random.expovariate(1 / 1.5))
             (verb,) = self._random.choices(list(verbs), list(verbs.values()))
@@ -180,6 +184,11 @@ class Operator:
         self._history.rewinds.append(rewind := Rewind(*self._any_step(), None, self._cluster.loop.now))
         await self._ask(api.Rewind(rewind.run, rewind.step, self._random.random() < 0.5))
         rewind.ended = self._cluster.loop.now
+
+    async def _flush(self) -> None:
+        run = self._random.choice(self._models).run
+        self._cluster.note(f"flushes {run}")
+        self._cluster.note(f"is told {await until_committed(self._leader, run)}")
 
     async def _verify(self) -> None:
         await _verify(self._leader, *self._any_step(), lambda *_: None)

@@ -16,6 +16,7 @@ from shardline.worker.outcome import Save
 from simulation.cluster import Cluster
 from simulation.history import History, Launch, Restore, Rewind, SaveCall, Version, box_of
 from simulation.loop import Process
+from simulation.snapshot_checks import check_close, check_skip
 from simulation.worker import Worker
 
 _DEFAULT_SECONDS = 600.0
@@ -42,7 +43,7 @@ class Model(NamedTuple):
 
 @dataclass
 class Action:
-    verb: Literal["save", "save again", "restore", "restore older", "rewind"]
+    verb: Literal["save", "save again", "snapshot", "restore", "restore older", "rewind"]
     after_seconds: float = 0
     waits: bool = True
     left_out_by: int | None = None
@@ -69,6 +70,8 @@ class Program:
     keep_last: int | None = 2
     keep_every: int | None = 0
     keep_hourly: int | None = None
+    commit_every: float = 1200
+    mirror: bool = True
     first_step: int = 0
     save_deadline: float = _DEFAULT_SECONDS
     timeout: float = _DEFAULT_SECONDS
@@ -95,12 +98,14 @@ class _Rank:
     last_call: SaveCall | None = None
     last_version: Version | None = None
     unheard: list[tuple[Save, SaveCall]] = field(default_factory=list)
+    calls: list[SaveCall] = field(default_factory=list)
 
 
 class Job:
     def __init__(self, cluster: Cluster, history: History, model: Model, program: Program) -> None:
-        self.changed = Pulse()
+        self.changed, self.on_outcome = Pulse(), Pulse()
         self.errors: list[str] = []
+        self.close_errors: list[str] = []
         self.outcomes: list[str] = []
         self.is_stopping = False
         self._cluster, self._history, self._model, self._program = cluster, history, model, program
@@ -120,10 +125,11 @@ class Job:
             _Rank(rank, cluster.new_process(f"{name}/{rank}", hosts[rank * len(hosts) // size]), program.first_step)
             for rank in range(size if hosts else 0)
         ]
+        self.launch.hosts = {rank.process.machine for rank in self._ranks}
         options = {key: value for key, value in vars(program).items() if key not in ("actions", "elder")}
         cluster.note(f"starts on {model.run} with {options}", name)
         for rank in self._ranks:
-            rank.process.on_death.append(self.changed.fire)
+            rank.process.on_death += [self.changed.fire, self.note_failure]
             rank.process.spawn(self._run(rank)).add_done_callback(lambda task: task.result())
 
     @property
@@ -165,6 +171,9 @@ class Job:
         for rank in self._ranks:
             rank.process.kill()
 
+    def note_failure(self) -> None:
+        self.launch.failed = min(self.launch.failed, self._cluster.loop.now)
+
     def stop(self) -> None:
         self.is_stopping = True
         self.changed.fire()
@@ -174,12 +183,16 @@ class Job:
         await asyncio.sleep(cluster.random.expovariate(20))
         member = Member(runtime.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
         member.overwrite, member.keep_every = program.overwrite, program.keep_every
-        member.keep_hourly = program.keep_hourly
+        member.keep_hourly, member.save_deadline = program.keep_hourly, program.save_deadline
+        member.commit_every, member.mirror = program.commit_every, program.mirror
         launch = LaunchId(self.launch.run, program.reuses or self.launch.name)
         worker = Worker(cluster, rank.process, launch, member, program.timeout, self.memories[rank.number])
 
         def hear_news() -> None:
             self._hear_outcomes(rank)
+            if commit := worker.protocol._news.snapshot_commit:
+                for call in (each for each in rank.calls if each.attempt == commit.attempt):
+                    call.confirmed = min(call.confirmed, cluster.loop.now)
             if "is fenced" in worker.protocol.fenced and not program.reuses:
                 self.launch.fenced = min(self.launch.fenced, cluster.loop.now)
 
@@ -191,10 +204,15 @@ class Job:
                 if not await self._get_ready(rank, number, action) or action.ends == rank.number:
                     break
                 if action.only_by in (None, rank.number):
-                    await (self._save if action.verb.startswith("save") else self._restore)(rank, worker, action)
+                    await (self._restore if action.verb.startswith("re") else self._save)(rank, worker, action)
             await worker.wait(program.save_deadline + 2)
+            await worker.commit_last_snapshot(program.save_deadline + 2)
             rank.is_done, is_saved = True, self._is_last_step_saved(rank, worker)
-            if is_saved != (worker.protocol.close() is None):
+            if error := worker.protocol.close():
+                self.close_errors.append(str(error))
+            if any(call.is_snapshot for call in rank.calls):
+                check_close(cluster, rank.calls, worker.protocol.member.restores_done, error)
+            elif is_saved != (error is None):
                 cluster.violate(
                     "safety", "close", f"closing is {'' if is_saved else 'not '}an error after {rank.last_call}"
                 )
@@ -219,23 +237,28 @@ class Job:
         return not self.is_stopping
 
     async def _save(self, rank: _Rank, worker: Worker, action: Action) -> None:
-        rank.step += action.verb == "save"
+        rank.step += action.verb != "save again"
         if action.left_out_by == rank.number:
             return self._cluster.note(f"leaves out the save of step {rank.step}")
         step = rank.step + _MISNUMBERED_BY * (action.misnumbered_by == rank.number)
         rank.last_version = version = self._history.version(self.launch, worker.protocol.member.restores_done, step)
-        save, call = Save(step), SaveCall(rank.number, self._cluster.loop.now)
+        save, call = Save(step), SaveCall(rank.number, self._cluster.loop.now, is_snapshot=action.verb == "snapshot")
         version.calls.append(call)
-        rank.last_call, is_one_in_flight = call, bool(rank.unheard)
+        rank.calls.append(call)
+        rank.last_call, in_flight = call, [each for _, each in rank.unheard]
+        is_one_in_flight = not call.is_snapshot and any(not each.is_snapshot for each in in_flight)
         rank.unheard.append((save, call))
-        self._cluster.note(f"saves {version}")
+        self._cluster.note(f"{'snapshots' if call.is_snapshot else 'saves'} {version}")
         try:
             state = self._state(self._axes[0], rank, version.number)
             if action.spoilt_by == rank.number:
                 state["with a gap"] = Shard(np.zeros(1), (2,), (0,))
-            await worker.save(save, state, self._program.save_deadline, action.overrun_by == rank.number)
+            deadline, overruns = self._program.save_deadline, action.overrun_by == rank.number
+            call.attempt = await worker.save(save, state, deadline, overruns, call.is_snapshot)
         finally:
             self._hear_outcomes(rank)
+        if (call.status, call.heard) == ("skipped", call.began):
+            check_skip(self._cluster, rank.calls, in_flight, self._program.mirror)
         if is_one_in_flight and (call.status, call.heard) != ("skipped", call.began):
             self._cluster.violate("safety", "never queued", f"{version} was not skipped, though a save was in flight")
         return await worker.wait(None if action.waits else 0)
@@ -247,6 +270,7 @@ class Job:
             call.status, call.heard = save._outcome._status, self._cluster.loop.now
             self.outcomes.append(f"{call.status} {save._outcome.reason}".strip())
             self._cluster.note(f"hears of step {save.step}: {self.outcomes[-1]}")
+            self.on_outcome.fire()
 
     async def _restore(self, rank: _Rank, worker: Worker, action: Action) -> None:
         cluster, history, launch = self._cluster, self._history, self.launch
@@ -298,8 +322,9 @@ class Job:
 class Scheduler:
     """Keeps one job running, and now and then lets another loose on the same run."""
 
-    def __init__(self, cluster: Cluster, history: History, model: Model) -> None:
+    def __init__(self, cluster: Cluster, history: History, model: Model, has_snapshots: bool = False) -> None:
         self.jobs: list[Job] = []
+        self._has_snapshots = has_snapshots
         self._cluster, self._history, self._model, self._random = cluster, history, model, cluster.random
 
     async def run(self) -> None:
@@ -352,6 +377,25 @@ class Scheduler:
         )
 
     def _trainer(self) -> Program:
+        program = self._saving_trainer()
+        return self._with_snapshots(program) if self._has_snapshots and self._random.random() < 0.8 else program
+
+    def _with_snapshots(self, program: Program) -> Program:
+        """Turn most of the saves into snapshots, with their mistakes, and put sound snapshots between them."""
+        random, actions = self._random, program.actions[:1]
+        share, pause, waits = random.choice([0.5, 0.8, 1]), random.choice([0.02, 0.2, 0.6]), random.choice([0, 0.7, 1])
+        for action in program.actions[1:]:
+            if action.verb == "save" and random.random() < share:
+                action.verb = "snapshot"
+            actions += [
+                action,
+                *(Action("snapshot", pause, random.random() < waits) for _ in range(random.randrange(4))),
+            ]
+        program.actions, program.mirror = actions, random.random() < 0.8
+        program.commit_every, program.uses_all_hosts = random.choice([0.01, 1, 4, 1200]), random.random() < 0.5
+        return program
+
+    def _saving_trainer(self) -> Program:
         random = self._random
         size, actions = random.randint(1, 4), [Action("restore")]
         for _ in range(random.randint(2, 12)):

@@ -61,6 +61,7 @@ class Totals:
         self.excuses = Counter[str]()
         self.excused_seeds = Counter[str]()
         self.traits = Counter[str]()
+        self.snapshots = Counter[str]()
         self.waits = defaultdict[str, float](float)
         self.violations = defaultdict[str, list[int]](list)
         """The seeds, by what they violated."""
@@ -72,6 +73,7 @@ class Totals:
         self.seconds += result.seconds
         self.faults += result.faults
         self.excuses += result.excuses
+        self.snapshots += result.snapshots
         self.excused_seeds.update(result.excuses.keys())
         self.traits.update(result.traits)
         for what, seconds in result.waits.items():
@@ -84,6 +86,7 @@ class Totals:
         lines = [
             f"{self.seeds} seeds, {self.seconds / 3600:.1f} hours of virtual time, {self.restores} restores",
             "Seeds: " + ", ".join(f"{trait} {count}" for trait, count in self.traits.most_common()),
+            "Snapshots: " + ", ".join(f"{what} {count}" for what, count in self.snapshots.most_common()),
             "Faults: " + ", ".join(f"{kind} {count}" for kind, count in self.faults.most_common()),
             "Longest waits: " + ", ".join(f"{what} {seconds:.1f} s" for what, seconds in sorted(self.waits.items())),
             *(

@@ -33,6 +33,7 @@ def _units(section_blocks: int) -> dict[str, float]:
         "_STRIPS_BYTES": section * 3 // 4,
         "_BATCH_BYTES_MAX": section,
         "PIECE_BYTES_MIN": 16,
+        "agent.save.mirror.PIECE_BYTES": BLOCK_BYTES // 2,
         "LOT_BYTES": lot,
         "LOT_BYTES_MAX": 2 * lot + 2 * BLOCK_BYTES,
         "WIDE_LOT_BYTES_MIN": section,

@@ -16,6 +16,7 @@ from shardline.wire.tasks import cancel_all
 from simulation.auditor import Auditor
 from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_trace
 from simulation.disk import Folder
+from simulation.drills import DRILLS, DRILLS_ALONE, DRILLS_AFTER_A_STORM
 from simulation.faults import Storm
 from simulation.history import History
 from simulation.incidents import INCIDENTS, Incidents
@@ -29,7 +30,7 @@ from simulation.scale import RESERVED_BYTES, scaled_down
 T = TypeVar("T")
 
 _STORM_SECONDS = 30.0
-ENDINGS = AFTERMATHS | INCIDENTS
+ENDINGS = AFTERMATHS | INCIDENTS | DRILLS
 _SCALED_SHARE, _NEARLY_FULL_SHARE = 0.25, 0.5
 """Of all seeds whose ending leaves it open, and of the scaled ones."""
 _LAYOUTS = [
@@ -50,6 +51,7 @@ class Result:
     restores: int
     violations: list[Violation]
     waits: dict[str, float]
+    snapshots: Counter[str]
     seconds: float
     """Of virtual time."""
     digest: str
@@ -61,16 +63,22 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     foreign_disk = _foreign_disk()
     loop = Loop(seed)
     drawn = loop.random.choices(list(ENDINGS), [each.weight for each in ENDINGS.values()])[0]
+    has_snapshots = seed % 3 == 1 or aftermath in DRILLS
+    if has_snapshots and loop.random.random() < 0.5:
+        drawn = DRILLS_AFTER_A_STORM
     aftermath, history = aftermath or drawn, History()
-    cluster = Cluster(loop, _draw_shape(loop.random, ENDINGS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2]))
+    shape = _draw_shape(loop.random, ENDINGS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2])
+    if has_snapshots and "hosts" not in ENDINGS[aftermath].shape:
+        shape = replace(shape, hosts=loop.random.randint(2, 5))
+    cluster = Cluster(loop, shape)
     if traces_messages:
         cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
     with _traced(cluster):
-        return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk))
+        return loop.run(_storm_and_check(cluster, history, seed, aftermath, foreign_disk, has_snapshots))
 
 
 async def _storm_and_check(
-    cluster: Cluster, history: History, seed: int, aftermath: str, foreign_disk: Folder
+    cluster: Cluster, history: History, seed: int, aftermath: str, foreign_disk: Folder, has_snapshots: bool
 ) -> Result:
     random, auditor = cluster.random, Auditor(cluster, history)
     auditor.may_lose_catalog = random.random() < 0.15
@@ -85,16 +93,19 @@ async def _storm_and_check(
         for drive in cluster.drives.values():
             drive.capacity = RESERVED_BYTES + int(share * random.uniform(3, 6))
     operator = Operator(cluster, history, auditor, models)
-    schedulers = [Scheduler(cluster, history, model) for model in models]
-    storm, progress = Storm(cluster, auditor, foreign_disk), Incidents(cluster, history, auditor, operator, models[0])
+    operator.flushes = has_snapshots
+    schedulers = [Scheduler(cluster, history, model, has_snapshots) for model in models]
+    storm = Storm(cluster, auditor, foreign_disk, has_snapshots)
+    progress = Incidents(cluster, history, auditor, operator, models[0])
     cluster.note(f"seed {seed}: {cluster.shape}")
     cluster.start_servers()
     await asyncio.sleep(1.5)
     users = [asyncio.create_task(job) for job in (operator.meddle(), *(each.run() for each in schedulers))]
     for task in users:
         task.add_done_callback(lambda task: task.cancelled() or task.result())
-    await asyncio.sleep(random.uniform(0, 2))
-    await storm.rage(_STORM_SECONDS, mean_gap=random.choice([0.25, 0.5, 1]))
+    if aftermath != DRILLS_ALONE:
+        await asyncio.sleep(random.uniform(0, 2))
+        await storm.rage(_STORM_SECONDS, mean_gap=random.choice([0.25, 0.5, 1]))
     await cancel_all(users)
     cluster.note("the storm is over")
     for drive in cluster.drives.values():
@@ -109,15 +120,17 @@ async def _storm_and_check(
     return Result(
         seed,
         aftermath,
-        storm.counts,
+        storm.counts + cluster.drilled,
         +cluster.excused,
         ["scaled down"] * is_scaled
         + ["nearly full"] * is_nearly_full
+        + ["with snapshots"] * has_snapshots
         + [cluster.phase] * (cluster.phase == "random mix"),
         len(history.committed()),
         restores,
         list(cluster.violations),  # ending the processes runs code that a real kill would not
-        progress.waits,
+        progress.waits | cluster.waits,
+        auditor.snapshots.checked,
         cluster.loop.now,
         cluster.network.digest.hexdigest(),
         list(cluster.trace),

@@ -1,6 +1,6 @@
 """Checks each change of a run's record against the rules for a job's first save and for retention."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from shardline.format.records import Checkpoint, Run
@@ -23,14 +23,15 @@ class Succession:
     def follow(self, before: Run, run: Run) -> Iterator[str]:
         """Take note of the change, and yield a sentence for a save that should have been refused."""
         for record in run.launches:
-            launch = self._launch(run, record.epoch) if record.pins or record.open else None
+            launch = self._launch(run, record.epoch) if record.pins or record.epoch == run.writer_epoch else None
             for pin in record.pins:
                 found = pin.checkpoint
                 self._pinned[launch, pin.number] = (found.serial, found.step) if found else (0, None)
-            if launch and record.open and launch not in self._accepted:
+            if launch and (record.open or record.is_accepted) and launch not in self._accepted:
                 self._accepted.add(launch)
-                if run.checkpoints and not launch.overwrite and not self._continues(launch, record.open.attempt.step):
-                    yield f"step {record.open.attempt.step} of {launch} is accepted, but does not continue the run"
+                step = record.open.attempt.step if record.open else self._highest_step(launch)
+                if run.checkpoints and not launch.overwrite and not self._continues(launch, step):
+                    yield f"step {step} of {launch} is accepted, but does not continue the run"
         if run.checkpoints[-1:] != before.checkpoints[-1:] and run.checkpoints:
             latest, writer = run.checkpoints[-1], self._launch(run, run.writer_epoch)
             self._latest[run.name].append((latest.serial, writer if latest in before.checkpoints else "commit"))
@@ -44,6 +45,10 @@ class Succession:
     def _launch(self, run: Run, epoch: int) -> Launch | None:
         name = next((each.token for each in run.launches if each.epoch == epoch), None)
         return next((each for each in self._history.launches if each.name == name), None)
+
+    def _highest_step(self, launch: Launch) -> int:
+        """The record does not say which of a launch's snapshots was accepted."""
+        return max(each.step for each in self._history.versions.values() if each.launch is launch)
 
     def _continues(self, launch: Launch, step: int) -> bool:
         job = [each for each in self._history.launches if each.job is launch.job]
@@ -74,6 +79,9 @@ def why_retention_is_wrong(gone: Checkpoint, before: Run, run: Run, launch: Laun
     def worth(checkpoint: Checkpoint) -> tuple[bool, int]:
         return checkpoint.serial not in abandoned, checkpoint.serial
 
-    if run.retention.keep_last != keep_last or sum(worth(each) > worth(gone) for each in run.checkpoints) < keep_last:
+    if run.checkpoints[-1].is_rescue and not gone.is_rescue:
+        return "though a rescued commit retires no ordinary one"
+    better = Counter(each.is_rescue for each in run.checkpoints if worth(each) > worth(gone))
+    if run.retention.keep_last != keep_last or max(better[False], better[gone.is_rescue]) < keep_last:
         return f"though it was among the last {keep_last}"
     return ""

@@ -13,7 +13,7 @@ import msgspec
 from shardline import runtime
 from shardline.agent.link import Link
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
-from shardline.format.records import Verdict
+from shardline.format.records import Attempt, Verdict
 from shardline.format.tables import pack_layout
 from shardline.wire import agent_api as api
 from shardline.wire.coordinator_api import LaunchId, Member
@@ -108,10 +108,10 @@ class Worker:
 
     async def save(
         self, save: Save, state: State, deadline_seconds: float, overruns: bool, is_snapshot: bool = False
-    ) -> None:
+    ) -> Attempt:
         started = runtime.now()
         if isinstance(flight := self.protocol.begin_save(save, is_snapshot), Verdict):
-            return
+            return flight.attempt
         copy = self._stager.plan(state, save.step, slot=flight.slot)
         samples = copy.make(math.inf)
         assert samples is not None
@@ -121,6 +121,7 @@ class Worker:
         else:
             copied = started, runtime.now()
             self.protocol.stage(flight, copy.layout, samples, copy.arena, started + deadline_seconds, copied)
+        return flight.attempt
 
     async def wait(self, seconds: float | None) -> None:
         await self._news.until(lambda: not self.protocol.flights.undecided(), seconds)

@@ -1,0 +1,244 @@
+"""Checks what the clients sent and got back, and what the catalog committed, against the promises for snapshots.
+
+docs/simulator.md lists the promises. The excuses rest on the faults that were really made, and not on the store's word.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from shardline.agent.launch import HostLaunch
+from shardline.format.records import Attempt, Run
+from shardline.wire.coordinator_api import Tell
+from shardline.wire.messages import Message
+from simulation.cluster import Cluster
+from simulation.history import History, Launch, Restore, SaveCall, Version
+from simulation.loop import Process
+
+_ARENAS = 3
+_SAMPLE_SECONDS = 0.25
+_SILENCE_SECONDS, _PROMISED_SILENCE_SECONDS = 5.0, 10.0
+"""The store gives a host up after the second. A fault as long as the first can make it silent for that long, since the
+host may have been between two calls, and must find the leader again."""
+_WHOLE = "held", "staged"
+
+
+class Commit(NamedTuple):
+    launch: Launch
+    attempt: Attempt
+    time: float
+    is_rescue: bool
+
+
+def launches_on(cluster: Cluster, host: str) -> list[HostLaunch]:
+    return list(agent._launches.values()) if (agent := cluster.living_agents().get(host)) else []
+
+
+def check_skip(cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> None:
+    """The rank has skipped the last of its `calls` at once, while the others `in_flight` had no outcome."""
+    if not calls[-1].is_snapshot:
+        if all(each.is_snapshot for each in in_flight):
+            cluster.violate("safety", "save skipped for a snapshot", f"rank {calls[-1].rank} had no save in flight")
+    elif not in_flight:
+        # One arena has the newest held snapshot, and one is being uploaded. Only a failed mirror needs the third.
+        last = next(each for each in reversed(calls) if each.status in _WHOLE)
+        if not cluster.excuses("skip after a mirror that failed", is_mirrored and last.status == "staged"):
+            cluster.violate("progress", "needless skip", f"rank {last.rank} had heard every outcome, and {last}")
+
+
+def check_close(cluster: Cluster, calls: Sequence[SaveCall], restores: int, error: Exception | None) -> None:
+    """`calls` are one rank's. Closing must raise unless its last save and its newest whole snapshot are committed."""
+
+    def is_covered(call: SaveCall) -> bool:
+        commits = (each for each in calls if each.status == "committed" or each.confirmed < math.inf)
+        return any(each.began >= call.began or _state_of(each) == _state_of(call) for each in commits)
+
+    whole = [each for each in calls if each.status in _WHOLE and each.attempt and each.attempt.restores == restores]
+    needed = [*whole[-1:], *[each for each in calls if not each.is_snapshot][-1:]]
+    if error is None and (unsaved := [each for each in needed if not is_covered(each)]):
+        cluster.violate("safety", "close", f"closing is not an error after {unsaved[0]}")
+    elif error and all(map(is_covered, [*needed, calls[-1]])):
+        cluster.violate("safety", "close", f"closing raises {error!r}, though {calls[-1]} is committed")
+
+
+def _state_of(call: SaveCall) -> tuple[int, int] | None:
+    return (call.attempt.step, call.attempt.restores) if call.attempt else None
+
+
+class SnapshotChecks:
+    def __init__(self, cluster: Cluster, history: History) -> None:
+        self.checked = Counter[str]()
+        """How much the checks had to look at. A check that never applies would otherwise pass unnoticed."""
+        self.commits: list[Commit] = []
+        self.catalog_lost_at = -math.inf
+        self._cluster, self._history = cluster, history
+        self._fenced: dict[Launch, float] = {}
+        self._unreachable = defaultdict[str, list[float]](list)
+        self._storage_trouble: list[float] = []
+        """These two have the times of the samples that found a fault."""
+        cluster.taps.append(self._check_memory)
+        self._sample()
+
+    def follow(self, before: Run, run: Run) -> None:
+        """Take note of a change in the catalog."""
+        now, launches = self._cluster.loop.now, {each.name: each for each in self._history.launches}
+        for record in run.launches:
+            if (launch := launches.get(record.token)) is None:
+                continue
+            if before.writer_epoch == record.epoch != run.writer_epoch:
+                self._fenced.setdefault(launch, now)
+            latest, verdict = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
+            if verdict and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
+                self.commits.append(Commit(launch, verdict.attempt, now, latest[0].is_rescue))
+                rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
+                if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others
+                    self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
+
+    def check_record(self) -> None:
+        """Call this at the end."""
+        calls = defaultdict[Launch, list[tuple[Version, SaveCall]]](list)
+        for version in self._history.versions.values():
+            calls[version.launch] += [(version, call) for call in version.calls]
+        for version, call in (each for some in calls.values() for each in some):
+            self.checked[call.status or "no outcome"] += call.is_snapshot and call.rank == 0
+            if call.status in (("committed",) if call.is_snapshot else _WHOLE):
+                self._violate("held is not saved", f"a rank has heard that {version} is {call.status}")
+        began = dict[Launch, float]()
+        for commit in self.commits:
+            own = [call for _, call in calls[commit.launch] if call.attempt == commit.attempt]
+            first = min((call.began for call in own if call.rank == 0), default=math.inf)
+            if first < began.get(commit.launch, 0) and not self._was_catalog_lost(first, commit.time):
+                self._violate("order of commits", f"{commit.attempt} of {commit.launch} commits after a later call")
+            began[commit.launch] = first if own else 0
+            if commit.attempt.is_snapshot:
+                self._check_commit(commit, own, calls)
+        for restore in self._first_calls():
+            for launch in (each for each in calls if each.run == restore.launch.run and each.failed < restore.began):
+                if launch is not restore.launch:
+                    self._check_resumption(restore, launch, calls[launch])
+
+    def _check_commit(
+        self, commit: Commit, own: list[SaveCall], calls: dict[Launch, list[tuple[Version, SaveCall]]]
+    ) -> None:
+        launch, what = commit.launch, f"the snapshot {commit.attempt} of {commit.launch} is committed"
+        self.checked["rescued" if commit.is_rescue else "committed"] += 1
+        if len({call.rank for call in own if call.status not in ("failed", "skipped")}) < launch.world_size:
+            self._violate("final outcome", f"{what}, though a rank left it out or heard that it was not saved")
+        rollbacks = (each for each in self._history.restores if each.launch is launch and each.ended < commit.time)
+        for rollback in (each for each in rollbacks if each.number >= commit.attempt.restores):
+            if not self._was_catalog_lost(rollback.began, commit.time):
+                self._violate("rollback", f"{what}, though the launch had restored since")
+        for newer in (each for each in calls if each.run == launch.run and launch.job.admitted < each.job.started):
+            for version, call in calls[newer]:
+                is_after = call.status in _WHOLE and call.heard < commit.time
+                if is_after and not self._was_catalog_lost(newer.started, commit.time):
+                    self._violate("fence", f"{what} after {version} was {call.status}")
+
+    def _first_calls(self) -> Iterator[Restore]:
+        """Yield each restore of the latest step that has returned, as if it were one call for all its ranks."""
+        by_number = defaultdict[tuple[Launch, int], list[Restore]](list)
+        for restore in self._history.restores:
+            by_number[restore.launch, restore.number].append(restore)
+        for (launch, number), calls in by_number.items():
+            first = min(calls, key=lambda each: each.ended)
+            if first.asked_step is None and first.ended < math.inf:
+                yield Restore(launch, number, None, min(each.began for each in calls), first.ended, first.version)
+
+    def _check_resumption(self, restore: Restore, old: Launch, calls: list[tuple[Version, SaveCall]]) -> None:
+        """The fifth promise. A snapshot that is only staged must be resumed from too, as long as no host is lost."""
+        if self._fenced.get(old, math.inf) < restore.ended:
+            return
+        rollbacks = [
+            each.number for each in self._history.restores if each.launch is old and each.began < restore.ended
+        ]
+        heard = [
+            each for each in calls if each[1].heard < restore.began and each[0].restores > max(rollbacks, default=-1)
+        ]
+        for status in _WHOLE:
+            if not (whole := [each for each in heard if each[1].status == status]):
+                continue
+            version, call = max(whole, key=lambda each: each[1].began)
+            got = restore.version.calls if restore.version and restore.version.launch is old else []
+            if any(each.rank == call.rank and each.began >= call.began for each in got):
+                self.checked[f"resumed from the newest {status}"] += 1
+            elif not self._is_excused(restore, version, call, [each for _, each in calls]):
+                detail = (
+                    f"{version} was {status}, and restore {restore.number} of {restore.launch} got {restore.version}"
+                )
+                self._violate("fifth promise", detail)
+
+    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, calls: list[SaveCall]) -> bool:
+        cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
+        lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
+        for host, times in self._unreachable.items():
+            since = restore.began - _PROMISED_SILENCE_SECONDS
+            if _SAMPLE_SECONDS * len(_between(times, since, restore.ended)) >= _SILENCE_SECONDS:
+                lost.add(host)
+        copies = min(len(old.hosts), 2 if call.status == "held" else 1)
+        said = [text for time, _, text in cluster.trace if restore.began <= time <= restore.ended]
+        has_tried = any("the store cannot commit it" in text for text in said)
+        is_refused = any("An operator has kept step" in text for text in said)
+        return (
+            cluster.excuses("every copy of a part lost or out of reach", len(lost & old.hosts) >= copies)
+            or cluster.excuses("arena taken by a save", _may_be_taken(version, calls, len(lost & old.hosts), copies))
+            or cluster.excuses("snapshot would replace a kept step", has_tried and is_refused)
+            or cluster.excuses(
+                "storage failed during the rescue",
+                has_tried and bool(_between(self._storage_trouble, restore.began, restore.ended)),
+            )
+            or self._was_catalog_lost(old.started, restore.ended)
+        )
+
+    def _was_catalog_lost(self, since: float, until: float) -> bool:
+        return self._cluster.excuses("catalog lost under a snapshot", since <= self.catalog_lost_at <= until)
+
+    def _sample(self) -> None:
+        cluster, network = self._cluster, self._cluster.network
+        faulty = network.dark | {machine for machine, seconds in network.delays.items() if seconds > 1}
+        faulty |= {each.machine for each in cluster.processes.values() if each.is_alive and not each.is_running}
+        for these, those in network.cuts:
+            if not {*these, *those}.isdisjoint(cluster.coordinators):
+                faulty |= these | those
+        for host in faulty.intersection(cluster.hosts):
+            self._unreachable[host].append(cluster.loop.now)
+        ailments = "is_hung", "is_full", "is_read_only", "fails_syncs", "capacity"
+        if (
+            network.cuts
+            or network.garbling
+            or cluster.foreign_drives
+            or any(machine in faulty or not cluster.is_alive(name) for name, machine in cluster.nodes.items())
+            or any(
+                getattr(drive, each) or drive.sync_seconds > 1 for drive in cluster.drives.values() for each in ailments
+            )
+        ):
+            self._storage_trouble.append(cluster.loop.now)
+        cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
+
+    def _check_memory(self, sender: Process, _: str, message: Message) -> None:
+        if not (isinstance(message, Tell) and message.saves):
+            return
+        for launch in launches_on(self._cluster, sender.machine):
+            mirrors, own = launch.saves.mirrors, launch.saves.own.values()
+            arenas = Counter(
+                rank for rank, _ in {(rank, each.inode) for part in own for rank, each in part.arenas.items()}
+            )
+            if len(mirrors.parts) + len(mirrors._spare) > _ARENAS or max(arenas.values(), default=0) > _ARENAS:
+                self._violate("memory", f"{sender.name} has {len(mirrors.parts)} mirrors, and these arenas: {arenas}")
+
+    def _violate(self, name: str, detail: str) -> None:
+        self._cluster.violate("safety", name, detail)
+
+
+def _may_be_taken(version: Version, calls: list[SaveCall], lost: int, copies: int) -> bool:
+    """Whether a save may have taken the last copy of some part. It never takes what its rank knows to be held."""
+    for snapshot in (each for each in version.calls if each.is_snapshot):
+        known = snapshot.heard if snapshot.status == "held" else math.inf
+        saves = (each for each in calls if each.rank == snapshot.rank and not each.is_snapshot)
+        if any(snapshot.began < each.began < known for each in saves):
+            return lost + 1 >= copies
+    return False
+
+
+def _between(times: Iterable[float], since: float, until: float) -> list[float]:
+    return [each for each in times if since <= each <= until]
