@@ -159,6 +159,7 @@ class Drill:
                 cluster.power_off(host)
             case "agent and then its host":
                 cluster.kill(f"agent@{host}")
+                cluster.network.cuts += [({host}, set(cluster.hosts))] * random.randrange(2)  # it cannot mirror
                 await asyncio.sleep(random.uniform(0, 3))
                 cluster.power_off(host)
             case "host and partner":
@@ -188,15 +189,17 @@ class Drill:
 
     async def _stop_agents(self, job: Job) -> None:
         """The machines are reclaimed, and each is taken as soon as its agent has exited."""
-        cluster, newest = self._cluster, self._newest_held(job)
-        agents = [cluster.stop_agent(host) for host in sorted(job.launch.hosts)]
+        cluster, hosts = self._cluster, sorted(job.launch.hosts)
+        agents = [cluster.stop_agent(host) for host in self._random.choice([hosts, hosts, hosts[:1]])]
         for agent in agents:
             agent.on_death.insert(0, lambda host=agent.machine: cluster.network.dark.add(host))  # type: ignore[misc]
         if self._random.random() < 0.5:
             job.kill()
-        await self._until("agents' exit", CALL_SECONDS, lambda: not any(each.is_alive for each in agents))
-        if self._committed_step(job) < newest:
-            self._fail("agents' exit", f"step {newest} was held, and is not committed")
+        await self._until_committed("commit for agents that stop", job, CALL_SECONDS)
+        job.kill()
+        # What the workers have staged since may lack the ranks of a host that is gone. It ends at its deadline.
+        seconds = job.launch.save_deadline + CALL_SECONDS
+        await self._until("agents' exit", seconds, lambda: not any(each.is_alive for each in agents))
         for agent in agents:
             cluster.power_off(agent.machine)
             cluster.power_on(agent.machine)
@@ -218,7 +221,7 @@ class Drill:
 
     async def _restart(self, plot: Plot, lost_at: float) -> None:
         cluster, network = self._cluster, self._cluster.network
-        hosts, cut_off = cluster.hosts, [these for these, _ in network.cuts[:1]]
+        hosts, cut_off = cluster.hosts, [these for these, _ in network.cuts]
         cluster.hosts = [each for each in hosts if each not in network.dark and {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts

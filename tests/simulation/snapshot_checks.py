@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from shardline.agent.launch import HostLaunch
+from shardline.agent.save.state import State
 from shardline.format.records import Attempt, Run
 from shardline.wire.coordinator_api import Tell
 from shardline.wire.messages import Message
@@ -77,7 +78,9 @@ class SnapshotChecks:
         self._unreachable = defaultdict[str, list[float]](list)
         self._storage_trouble: list[float] = []
         """These two have the times of the samples that found a fault."""
-        cluster.taps.append(self._check_memory)
+        self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
+        """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
+        cluster.taps += [self._check_memory, self._note_copies]
         self._sample()
 
     def follow(self, before: Run, run: Run) -> None:
@@ -104,6 +107,8 @@ class SnapshotChecks:
             self.checked[call.status or "no outcome"] += call.is_snapshot and call.rank == 0
             if call.status in (("committed",) if call.is_snapshot else _WHOLE):
                 self._violate("held is not saved", f"a rank has heard that {version} is {call.status}")
+            if call.status == "held" and call.attempt:
+                self._check_held(version, call)
         began = dict[Launch, float]()
         for commit in self.commits:
             own = [call for _, call in calls[commit.launch] if call.attempt == commit.attempt]
@@ -117,6 +122,13 @@ class SnapshotChecks:
             for launch in (each for each in calls if each.run == restore.launch.run and each.failed < restore.began):
                 if launch is not restore.launch:
                     self._check_resumption(restore, launch, calls[launch])
+
+    def _check_held(self, version: Version, call: SaveCall) -> None:
+        launch = version.launch
+        for rank in range(launch.world_size):
+            hosts = [host for host, since in self._copies[launch.name, call.attempt, rank].items() if since < call.heard]
+            if len(hosts) < min(2, len(launch.hosts)):
+                self._violate("held too soon", f"{version} is held, and the part of rank {rank} is only on {hosts}")
 
     def _check_commit(
         self, commit: Commit, own: list[SaveCall], calls: dict[Launch, list[tuple[Version, SaveCall]]]
@@ -214,6 +226,12 @@ class SnapshotChecks:
         ):
             self._storage_trouble.append(cluster.loop.now)
         cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
+
+    def _note_copies(self, sender: Process, _: str, message: Message) -> None:
+        for launch in launches_on(self._cluster, sender.machine) if isinstance(message, Tell) else ():
+            for part in (each for each in launch.saves.parts() if each.state is not State.STAGING):
+                for rank in part.stagings:
+                    self._copies[launch.id.token, part.attempt, rank].setdefault(sender.machine, self._cluster.loop.now)
 
     def _check_memory(self, sender: Process, _: str, message: Message) -> None:
         if not (isinstance(message, Tell) and message.saves):
