@@ -71,6 +71,14 @@ def test_the_last_snapshot_is_rescued_when_the_workers_die(
     assert [(each.step, each.rescued) for each in healthy.listing(run)] == [(1, False), (6, True)]
 
 
+def test_a_rescue_of_a_step_that_was_also_saved_leaves_it_an_ordinary_checkpoint(healthy: Cluster) -> None:
+    with crashing(healthy.launch("saved-too", 2)) as job:
+        job.commit(1)
+        assert snapshot(job, 1) == {"held"}
+    healthy.assert_restores("saved-too", 1)
+    assert [(each.step, each.rescued) for each in healthy.listing("saved-too")] == [(1, False)]
+
+
 def test_a_partner_uploads_in_place_of_a_lost_host(cluster: Cluster) -> None:
     with crashing(cluster.launch("run", 6, hosts=3)) as job:
         assert snapshot(job, 1, 2, 3, 4) == {"held"}

@@ -179,6 +179,8 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     _require_replaceable(run, step := checkpoint.step, intent)
     if run.checkpoints and run.checkpoints[-1].step < step:  # it was trained anew, so no rewind has been to it yet
         run.rewinds.pop(step, None)
+    if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
+        checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
     _note_turn(run, Turn(checkpoint.serial))
     run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
     if not intent.is_import:
