@@ -96,9 +96,9 @@ def tolerated_by_trying(held: list[tuple[int, str]], k: int) -> int:
     return min(surplus(()), 0) + sum(survives)
 
 
-def most_in_place(held: list[tuple[int, str]], limit: int) -> int:
-    choices = [{"", *(domain for index, domain in held if index == each)} for each in {index for index, _ in held}]
-    tallies = (Counter(filter(None, choice)) for choice in product(*choices))
+def most_in_place(held: list[tuple[int, NodeState]], limit: int) -> int:
+    choices = [{None, *(node for index, node in held if index == each)} for each in {index for index, _ in held}]
+    tallies = (Counter(node.domain for node in set(choice) if node) for choice in product(*choices))
     return max(tally.total() for tally in tallies if max(tally.values(), default=0) <= limit)
 
 
@@ -118,7 +118,9 @@ def test_a_census_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[
     for segment, rows, chosen, tolerated in zip(SEGMENTS, ranked, intact, census.tolerances(), strict=True):
         holders, limit = [row[2:] for row in rows if not row[1]], census.limits[segment.width]
         by_domain = [(index, nodes[int(address)].domain) for index, address in holders]
-        assert chosen.items() <= set(holders) and len(chosen) == most_in_place(by_domain, limit)
+        by_node = [(index, nodes[int(address)]) for index, address in holders]
+        assert chosen.items() <= set(holders)
+        assert len(chosen) == len(set(chosen.values())) == most_in_place(by_node, limit)
         assert max(Counter(nodes[int(each)].domain for each in chosen.values()).values(), default=0) <= limit
         assert tolerated == tolerated_by_trying(by_domain, segment.k)
     assert census.readable() == [{row[2] for row in rows if not row[1]} for rows in ranked]
