@@ -68,7 +68,7 @@ class _Wait:
             return True
         if now > deadline or not save.is_whole:
             return False
-        if silent := save.barrier.silent_ranks(now, LOST_HOST_SECONDS, save.upload):
+        if silent := save.lost_ranks(now):
             step, ranks = save.attempt.step, name_ranks(silent)
             log.warning("A restore did not wait for step %d: the host of %s is silent.", step, ranks)
             # A job that has lost no rank may only be paused, and a reader must not cost it a save.

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import NamedTuple
 
-from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
 from shardline.format.manifest import Index
 from shardline.format.records import Attempt, Verdict
 from shardline.plan.boxes import Tensor
@@ -105,6 +105,11 @@ class LeaderSave:
             if self.committing:
                 self.committing.cancel()
                 self.committing = None
+
+    def lost_ranks(self, now: float) -> set[int]:
+        """Those that have yet to be uploaded, and whose hosts are silent. A host whose upload failed can try again."""
+        silent = self.barrier.silent_ranks(now, LOST_HOST_SECONDS)
+        return silent and silent & self.barrier.silent_ranks(now, LOST_HOST_SECONDS, self.upload)
 
     def slowest_hosts(self, now: float) -> list[SlowHost]:
         return self.barrier.slowest_hosts(self.upload, now - (self.upload_began if self.upload else self.barrier.began))

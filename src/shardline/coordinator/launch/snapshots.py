@@ -52,8 +52,9 @@ class Mirroring:
             return "staged"
         if not barrier.is_complete:  # the hosts have yet to tell a new leader of it
             return "staged" if now - barrier.began > LOST_HOST_SECONDS else None
-        copies = min(2, len(barrier.parts))
-        if all(len({each.agent for each in barrier.able_holders(part)}) >= copies for part in barrier.parts.values()):
+        # An agent that has replaced a dead one holds the same arenas, so two holders need not be two copies.
+        kinds = ({each.is_mirror for each in barrier.able_holders(part)} for part in barrier.parts.values())
+        if all(len(each) >= min(2, len(barrier.parts)) for each in kinds):
             return "held"
         is_stuck = snapshot.attempt == self.attempt and (
             not self.partners or any(membership.silence(agent, now) > _SILENT_SECONDS for agent in self.partners)
@@ -172,7 +173,7 @@ def fallbacks(snapshot: LeaderSave, membership: Membership, now: float) -> list[
 
 def is_lost(snapshot: LeaderSave, now: float) -> bool:
     """Whether some part has been out of reach for so long that nobody should wait for the snapshot any more."""
-    return bool(snapshot.barrier.silent_ranks(now, LOST_HOST_SECONDS, snapshot.upload))
+    return bool(snapshot.lost_ranks(now))
 
 
 def _is_at_hand(snapshot: LeaderSave, now: float) -> bool:
