@@ -23,7 +23,7 @@ from simulation.history import History
 from simulation.loop import Process
 from simulation.programs import Action, Job, Model, Program
 from simulation.progress import CALL_SECONDS, Aftermath, Progress
-from simulation.snapshot_checks import SnapshotChecks, launches_on
+from simulation.snapshot_checks import launches_on
 
 LOSSES = [
     *("workers", "one worker", "host", "host cut off", "host in the rescue", "agent and then its host"),
@@ -54,6 +54,8 @@ class Plot:
     waits: bool = True
     save_every: int = 0
     node_delay: float = 0
+    loses_domain: bool = False
+    """Whether a storage server dies along with the loss."""
 
     @classmethod
     def draw(cls, random: Random) -> "Plot":
@@ -69,6 +71,7 @@ class Plot:
             waits=random.random() < 0.6,
             save_every=random.choice([0, 0, 2, 5]),
             node_delay=random.choice([0, 0, 0.05, 0.3]),
+            loses_domain=random.random() < 0.2,
         )
 
 
@@ -77,11 +80,11 @@ class _FailedError(Exception):
 
 
 class Drill:
-    def __init__(self, cluster: Cluster, history: History, checks: SnapshotChecks, model: Model) -> None:
-        self._cluster, self._history, self._checks, self._model = cluster, history, checks, model
+    def __init__(self, cluster: Cluster, history: History, model: Model) -> None:
+        self._cluster, self._history, self._model = cluster, history, model
         self._random = cluster.random
         self._partners: dict[str, str] = {}
-        self._paused: list[Process] = []
+        self._leader_resumed_at = 0.0
 
     async def run(self, plots: list[Plot]) -> None:
         try:
@@ -134,6 +137,9 @@ class Drill:
         if job.errors:
             self._fail("needless error", job.errors[0])
         cluster.note(f"{plot.loss}, near {(host := host or random.choice(sorted(job.launch.hosts)))}", "FAULT")
+        if plot.loses_domain:
+            cluster.note(f"power loss: {(domain := random.choice(sorted(cluster.nodes.values())))}", "FAULT")
+            cluster.power_off(domain)
         await self._lose(plot, job, host)
         lost_at = cluster.loop.now
         await asyncio.sleep(plot.restart_seconds)
@@ -166,11 +172,12 @@ class Drill:
                 cluster.power_off(host)
                 cluster.power_off(self._partners.get(host, host))
             case "hang":
-                self._pause(*random.choice([workers, workers[:1]]))
+                for worker in random.choice([workers, workers[:1]]):
+                    worker.pause()
                 job.note_failure()
                 if random.random() < 0.3:  # the store must notice it without a restart
                     await self._until_committed("commit after a hang", job, _HANG_SECONDS + CALL_SECONDS)
-                return await asyncio.sleep(1)  # a worker that spoke a moment ago passes for alive
+                return None
             case "agents stop":
                 await self._stop_agents(job)
             case "flush":
@@ -225,10 +232,14 @@ class Drill:
         cluster.hosts = [each for each in hosts if each not in network.dark and {each} not in cut_off] or ["spare"]
         job = Job(cluster, self._history, self._model, Program([Action("restore")], self._random.randint(1, 4)))
         cluster.hosts = hosts
-        if plot.loss == "host and partner" and not (plot.leader_fault or plot.node_delay or plot.save_every):
-            seconds = max(lost_at + GIVE_UP_SECONDS - cluster.loop.now, 5)
-            await self._until("restart after the loss of a host and its partner", seconds, lambda: job.is_over)
         await self._until("restart", CALL_SECONDS, lambda: job.is_over)
+        if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):
+            # The time runs only while there is a leader. A restart that begins late needs some for itself.
+            since = max(lost_at, job.launch.started - 10, self._history.last_election, self._leader_resumed_at)
+            what, seconds = "giving up after the loss of a host and its partner", cluster.loop.now - since
+            cluster.waits[what] = max(cluster.waits.get(what, 0), seconds)
+            if seconds > GIVE_UP_SECONDS:
+                self._fail(what, f"it has taken {seconds:.1f} s")
         if job.errors:
             self._fail("restart", job.errors[0])
 
@@ -243,6 +254,7 @@ class Drill:
         if plot.leader_fault == "pause":
             cluster.processes[leader].pause()
             await asyncio.sleep(self._random.uniform(1, 12))
+            self._leader_resumed_at = cluster.loop.now
             return cluster.processes[leader].resume()
         (cluster.power_off if plot.leader_fault == "power loss" else cluster.kill)(leader)
         await asyncio.sleep(self._random.uniform(0, 12) * (plot.leader_fault == "power loss"))
@@ -265,8 +277,8 @@ class Drill:
         cluster = self._cluster
         cluster.network.cuts.clear()
         cluster.network.delays.clear()
-        for host in cluster.hosts:
-            cluster.power_on(host)
+        for machine in cluster.machines():
+            cluster.power_on(machine)
 
     def _holders(self) -> list[str]:
         """The hosts that keep a snapshot in memory for a job that is over, and have no excuse."""
@@ -289,10 +301,6 @@ class Drill:
     def _workers(self, job: Job) -> list[Process]:
         return [each for name, each in self._cluster.processes.items() if name.startswith(f"{job.launch}/")]
 
-    def _pause(self, *processes: Process) -> None:
-        for process in processes:
-            process.pause()
-
     def _note_partner(self, sender: Process, target: str, message: Message) -> None:
         if isinstance(message, BeginMirror):
             self._partners[sender.machine] = target
@@ -302,7 +310,7 @@ class Drill:
         return max((each.step for each in own if any(call.status == "held" for call in each.calls)), default=0)
 
     def _committed_step(self, job: Job) -> int:
-        return max((each.attempt.step for each in self._checks.commits if each.launch is job.launch), default=0)
+        return max((each.attempt.step for each in self._history.commits if each.launch is job.launch), default=0)
 
     async def _until_committed(self, what: str, job: Job, seconds: float) -> None:
         newest = self._newest_held(job)
@@ -328,7 +336,7 @@ class Drill:
 
 async def _drill(progress: Progress, plots: int) -> None:
     cluster, model = progress._cluster, progress._model._replace(run="drilled")
-    drill = Drill(cluster, progress._history, progress._auditor.snapshots, model)
+    drill = Drill(cluster, progress._history, model)
     if cluster.random.random() < 0.2:
         await drill.run_undisturbed(mirror=cluster.random.random() < 0.7)
     await drill.run([Plot.draw(cluster.random) for _ in range(plots)])

@@ -122,6 +122,15 @@ class Listing(NamedTuple):
     time: float
 
 
+class Commit(NamedTuple):
+    """As the auditor has seen it in the catalog."""
+
+    launch: Launch
+    attempt: Attempt
+    time: float
+    is_rescue: bool
+
+
 class _Write(NamedTuple):
     """Something that made a step the latest, at some moment between two times."""
 
@@ -144,6 +153,7 @@ class History:
         self.restores: list[Restore] = []
         self.rewinds: list[Rewind] = []
         self.listings: list[Listing] = []
+        self.commits: list[Commit] = []
         self.last_election = 0.0
 
     def version(self, launch: Launch, restores: int, step: int) -> Version:

@@ -5,16 +5,15 @@ docs/simulator.md lists the promises. The excuses rest on the faults that were r
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import State
-from shardline.format.records import Attempt, Run
+from shardline.format.records import Attempt, Run, Store
 from shardline.wire.coordinator_api import Tell
 from shardline.wire.messages import Message
 from simulation.cluster import Cluster
-from simulation.history import History, Launch, Restore, SaveCall, Version
+from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
 from simulation.loop import Process
 
 _ARENAS = 3
@@ -23,13 +22,6 @@ _SILENCE_SECONDS, _PROMISED_SILENCE_SECONDS = 5.0, 10.0
 """The store gives a host up after the second. A fault as long as the first can make it silent for that long, since the
 host may have been between two calls, and must find the leader again."""
 _WHOLE = "held", "staged"
-
-
-class Commit(NamedTuple):
-    launch: Launch
-    attempt: Attempt
-    time: float
-    is_rescue: bool
 
 
 def launches_on(cluster: Cluster, host: str) -> list[HostLaunch]:
@@ -68,16 +60,15 @@ def _state_of(call: SaveCall) -> tuple[int, int] | None:
 
 
 class SnapshotChecks:
-    def __init__(self, cluster: Cluster, history: History) -> None:
+    def __init__(self, cluster: Cluster, history: History, store: Callable[[], Store]) -> None:
         self.checked = Counter[str]()
         """How much the checks had to look at. A check that never applies would otherwise pass unnoticed."""
-        self.commits: list[Commit] = []
         self.catalog_lost_at = -math.inf
-        self._cluster, self._history = cluster, history
+        self._cluster, self._history, self._store = cluster, history, store
         self._fenced: dict[Launch, float] = {}
         self._unreachable = defaultdict[str, list[float]](list)
-        self._storage_trouble: list[float] = []
-        """These two have the times of the samples that found a fault."""
+        self._storage_trouble = defaultdict[str, list[float]](list)
+        """For each host and each failure domain, the times of the samples that found a fault there."""
         self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
         cluster.taps += [self._check_memory, self._note_copies]
@@ -93,7 +84,7 @@ class SnapshotChecks:
                 self._fenced.setdefault(launch, now)
             latest, verdict = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
             if verdict and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
-                self.commits.append(Commit(launch, verdict.attempt, now, latest[0].is_rescue))
+                self._history.commits.append(Commit(launch, verdict.attempt, now, latest[0].is_rescue))
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
@@ -110,7 +101,7 @@ class SnapshotChecks:
             if call.status == "held" and call.attempt:
                 self._check_held(version, call)
         began = dict[Launch, float]()
-        for commit in self.commits:
+        for commit in self._history.commits:
             own = [call for _, call in calls[commit.launch] if call.attempt == commit.attempt]
             first = min((call.began for call in own if call.rank == 0), default=math.inf)
             if first < began.get(commit.launch, 0) and not self._was_catalog_lost(first, commit.time):
@@ -191,14 +182,12 @@ class SnapshotChecks:
         said = [text for time, _, text in cluster.trace if restore.began <= time <= restore.ended]
         has_tried = any("the store cannot commit it" in text for text in said)
         is_refused = any("An operator has kept step" in text for text in said)
+        troubled = [each for each in self._storage_trouble.values() if _between(each, restore.began, restore.ended)]
         return (
             cluster.excuses("every copy of a part lost or out of reach", len(lost & old.hosts) >= copies)
             or cluster.excuses("arena taken by a save", _may_be_taken(version, calls, len(lost & old.hosts), copies))
             or cluster.excuses("snapshot would replace a kept step", has_tried and is_refused)
-            or cluster.excuses(
-                "storage failed during the rescue",
-                has_tried and bool(_between(self._storage_trouble, restore.began, restore.ended)),
-            )
+            or cluster.excuses("two domains failed during the rescue", has_tried and len(troubled) >= 2)
             or self._was_catalog_lost(old.started, restore.ended)
         )
 
@@ -214,17 +203,14 @@ class SnapshotChecks:
                 faulty |= these | those
         for host in faulty.intersection(cluster.hosts):
             self._unreachable[host].append(cluster.loop.now)
-        ailments = "is_hung", "is_full", "is_read_only", "fails_syncs", "capacity"
-        if (
-            network.cuts
-            or network.garbling
-            or cluster.foreign_drives
-            or any(machine in faulty or not cluster.is_alive(name) for name, machine in cluster.nodes.items())
-            or any(
-                getattr(drive, each) or drive.sync_seconds > 1 for drive in cluster.drives.values() for each in ailments
-            )
-        ):
-            self._storage_trouble.append(cluster.loop.now)
+        store, ailments = self._store(), ("is_hung", "is_full", "is_read_only", "fails_syncs", "capacity")
+        faulty |= network.garbling | {machine for cut in network.cuts for side in cut for machine in side}
+        for name, machine in cluster.nodes.items():
+            drive, is_away = cluster.drives[name], name in (*store.draining, *store.drained, *cluster.foreign_drives)
+            is_sick = drive.sync_seconds > 1 or any(getattr(drive, each) for each in ailments)
+            is_garbled = not network.garbling.isdisjoint([*cluster.hosts, *cluster.coordinators])
+            if is_away or is_sick or is_garbled or machine in faulty or not cluster.is_alive(name):
+                self._storage_trouble[machine].append(cluster.loop.now)
         cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
