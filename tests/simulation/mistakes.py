@@ -17,19 +17,25 @@ _SAVES_MAX = 3
 _JOB_SECONDS = 120.0
 
 
-async def check_mistake(cluster: Cluster, history: History, mistake: str = "", is_lasting: bool = True) -> Job:
+async def check_mistake(
+    cluster: Cluster, history: History, mistake: str = "", is_lasting: bool = True, has_snapshots: bool = False
+) -> Job:
     """Run one such job in a run of its own. Without a `mistake`, both it and `is_lasting` are drawn."""
     random = cluster.random
     if not mistake:
         mistake = random.choice(MISTAKES)
         is_lasting = mistake not in MISTAKES[:4] or random.random() < 0.7
     cluster.note(f"{mistake}, {'for good' if is_lasting else 'once'}", "MISTAKE")
-    job = Job(cluster, history, Model(f"careless{len(history.launches)}"), _program(random, mistake, is_lasting))
+    program = _program(random, mistake, is_lasting)
+    for action in (each for each in program.actions if has_snapshots and each.verb == "save"):
+        action.verb = "snapshot"
+    job = Job(cluster, history, Model(f"careless{len(history.launches)}"), program)
     if not await job.changed.until(lambda: job.is_over or job.is_broken, _JOB_SECONDS):
         cluster.violate("progress", "silent failure", f"{job.launch} has neither ended nor had an error")
     job.kill()
-    if _failures_in_a_row(history, job) >= _SAVES_MAX:
-        detail = f"{_SAVES_MAX} saves of {job.launch} failed in a row, and none raised: {job.outcomes[-1]}"
+    # By the time that the second snapshot has failed, a rank may have made two more.
+    if (failures := _failures_in_a_row(history, job)) >= _SAVES_MAX + 2 * has_snapshots:
+        detail = f"{failures} saves of {job.launch} failed in a row, and none raised: {job.outcomes[-1]}"
         cluster.violate("progress", "silent failure", detail)
     if not is_lasting and job.errors:
         cluster.violate("progress", "needless error", f"one bad save has stopped {job.launch}: {job.errors[0]}")

@@ -80,6 +80,59 @@ BUGS = {
     "retention-of-each-launch": Bug(
         "retention", "coordinator/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
     ),
+    "only-whole-snapshot-overwritten": Bug(
+        "fifth promise",
+        "coordinator/launch/snapshots.py",
+        {
+            '[*[each for each in useful if each.outcome == "held"][-1:], *useful[-1:]]': "[each for each in useful[-1:] if each is snapshots[-1]]"
+        },
+    ),
+    "snapshot-takes-a-kept-arena": Bug(
+        "fifth promise",
+        "worker/flights.py",
+        {"all(each.slot != slot for each in self._flights)": "all(each.slot != slot for each in self.undecided())"},
+    ),
+    "held-without-a-mirror": Bug(
+        "held too soon", "coordinator/launch/snapshots.py", {"min(2, len(barrier.parts))": "1"}
+    ),
+    "mirror-not-checked-at-upload": Bug("bytes|one step", "agent/save/saves.py", {"or not is_intact": ""}),
+    "mirror-not-checked-on-arrival": Bug(
+        "bytes|one step",
+        "agent/save/mirror.py",
+        {
+            "if await maybe_in_thread(piece.size, crc64, data) != request.checksum": "if False",
+            "part.checksums[piece] = request.checksum": "part.checksums[piece] = crc64(data)",
+        },
+    ),
+    "partner-never-uploads": Bug(
+        "fifth promise|restart", "agent/save/saves.py", {" or part.layout.digest in view.fallbacks": ""}
+    ),
+    "new-leader-awaits-no-hosts": Bug(
+        "fifth promise", "coordinator/launch/saves.py", {"self._hosts_due = now + LOST_HOST_SECONDS": "pass"}
+    ),
+    "rescue-retires": Bug(
+        "retention",
+        "coordinator/retention.py",
+        {"if not each.is_rescue]": "]", " or (latest.is_rescue and not each.is_rescue)": ""},
+    ),
+    "rollback-keeps-snapshots": Bug(
+        "rollback",
+        "coordinator/rules.py",
+        {
+            "if attempt.is_snapshot and attempt.restores < launch.restores": "if False",
+        },
+    ),
+    "save-skipped-for-snapshots": Bug(
+        "save skipped", "worker/flights.py", {"if flight.attempt.is_snapshot and not free": "if not free"}
+    ),
+    "whole-snapshot-fails": Bug(
+        "final outcome",
+        "agent/save/saves.py",
+        {
+            'part.learn(msgspec.structs.replace(part.status, outcome="staged"))': "self._conclude(part, Verdict(part.attempt, 'failed', why))",
+            'if part.status and (part.status.outcome or verdict.status in ("failed", "skipped")):': "if part.status and part.status.outcome:",
+        },
+    ),
     "stranger-elected": Bug("stranger", "coordinator/election.py", {"if not may_challenge():": "if False:"}),
     "unread-failure": planted.BUGS["unread-failure"]._replace(breaks="silent failure"),
     "blend-after-rollback": Bug(

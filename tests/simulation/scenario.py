@@ -111,8 +111,8 @@ async def _storm_and_check(
     for drive in cluster.drives.values():
         drive.capacity = None
     await progress.check([job for scheduler in schedulers for job in scheduler.jobs], aftermath, ENDINGS[aftermath])
-    if cluster.phase == "all healed" and not cluster.violations:
-        await check_mistake(cluster, history)
+    if cluster.phase in ("all healed", *DRILLS) and not cluster.violations:
+        await check_mistake(cluster, history, has_snapshots=has_snapshots)
     auditor.check_outcomes()
     for name, detail in history.check():
         cluster.violate("safety", name, detail)

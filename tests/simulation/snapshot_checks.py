@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import State
 from shardline.format.records import Attempt, Run, Store
-from shardline.wire.coordinator_api import Tell
+from shardline.wire.coordinator_api import Relay, Tell
 from shardline.wire.messages import Message
 from simulation.cluster import Cluster
 from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
@@ -117,7 +117,9 @@ class SnapshotChecks:
     def _check_held(self, version: Version, call: SaveCall) -> None:
         launch = version.launch
         for rank in range(launch.world_size):
-            hosts = [host for host, since in self._copies[launch.name, call.attempt, rank].items() if since < call.heard]
+            hosts = [
+                host for host, since in self._copies[launch.name, call.attempt, rank].items() if since < call.heard
+            ]
             if len(hosts) < min(2, len(launch.hosts)):
                 self._violate("held too soon", f"{version} is held, and the part of rank {rank} is only on {hosts}")
 
@@ -214,13 +216,13 @@ class SnapshotChecks:
         cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
-        for launch in launches_on(self._cluster, sender.machine) if isinstance(message, Tell) else ():
+        for launch in launches_on(self._cluster, sender.machine) if isinstance(message, Tell | Relay) else ():
             for part in (each for each in launch.saves.parts() if each.state is not State.STAGING):
                 for rank in part.stagings:
                     self._copies[launch.id.token, part.attempt, rank].setdefault(sender.machine, self._cluster.loop.now)
 
     def _check_memory(self, sender: Process, _: str, message: Message) -> None:
-        if not (isinstance(message, Tell) and message.saves):
+        if not isinstance(message, Tell | Relay):
             return
         for launch in launches_on(self._cluster, sender.machine):
             mirrors, own = launch.saves.mirrors, launch.saves.own.values()
