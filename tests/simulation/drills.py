@@ -32,6 +32,7 @@ LOSSES = [
 ]
 MOMENTS = ["Tell", "Watched", "BeginMirror", "PutMirror", "GetShare", "PutFragment", "Survey", "KeepNotes"]
 """Messages that are sent in each state of a snapshot, from collecting its ranks to recording its commit."""
+_PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent killed", "disks hung", "leader lost"]
 GIVE_UP_SECONDS = 15.0
 _HANG_SECONDS = 30.0
 _ABANDON_SECONDS = 35.0
@@ -56,6 +57,9 @@ class Plot:
     node_delay: float = 0
     loses_domain: bool = False
     """Whether a storage server dies along with the loss."""
+    prelude: str = ""
+    """One of `_PRELUDES`. It is trouble that loses nothing for good, and it ends before the loss."""
+    prelude_seconds: float = 0
 
     @classmethod
     def draw(cls, random: Random) -> "Plot":
@@ -72,6 +76,8 @@ class Plot:
             save_every=random.choice([0, 0, 2, 5]),
             node_delay=random.choice([0, 0, 0.05, 0.3]),
             loses_domain=random.random() < 0.2,
+            prelude=random.choice(["", "", "", *_PRELUDES]),
+            prelude_seconds=random.choice([1, 4, 16]) * random.random(),
         )
 
 
@@ -130,6 +136,7 @@ class Drill:
         job, wanted = self._start(plot, steps=1000), "held" if plot.mirror else "staged"
         await self._until("first snapshot", CALL_SECONDS, lambda: wanted in job.outcomes)
         await asyncio.sleep(random.uniform(0, 4 * plot.step_seconds))
+        await self._begin_with_trouble(plot, job)
         host = next((each for each in await self._moment(plot.moment, 1) if each in job.launch.hosts), "")
         leader_fault = asyncio.create_task(self._fail_leader(plot))
         if plot.leader_fault and not plot.leader_moment:
@@ -147,6 +154,31 @@ class Drill:
         await leader_fault
         job.kill()
         self._heal()
+
+    async def _begin_with_trouble(self, plot: Plot, job: Job) -> None:
+        cluster, host = self._cluster, self._random.choice(sorted(job.launch.hosts))
+        agent, others = cluster.processes[f"agent@{host}"], set(cluster.machines()) - {host}
+        cluster.note(f"{plot.prelude or 'no trouble'} for {plot.prelude_seconds:.1f} s, near {host}", "FAULT")
+        match plot.prelude:
+            case "no mirrors":
+                cluster.network.cuts.append(({host}, set(cluster.hosts)))
+            case "host cut off":
+                cluster.network.cuts += [({host}, others), (others, {host})]
+            case "agent paused":
+                agent.pause()
+            case "agent killed":
+                agent.kill()
+            case "leader lost":
+                await self._fail_leader(Plot("", leader_fault=self._random.choice(["restart", "pause"])))
+        for drive in cluster.drives.values():
+            drive.is_hung = plot.prelude == "disks hung"
+        await asyncio.sleep(plot.prelude_seconds * bool(plot.prelude))
+        for drive in cluster.drives.values():
+            drive.is_hung = False
+        if plot.prelude == "agent paused":
+            agent.resume()
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
 
     async def _lose(self, plot: Plot, job: Job, host: str) -> None:
         cluster, random, workers = self._cluster, self._random, self._workers(job)

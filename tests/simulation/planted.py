@@ -8,6 +8,7 @@ from pathlib import Path
 
 from history import planted
 from history.planted import Bug
+from simulation.drills import DRILLS_AFTER_A_STORM
 
 BUGS = {
     "no-fencing": planted.BUGS["no-fencing"]._replace(breaks="^fence"),
@@ -80,6 +81,13 @@ BUGS = {
     "retention-of-each-launch": Bug(
         "retention", "coordinator/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
     ),
+    "stranger-elected": Bug("stranger", "coordinator/election.py", {"if not may_challenge():": "if False:"}),
+    "unread-failure": planted.BUGS["unread-failure"]._replace(breaks="silent failure"),
+    "blend-after-rollback": Bug(
+        "one step|final outcome", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
+    ),
+}
+_SNAPSHOT_BUGS = {
     "only-whole-snapshot-overwritten": Bug(
         "fifth promise",
         "coordinator/launch/snapshots.py",
@@ -133,12 +141,9 @@ BUGS = {
             'if part.status and (part.status.outcome or verdict.status in ("failed", "skipped")):': "if part.status and part.status.outcome:",
         },
     ),
-    "stranger-elected": Bug("stranger", "coordinator/election.py", {"if not may_challenge():": "if False:"}),
-    "unread-failure": planted.BUGS["unread-failure"]._replace(breaks="silent failure"),
-    "blend-after-rollback": Bug(
-        "one step|final outcome", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
-    ),
 }
+"""These are hunted only among seeds that have snapshots and end with drills."""
+BUGS |= _SNAPSHOT_BUGS
 
 
 def hunt(name: str, seeds: int, jobs: int) -> subprocess.CompletedProcess[str]:
@@ -146,5 +151,6 @@ def hunt(name: str, seeds: int, jobs: int) -> subprocess.CompletedProcess[str]:
     with tempfile.TemporaryDirectory() as folder:
         planted.plant(name, Path(folder), BUGS)
         command = [sys.executable, "-m", "simulation", "find", BUGS[name].breaks, f"--seeds={seeds}", f"--jobs={jobs}"]
+        command += [f"--aftermath={DRILLS_AFTER_A_STORM}"] * (name in _SNAPSHOT_BUGS)
         path = os.pathsep.join([folder, str(Path(__file__).parents[1])])
         return subprocess.run(command, env=os.environ | {"PYTHONPATH": path}, capture_output=True, text=True)

@@ -1,6 +1,7 @@
 """The main scenarios for snapshots. `play` checks each against all the promises, the fifth among them."""
 
 import asyncio
+from itertools import pairwise
 
 import pytest
 
@@ -8,6 +9,7 @@ from simulation.cluster import Cluster, Shape
 from simulation.drills import LOSSES, MOMENTS, Drill, Plot
 from simulation.faults import next_message
 from simulation.history import History
+from simulation.mistakes import MISTAKES, check_mistake
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 
@@ -118,3 +120,52 @@ def test_a_save_is_not_skipped_when_snapshots_have_all_three_arenas() -> None:
 
 def test_a_damaged_mirror_of_a_lost_host_means_an_older_step() -> None:
     drill(Plot("rot in a mirror and its source", moment="Survey", step_seconds=1, save_every=2))
+
+
+def test_a_restart_does_not_give_the_snapshot_up_while_the_nodes_restart() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("save"), Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 2)
+        for name in cluster.nodes:
+            cluster.kill(name)
+        job.kill()
+        restart = asyncio.create_task(restored_step(cluster, history))
+        await asyncio.sleep(12)
+        cluster.start_servers()
+        assert await restart == 2
+
+    play(script, SHAPE)
+
+
+def test_the_held_snapshot_is_kept_while_newer_ones_are_only_staged() -> None:
+    drill(Plot("host", prelude="no mirrors", prelude_seconds=30))
+
+
+def test_an_evaluator_beside_a_live_job_causes_no_commit() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(start(cluster, history, [Action("save"), *[Action("snapshot", after_seconds=1)] * 60]), 3)
+        for _ in range(3):
+            reader = Job(cluster, history, MODEL, Program([Action("restore")], 1, read_only=True))
+            assert await reader.changed.until(lambda reader=reader: reader.is_over, 4)  # type: ignore[misc]
+        assert len(history.commits) == 1
+
+    play(script, SHAPE)
+
+
+def test_commits_keep_their_clock_though_the_leader_changes_more_often() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        start(cluster, history, [Action("snapshot", after_seconds=1)] * 100, commit_every=20)
+        for _ in range(6):
+            await asyncio.sleep(12)
+            cluster.kill(leader := cluster.leader())
+            cluster.start(leader)
+        times = [0, *(each.time for each in history.commits)]
+        assert len(times) == 4 and all(20 <= later - earlier < 26 for earlier, later in pairwise(times))
+        assert not any(each.is_rescue for each in history.commits)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("mistake", MISTAKES)
+def test_a_mistake_in_every_snapshot_is_not_silent(mistake: str) -> None:
+    assert play(lambda cluster, history: check_mistake(cluster, history, mistake, has_snapshots=True), SHAPE).errors

@@ -7,7 +7,7 @@ from simulation.faults import next_message
 from simulation.history import History
 from simulation.programs import Action
 from simulation.scenario import play
-from simulation.test_snapshots import FOR_GOOD, SHAPE, outcomes, restored_step, start
+from simulation.test_snapshots import FOR_GOOD, outcomes, restored_step, start
 
 
 def test_an_agent_and_its_replacement_do_not_count_as_two_hosts() -> None:
@@ -41,20 +41,3 @@ def test_a_restart_does_not_take_a_failed_upload_for_a_lost_host() -> None:
         assert await restart == 1
 
     play(script, Shape(domains=3))
-
-
-def test_a_restart_does_not_give_the_snapshot_up_while_the_nodes_restart() -> None:
-    """The store refuses a commit at once while its nodes are down, so three tries were over in three seconds."""
-
-    async def script(cluster: Cluster, history: History) -> None:
-        job = start(cluster, history, [Action("save"), Action("snapshot"), FOR_GOOD])
-        await outcomes(job, 2)
-        for name in cluster.nodes:
-            cluster.kill(name)
-        job.kill()
-        restart = asyncio.create_task(restored_step(cluster, history))
-        await asyncio.sleep(12)
-        cluster.start_servers()
-        assert await restart == 2
-
-    play(script, SHAPE)
