@@ -43,7 +43,9 @@ def describe_stall(state: dict[str, Shard]) -> str:
     for step in range(21):
         started = time.thread_time()
         copy = stager.plan(state, step)
-        assert copy.from_devices(math.inf) and copy.parts.run(math.inf)
+        if copy.from_devices:  # which also hashes what it has fetched
+            copy.from_devices(math.inf)
+        assert copy.parts.run(math.inf)
         copied = time.thread_time()
         copy.whole_boxes.fingerprints(copy.hash_modes, step, math.inf)
         times.append((time.thread_time() - started, time.thread_time() - copied))

@@ -46,9 +46,9 @@ _SCALARS = frozenset((bool, int, float, str, type(None)))
 
 
 class Tree:
-    """A state as it is saved."""
+    """A state as it is saved. Without a `sharder`, its tensors stay as they are in `flat`, for the `Locator`."""
 
-    def __init__(self, state: State, sharder: Sharder) -> None:
+    def __init__(self, state: State, sharder: Sharder | None = None) -> None:
         if not isinstance(state, Mapping):
             raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
         self.flat: dict[str, Any] = {}
@@ -70,7 +70,7 @@ class Tree:
             self.tensors[name] = value
             if isinstance(value, DTensor):
                 self.dtensors[name] = value
-            self._add(name, self._sharder.shards(name, value))
+            self._add(name, self._sharder.shards(name, value) if self._sharder else value)
         elif isinstance(value, np.ndarray):
             self._add(name, value)
         elif _is_array(value):

@@ -4,6 +4,7 @@ import contextlib
 import math
 import mmap
 import time
+import weakref
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from shardline.errors import StagingError
 from shardline.limits import MIB
 from shardline.memory import available_bytes
 from shardline.wire.local import Arena
+from shardline.worker.foreign import PageLocker
 from shardline.worker.sideline import Sideline
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
@@ -20,6 +22,16 @@ _RESERVE_BYTES = 64 * MIB
 """Staging leaves this much of the host's memory free. It covers eight ranks that have looked and not yet touched."""
 _SHARES = 128
 """After one look at the host's memory a rank takes at most one of this many shares, since others have looked too."""
+
+_page_locked: weakref.WeakSet[Arena] = weakref.WeakSet()
+
+
+def lock_pages_once(arena: Arena, locker: PageLocker) -> None:
+    """The finalizer keeps the arena mapped until it is unlocked, since a lock would outlive the mapping."""
+    if arena not in _page_locked:
+        _page_locked.add(arena)
+        if unlock := locker(arena.view):
+            weakref.finalize(arena, unlock).atexit = False
 
 
 class ArenaSlot:
@@ -40,16 +52,18 @@ class ArenaSlot:
     def begin_preparing(self, size: int) -> None:
         self._begin_touching(self._arena_of(size))
 
-    def prepare(self, size: int) -> None:
-        self._touch(self._arena_of(size), math.inf)
+    def prepare(self, size: int, locker: PageLocker | None) -> None:
+        self._touch(arena := self._arena_of(size), math.inf)
+        if locker:
+            lock_pages_once(arena, locker)
 
-    def reserve(self, size: int) -> None:
+    def reserve(self, size: int, locker: PageLocker | None) -> None:
         """Prepare an empty slot on a thread of its own, since the copies into other slots would queue behind it."""
         if self._arena is None:
             if not self._has_own_sideline:
                 self._sideline, self._has_own_sideline = Sideline(), True
             with contextlib.suppress(StagingError):
-                self.begin_preparing(size)
+                self._begin_touching(self._arena_of(size), locker=locker)
 
     def arena_for_copy(self, size: int, deadline: float) -> Arena:
         arena = self._arena_of(size)
@@ -78,7 +92,7 @@ class ArenaSlot:
         if shortage:
             raise StagingError(shortage[0])
 
-    def _begin_touching(self, arena: Arena, deadline: float = math.inf) -> list[str]:
+    def _begin_touching(self, arena: Arena, deadline: float = math.inf, locker: PageLocker | None = None) -> list[str]:
         """Take the arena's pages, since the first write to one costs many times the copy.
 
         The host's other ranks are taking theirs too, so look again before each step. No rank waits for another, and
@@ -100,6 +114,8 @@ class ArenaSlot:
                 self._arena = None
                 arena.free_pages()  # now, since a traceback can keep the arena alive
                 shortage.append(str(error))
+            if locker and is_wanted():
+                lock_pages_once(arena, locker)
 
         self._is_touching = True
         self._sideline.run(touch)

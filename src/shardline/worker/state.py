@@ -48,14 +48,6 @@ class PerRank:
     always_merge: bool = False
 
 
-class WatchedState(dict[str, Any]):
-    """A state from an adapter that can tell whether its arrays have changed. The local copy asks when it is done."""
-
-    def __init__(self, entries: Mapping[str, Any], require_unchanged: Callable[[], None]) -> None:
-        super().__init__(entries)
-        self.require_unchanged = require_unchanged
-
-
 class Slot(NamedTuple):
     """Where a plain value is in the state."""
 

@@ -1,0 +1,81 @@
+"""The part of a local copy that reads from devices. All of it runs on the copy thread."""
+
+import math
+from collections.abc import Iterator, Mapping
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.native.copy import HASH_GATHERED_SAMPLE, HASH_SAMPLE, HASH_WHOLE, Copies, sampled_positions
+from shardline.plan.boxes import Ints, padded
+from shardline.plan.layout import Holdings, sizes_of
+from shardline.wire.local import Arena
+from shardline.worker.arenas import lock_pages_once
+from shardline.worker.foreign import DeviceArray, Index, Read, Transfer
+from shardline.worker.state import Array, locate
+
+Hashed = dict[int, tuple[Array, int]]
+"""For a row of the layout, an array on the host to hash in place of the one on the device, and the mode."""
+
+
+class Fetcher:
+    """Serves one layout. `box_of_row` has, for each of its rows, the position of that box in `Sources`."""
+
+    def __init__(self, held: Holdings, owned: Holdings, offsets: Ints, hash_modes: Ints, box_of_row: Ints) -> None:
+        self._held, self._owned, self._offsets, self._box_of_row = held, owned, offsets, box_of_row
+        self._hash_modes: list[int] = hash_modes.tolist()
+        self._is_owned: list[bool] = (sizes_of(owned) > 0).tolist()
+        self._views: WeakKeyDictionary[Arena, dict[int, tuple[Index, Array]]] = WeakKeyDictionary()
+
+    def fetch(
+        self, arrays: Mapping[int, DeviceArray], read: Read, arena: Arena, step: int, deadline: float
+    ) -> NDArray[np.uint64] | None:
+        """Return a fingerprint for each row, which is 0 for those on the host, or None once the deadline passes."""
+        lock_pages_once(arena, next(iter(arrays.values())).page_locker())
+        hashed: Hashed = {}
+        if not read(self._transfers(arrays, arena, step, hashed), deadline):
+            return None
+        stand_ins, dimensions = [array for array, _ in hashed.values()], self._held.dimensions
+        (pointers, strides), rows = locate(stand_ins, dimensions), np.array(list(hashed), np.int64)
+        extents = padded([array.shape for array in stand_ins], dimensions, 1)
+        whole = Copies.of(pointers, pointers, self._held.itemsize[rows], extents, strides, strides)
+        found = whole.fingerprints(np.array([mode for _, mode in hashed.values()]), step, deadline)
+        if found is None:
+            return None
+        fingerprints = np.zeros(len(self._box_of_row), np.uint64)
+        fingerprints[rows] = found
+        return fingerprints
+
+    def _transfers(
+        self, arrays: Mapping[int, DeviceArray], arena: Arena, step: int, hashed: Hashed
+    ) -> Iterator[Transfer]:
+        """Yield what must come from the devices, and note in `hashed` what must be hashed once it has come."""
+        views = self._views.setdefault(arena, {})
+        for row, box in enumerate(self._box_of_row.tolist()):
+            if (array := arrays.get(box)) is None:
+                continue
+            mode, is_staged_whole = self._hash_modes[row], False
+            if self._is_owned[row]:
+                if row not in views:
+                    views[row] = self._view(row, array, arena)
+                part, host = views[row]
+                is_staged_whole = not part
+                yield Transfer(array, part, host)
+            if mode & HASH_WHOLE and not is_staged_whole:
+                host = np.empty((*array.shape, array.itemsize), np.uint8)
+                yield Transfer(array, (), host)
+            elif mode & HASH_SAMPLE and not is_staged_whole:
+                positions = sampled_positions(math.prod(array.shape), array.itemsize, step)
+                mode, host = HASH_GATHERED_SAMPLE, np.empty((len(positions), array.itemsize), np.uint8)
+                yield Transfer(array, np.unravel_index(positions, array.shape), host)
+            if mode:
+                hashed[row] = host.view(f"V{array.itemsize}")[..., 0], mode
+
+    def _view(self, row: int, array: DeviceArray, arena: Arena) -> tuple[Index, Array]:
+        """Return the part of the array that this rank stages, or () for all of it, and its place in the arena."""
+        first, stop = ((edge[row] - self._held.lo[row]).tolist() for edge in (self._owned.lo, self._owned.hi))
+        part = tuple(map(slice, first, stop))[: len(array.shape)]
+        shape = tuple(each.stop - each.start for each in part)
+        host = np.ndarray((*shape, array.itemsize), np.uint8, arena.view, int(self._offsets[row]))
+        return () if shape == array.shape else part, host

@@ -1,0 +1,98 @@
+"""What an overlapped save reads on the trainer's thread: clones of some boxes on the host, and samples of the others.
+
+Each is one native copy for all the boxes together, so its cost hardly grows with their number.
+"""
+
+import math
+from collections.abc import Set
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.limits import DIMENSIONS_MAX
+from shardline.native.copy import Copies
+from shardline.plan.boxes import Ints, c_strides, expand, padded, product, starts_of
+from shardline.worker.sources import Sources
+
+_SAMPLED_ITEMS = 16
+
+
+class Taking:
+    """Serves any sources that it `fits`. It knows where items are within each box, but keeps no address."""
+
+    def __init__(self, sources: Sources, cloned_names: Set[str]) -> None:
+        self._made_for = sources.boxes, sources.strides.copy(), set(sources.on_devices), cloned_names
+        # A box with too many dimensions is about to be refused, and the native copy has no room for it.
+        readable = [
+            position
+            for position, box in enumerate(sources.boxes)
+            if position not in sources.on_devices and all(box.shape) and len(box.shape) <= DIMENSIONS_MAX
+        ]
+        cloned = [position for position in readable if sources.boxes[position].name in cloned_names]
+        sampled = [position for position in readable if sources.boxes[position].name not in cloned_names]
+        self._clones = _Gather(np.array(cloned, np.int64), 0, *_geometry(sources, cloned))
+        self._strides_of_clones = [
+            (position, tuple(strides[: len(sources.boxes[position].shape)]))
+            for position, strides in zip(cloned, self._clones.target_strides.tolist(), strict=True)
+        ]
+        self._samples = _gather_of_samples(sources, sampled)
+
+    def fits(self, sources: Sources, cloned_names: Set[str]) -> bool:
+        return self._made_for == (sources.boxes, sources.strides, set(sources.on_devices), cloned_names)
+
+    def clone(self, sources: Sources) -> None:
+        """Point the sources at copies of the boxes that are to be cloned."""
+        sources.keep_alive.append(memory := self._clones.run(np.array(sources.pointers, np.int64)))
+        pointers = (memory.ctypes.data + self._clones.starts).tolist()
+        for (position, strides), pointer in zip(self._strides_of_clones, pointers, strict=True):
+            sources.pointers[position], sources.strides[position] = pointer, strides
+
+    def sample(self, pointers: Ints) -> NDArray[np.uint8]:
+        return self._samples.run(pointers)
+
+    def first_changed(self, pointers: Ints, sample: NDArray[np.uint8]) -> int | None:
+        """Sample again, and return the position of a box whose items differ from the earlier sample."""
+        again = self.sample(pointers)
+        if again.tobytes() == sample.tobytes():
+            return None
+        first = np.flatnonzero(again != sample)[0]
+        return int(self._samples.positions[np.searchsorted(self._samples.starts, first, side="right") - 1])
+
+
+class _Gather:
+    """Copies parts of boxes end to end into new memory. A part begins at its offset, in the box at its position."""
+
+    def __init__(self, positions: Ints, offsets: Ints | int, itemsizes: Ints, counts: Ints, strides: Ints) -> None:
+        sizes = product(counts) * itemsizes
+        self.positions, self.starts, self.target_strides = positions, starts_of(sizes), c_strides(counts, itemsizes)
+        self._offsets, self._size = offsets, int(sizes.sum())
+        self._columns = itemsizes, counts, strides, self.target_strides
+
+    def run(self, pointers: Ints) -> NDArray[np.uint8]:
+        memory = np.empty(self._size, np.uint8)
+        sources, targets = pointers[self.positions] + self._offsets, memory.ctypes.data + self.starts
+        Copies.of(sources, targets, *self._columns).run(math.inf)
+        return memory
+
+
+def _geometry(sources: Sources, positions: list[int]) -> tuple[Ints, Ints, Ints]:
+    """Return the item sizes, shapes and strides of these boxes."""
+    boxes = [sources.boxes[position] for position in positions]
+    dimensions = max([1, *(len(box.shape) for box in boxes)])
+    shapes = padded([box.shape for box in boxes], dimensions, 1)
+    strides = padded([sources.strides[position] for position in positions], dimensions, 0)
+    return np.array([box.itemsize for box in boxes], np.int64), shapes, strides
+
+
+def _gather_of_samples(sources: Sources, positions: list[int]) -> _Gather:
+    """The sample of a box is evenly spaced items, counting in C order."""
+    itemsizes, shapes, strides = _geometry(sources, positions)
+    volumes = product(shapes)
+    spacings = volumes // _SAMPLED_ITEMS + 1
+    box, number = expand(np.zeros_like(volumes), -(-volumes // spacings))
+    rest, offsets = number * spacings[box], np.zeros_like(number)
+    for axis in reversed(range(shapes.shape[1])):
+        rest, index = np.divmod(rest, shapes[box, axis])
+        offsets += index * strides[box, axis]
+    one_item = np.ones((len(box), 1), np.int64)
+    return _Gather(np.array(positions, np.int64)[box], offsets, itemsizes[box], one_item, one_item)
