@@ -43,6 +43,13 @@ class Copies:
     def __getitem__(self, rows: slice) -> Self:
         return type(self)(self._table[rows])
 
+    def moved(self, sources_by: Ints, targets_by: int) -> Self:
+        """The same copies at other addresses."""
+        table = self._table.copy()
+        table[:, 0] += sources_by
+        table[:, 1] += targets_by
+        return type(self)(table)
+
     def run(self, deadline: float) -> bool:
         """Copy every box. Give up and return False once `time.monotonic()` passes the deadline."""
         return bool(kernels.copy_boxes(*self._arguments, deadline))

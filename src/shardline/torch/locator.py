@@ -39,7 +39,7 @@ class Locator:
     def locate(self, tree: Tree) -> LocatedState:
         sources, values, arrays, kept = Sources(), dict[str, Any](), dict[str, Any](), dict[str, _Kept]()
         for name, leaf in tree.flat.items():
-            if not isinstance(leaf, torch.Tensor):
+            if name not in tree.tensors:
                 (arrays if name in tree.shards or isinstance(leaf, np.ndarray) else values)[name] = leaf
             elif found := self._add_with_kept_box(name, leaf, sources):
                 kept[name] = found
@@ -54,14 +54,14 @@ class Locator:
         """Return None, and add nothing, for a tensor that has to be worked out at every save."""
         local, placement = tensor, None
         if type(tensor) is DTensor:
-            local, placement = tensor._local_tensor, (tensor._spec.mesh, tensor._spec.placements, tensor.shape)
+            local, placement = tensor._local_tensor, (tensor._spec.mesh, tensor._spec.placements, *tensor.shape)
         if type(local) not in PLAIN_TYPES or local.layout is not torch.strided or local.is_nested:
             return None
         storage, is_on_host = local.untyped_storage(), tensors.is_on_host(local)
         signature = (
             placement,
             local.dtype,
-            local.shape,
+            *local.shape,
             local.stride(),
             local.is_conj(),
             local.is_neg(),

@@ -30,7 +30,7 @@ class Taking:
         ]
         cloned = [position for position in readable if sources.boxes[position].name in cloned_names]
         sampled = [position for position in readable if sources.boxes[position].name not in cloned_names]
-        self._clones = _Gather(np.array(cloned, np.int64), 0, *_geometry(sources, cloned))
+        self._clones = _Gather(np.array(cloned, np.int64), np.zeros(len(cloned), np.int64), *_geometry(sources, cloned))
         self._strides_of_clones = [
             (position, tuple(strides[: len(sources.boxes[position].shape)]))
             for position, strides in zip(cloned, self._clones.target_strides.tolist(), strict=True)
@@ -62,16 +62,15 @@ class Taking:
 class _Gather:
     """Copies parts of boxes end to end into new memory. A part begins at its offset, in the box at its position."""
 
-    def __init__(self, positions: Ints, offsets: Ints | int, itemsizes: Ints, counts: Ints, strides: Ints) -> None:
+    def __init__(self, positions: Ints, offsets: Ints, itemsizes: Ints, counts: Ints, strides: Ints) -> None:
         sizes = product(counts) * itemsizes
         self.positions, self.starts, self.target_strides = positions, starts_of(sizes), c_strides(counts, itemsizes)
-        self._offsets, self._size = offsets, int(sizes.sum())
-        self._columns = itemsizes, counts, strides, self.target_strides
+        self._size = int(sizes.sum())
+        self._copies = Copies.of(offsets, self.starts, itemsizes, counts, strides, self.target_strides)
 
     def run(self, pointers: Ints) -> NDArray[np.uint8]:
         memory = np.empty(self._size, np.uint8)
-        sources, targets = pointers[self.positions] + self._offsets, memory.ctypes.data + self.starts
-        Copies.of(sources, targets, *self._columns).run(math.inf)
+        self._copies.moved(pointers[self.positions], memory.ctypes.data).run(math.inf)
         return memory
 
 
