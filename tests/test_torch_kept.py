@@ -126,6 +126,15 @@ def test_memory_that_the_trainer_replaces_during_the_copy_is_still_saved(ckpt: C
     assert is_identical(restored, random_tensor(1, (1 << 20,)))
 
 
+def test_memory_that_is_freed_before_a_copy_by_torch_is_not_read(
+    ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(tensors, "is_on_host", lambda tensor: False)
+    weight = nn.Parameter(torch.ones(1 << 24))
+    outcome = save_around(ckpt, {"w": weight}, lambda: weight.untyped_storage().resize_(0))
+    assert outcome.status == "failed" and "memory was freed during the copy" in outcome.reason
+
+
 def test_the_tensor_that_changed_is_named_whatever_its_strides(ckpt: Checkpointer) -> None:
     state = {name: nn.Parameter(torch.ones(6, 40, 5).permute(2, 0, 1)[:, :, ::2]) for name in "abc"}
     for step, name in enumerate(state):

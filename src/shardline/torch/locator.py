@@ -54,29 +54,25 @@ class Locator:
         """Return None, and add nothing, for a tensor that has to be worked out at every save."""
         local, placement = tensor, None
         if type(tensor) is DTensor:
-            local, placement = tensor._local_tensor, (tensor._spec.mesh, tensor._spec.placements, *tensor.shape)
-        if type(local) not in PLAIN_TYPES or local.layout is not torch.strided or local.is_nested:
+            local, spec = tensor._local_tensor, tensor._spec
+            placement = spec.mesh, spec.placements, spec.tensor_meta
+        if type(local) not in PLAIN_TYPES:
             return None
-        storage, is_on_host = local.untyped_storage(), tensors.is_on_host(local)
-        signature = (
-            placement,
-            local.dtype,
-            *local.shape,
-            local.stride(),
-            local.is_conj(),
-            local.is_neg(),
-            storage.nbytes(),
-            None if is_on_host else (weakref.ref(storage), local.storage_offset()),
-        )
+        try:
+            storage, pointer, shape, strides = local.untyped_storage(), local.data_ptr(), local.shape, local.stride()
+        except RuntimeError:  # It is sparse or nested.
+            return None
+        view = None if tensors.is_on_host(local) else (weakref.ref(storage), storage.data_ptr(), pointer)
+        signature = placement, local.dtype, strides, local.is_conj(), local.is_neg(), storage.nbytes(), view, *shape
         kept = self._kept.get(name)
         if kept is None or kept.signature != signature:
             boxes = Flat({name: self._sharder.shards(name, tensor)}).boxes  # This refuses what cannot be saved.
-            if len(boxes) != 1 or boxes[0].shape != local.shape or not (local.is_cpu or local.is_cuda):
+            if len(boxes) != 1 or boxes[0].shape != shape or not (local.is_cpu or local.is_cuda):
                 return None
-            strides = tuple(stride * local.itemsize for stride in local.stride())
-            kept = _Kept(signature, boxes[0], strides, None if is_on_host else InStorage(local))
+            strides = tuple(stride * local.itemsize for stride in strides)
+            kept = _Kept(signature, boxes[0], strides, InStorage(local) if view else None)
         if kept.on_device:
             sources.add_on_device(kept.box, kept.on_device, storage)
         else:
-            sources.add_on_host(kept.box, local.data_ptr(), kept.strides, storage)
+            sources.add_on_host(kept.box, pointer, kept.strides, storage)
         return kept

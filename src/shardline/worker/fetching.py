@@ -26,7 +26,7 @@ class Fetcher:
         self._held, self._owned, self._offsets, self._box_of_row = held, owned, offsets, box_of_row
         self._hash_modes: list[int] = hash_modes.tolist()
         self._is_owned: list[bool] = (sizes_of(owned) > 0).tolist()
-        self._views: WeakKeyDictionary[Arena, dict[int, tuple[Index, Array]]] = WeakKeyDictionary()
+        self._views: WeakKeyDictionary[Arena, dict[int, tuple[Index, Array, object]]] = WeakKeyDictionary()
 
     def fetch(
         self, arrays: Mapping[int, DeviceArray], read: Read, arena: Arena, step: int, deadline: float
@@ -59,23 +59,23 @@ class Fetcher:
             if self._is_owned[row]:
                 if row not in views:
                     views[row] = self._view(row, array, arena)
-                part, host = views[row]
+                part, host, target = views[row]
                 is_staged_whole = not part
-                yield Transfer(array, part, host)
+                yield Transfer(array, part, target, host.size)
             if mode & HASH_WHOLE and not is_staged_whole:
                 host = np.empty((*array.shape, array.itemsize), np.uint8)
-                yield Transfer(array, (), host)
+                yield Transfer(array, (), array.target_for(host), host.size)
             elif mode & HASH_SAMPLE and not is_staged_whole:
                 positions = sampled_positions(math.prod(array.shape), array.itemsize, step)
                 mode, host = HASH_GATHERED_SAMPLE, np.empty((len(positions), array.itemsize), np.uint8)
-                yield Transfer(array, np.unravel_index(positions, array.shape), host)
+                yield Transfer(array, np.unravel_index(positions, array.shape), array.target_for(host), host.size)
             if mode:
                 hashed[row] = host.view(f"V{array.itemsize}")[..., 0], mode
 
-    def _view(self, row: int, array: DeviceArray, arena: Arena) -> tuple[Index, Array]:
-        """Return the part of the array that this rank stages, or () for all of it, and its place in the arena."""
+    def _view(self, row: int, array: DeviceArray, arena: Arena) -> tuple[Index, Array, object]:
+        """Return the part of the array that this rank stages, or () for all of it, and two views of its place."""
         first, stop = ((edge[row] - self._held.lo[row]).tolist() for edge in (self._owned.lo, self._owned.hi))
         part = tuple(map(slice, first, stop))[: len(array.shape)]
         shape = tuple(each.stop - each.start for each in part)
         host = np.ndarray((*shape, array.itemsize), np.uint8, arena.view, int(self._offsets[row]))
-        return () if shape == array.shape else part, host
+        return () if shape == array.shape else part, host, array.target_for(host)

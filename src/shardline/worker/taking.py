@@ -88,10 +88,13 @@ def _gather_of_samples(sources: Sources, positions: list[int]) -> _Gather:
     itemsizes, shapes, strides = _geometry(sources, positions)
     volumes = product(shapes)
     spacings = volumes // _SAMPLED_ITEMS + 1
-    box, number = expand(np.zeros_like(volumes), -(-volumes // spacings))
+    counts = -(-volumes // spacings)
+    # A contiguous box needs only one strided part. Any other gets a part for each item.
+    is_contiguous = ((strides == c_strides(shapes, itemsizes)) | (shapes == 1)).all(axis=1)
+    box, number = expand(np.zeros_like(volumes), np.where(is_contiguous, 1, counts))
     rest, offsets = number * spacings[box], np.zeros_like(number)
     for axis in reversed(range(shapes.shape[1])):
         rest, index = np.divmod(rest, shapes[box, axis])
         offsets += index * strides[box, axis]
-    one_item = np.ones((len(box), 1), np.int64)
-    return _Gather(np.array(positions, np.int64)[box], offsets, itemsizes[box], one_item, one_item)
+    items, distances = np.where(is_contiguous, counts, 1)[box, None], (spacings * itemsizes)[box, None]
+    return _Gather(np.array(positions, np.int64)[box], offsets, itemsizes[box], items, distances)
