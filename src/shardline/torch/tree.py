@@ -71,6 +71,8 @@ class Tree:
             if isinstance(value, DTensor):
                 self.dtensors[name] = value
             self._add(name, self._sharder.shards(name, value) if self._sharder else value)
+        elif type(value) is dict:  # An optimizer has one for each parameter, and the tests below are slow.
+            self._enter(name, value)
         elif isinstance(value, np.ndarray):
             self._add(name, value)
         elif _is_array(value):
