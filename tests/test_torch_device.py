@@ -104,11 +104,22 @@ def test_each_arena_is_locked_once_and_unlocked_before_it_is_unmapped(cuda: Cuda
     assert not cuda.was_unmapped_while_locked
 
 
-def test_a_reserved_arena_is_locked_before_its_first_copy(cuda: Cuda, opened: Open) -> None:
+def test_a_reserved_arena_is_ready_only_once_it_is_locked(
+    cuda: Cuda, opened: Open, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Locking gigabytes is slow, and a save that chose the arena meanwhile would wait for that."""
+
+    def register(*arguments: int) -> int:
+        was_ready.append(ckpt._stager.is_ready(1))
+        return Cuda.cudaHostRegister(cuda, *arguments)
+
+    was_ready: list[bool] = []
     with opened() as ckpt:
         ckpt.prepare(weights(2))
+        monkeypatch.setattr(cuda, "cudaHostRegister", register)
         ckpt._stager.reserve(1)
-        eventually(lambda: len(cuda.locked) == 2)
+        eventually(lambda: len(cuda.locked) == 2 and ckpt._stager.is_ready(1))
+    assert was_ready == [False]
 
 
 def test_a_forked_child_does_not_unlock(cuda: Cuda, opened: Open, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -42,12 +42,14 @@ class ArenaSlot:
         self._arena: Arena | None = None
         self._touched_bytes = 0
         self._is_touching = False
+        self._awaits_lock = False
         self._sideline = sideline
         self._has_own_sideline = False
 
     @property
     def is_ready(self) -> bool:
-        return self._arena is not None and self._touched_bytes >= self._arena.capacity
+        arena = self._arena
+        return arena is not None and self._touched_bytes >= arena.capacity and not self._awaits_lock
 
     def begin_preparing(self, size: int) -> None:
         self._begin_touching(self._arena_of(size))
@@ -116,8 +118,9 @@ class ArenaSlot:
                 shortage.append(str(error))
             if locker and is_wanted():
                 lock_pages_once(arena, locker)
+            self._awaits_lock = False
 
-        self._is_touching = True
+        self._is_touching, self._awaits_lock = True, locker is not None
         self._sideline.run(touch)
         return shortage
 

@@ -1,0 +1,46 @@
+# The cost of one overlapped call
+
+**Problem.** A job that takes a snapshot after every step pays for the call 4,320 times a day, and each step waits for the slowest rank.
+`benchmarks/snapshot_cost.py` showed two costs for 294 FSDP2 tensors and 98 step counters. The call took 20 ms of CPU. And 3 calls in 300 set off a full
+garbage collection of 300 ms, which among 2,048 ranks would hit nearly every step. With 1,900 tensors it was 19 calls in 100.
+
+Both had one cause. Each call built a Shard, a NumPy view, a box and a watch record for every tensor. With 800 tensors, a save in flight held 4,828 new
+objects that the collector tracks, or 7,233 on the path for devices. Objects that outlast two young collections count as old, and enough of those start a full one.
+
+## The options
+
+Each row is 300 calls on one rank. The three rows of a path ran side by side, on 32 cores with a load of 65 to 90, so only CPU times can be compared.
+The other threads' time includes moving the bytes, which needs no GIL. The two options that lost were rough trial patches, and were never committed.
+
+| Path | Design | CPU in the call, mean and worst (ms) | Other threads (ms) | Full collections added |
+|---|---|--:|--:|--:|
+| Host | As it was | 19.4, 323 | 5.9 | 3 |
+| Host | Turn the collector off during the call | 16.1, 22 | 5.4 | 0 |
+| Host | **Keep boxes, and read addresses anew** | 6.7, 9 | 2.9 | 0 |
+| By torch, as for a device | As it was | 33.6, 370 | 8.9 | 9 |
+| By torch | Keep each tensor's Shards | 14.9, 326 | 8.3 | 1 |
+| By torch | **Keep boxes, and read addresses anew** | 8.3, 12 | 7.1 | 0 |
+
+Turning the collector off removes the pauses but not the work, and it changes a setting that belongs to the program. Keeping the Shards keeps the tensors'
+memory alive until the next call. A trainer that offloads or replaces a tensor would then run out of device memory, so that design needs an option, and two ways to save.
+
+With 1,900 tensors the chosen design added no full collection in 300 calls. The call took 32 ms of CPU, where it had taken 160 ms.
+**The target of 10 ms for the slowest of 16 ranks was not measured here**, since the machine had no spare cores.
+
+## What is kept, and why it cannot be stale
+
+`torch/locator.py` keeps a box for each name, beside a signature of everything that the box depends on: mesh, placements, global shape, dtype, local shape,
+strides, the conjugate and negative bits, and the storage's size. Every call walks the state, compares each signature, reads each address and packs each plain value anew.
+A tensor whose signature differs goes through the code that builds Shards, with all of its checks. So does, at every call, a subclass or a tensor of which the rank holds several boxes.
+`tests/test_torch_kept.py` changes one thing at a time. We took the mesh, the placements and each local part out of the signature in turn, and a test failed each time.
+
+For a tensor on a device, a view is kept too, but on a storage that does not own the memory. The signature then also has the real storage and the address, and the call holds that storage until the copy ends.
+So nothing is kept alive between calls, and `save` and `snapshot` share one way. A weak reference to the tensor would not have done: `torch.utils.swap_tensors` refuses a tensor that has one.
+
+The guard clones and samples all tensors on the host with one native copy each (`worker/taking.py`). Which tensors to clone is decided anew at every call, mostly by identity, so that no old answer can leave a buffer unguarded.
+
+## Wrong guesses
+
+- Keeping the boxes was meant to be most of the gain. The first version still took 12 ms, of which the guard had the largest share, since it looked up every tensor's storage several times.
+- The first version made the views of device memory on the copy thread, with three calls into torch for each tensor. The fetch took 9.2 ms of CPU and gave up the processor 57 times, mostly for the GIL. With kept views it took 4.0 ms.
+- A loop of calls with nothing between them took 4.2 ms, and the same call between training steps took 8.2 ms, probably because the caches are cold. So the benchmark trains between its calls.
