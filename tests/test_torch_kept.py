@@ -14,7 +14,7 @@ from test_torch_overlap import assert_failed_for, save_around
 from torch import nn
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard
-from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor
+from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
 from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer, overlap, tensors
@@ -86,7 +86,7 @@ def test_what_cannot_be_saved_is_refused_after_a_good_save_too(ckpt: Checkpointe
 
 def place_the_same_memory_anew(store: str, run: str) -> None:
     mesh, local = mesh_of(2, 2), random_tensor(torch.distributed.get_rank(), (2, 2))
-    transposed = DeviceMesh("cpu", mesh.mesh.T.contiguous())
+    line, transposed = mesh_of(-1), DeviceMesh("cpu", mesh.mesh.T.contiguous())
     placings = (mesh, [Shard(0), Shard(1)]), (mesh, [Shard(1), Shard(0)]), (transposed, [Shard(1), Shard(0)])
     with Checkpointer(store, run) as ckpt:
         for step, placing in enumerate(placings):
@@ -94,12 +94,16 @@ def place_the_same_memory_anew(store: str, run: str) -> None:
             assert ckpt.save(step, {"w": tensor}, overlap=True).wait(PATIENCE) == Outcome("committed")
             ckpt.restore({"w": (restored := torch.zeros(4, 4))})
             assert is_identical(restored, tensor.full_tensor()), step
-        ckpt.save(3, {"w": DTensor.from_local(torch.ones(2), mesh, [Replicate()] * 2)}).wait(PATIENCE)
+        for rows in (8, 7):  # Three of the ranks hold two rows either way.
+            whole = random_tensor(rows, (rows, 2))
+            outcome = ckpt.save(13 - rows, {"w": spread(whole, line, [Shard(0)])}).wait(PATIENCE)
+            assert outcome == Outcome("committed")
+        ckpt.save(7, {"w": DTensor.from_local(torch.ones(2), mesh, [Replicate()] * 2)}).wait(PATIENCE)
         with pytest.raises(InvalidInputError, match="placement"):
-            ckpt.save(4, {"w": DTensor.from_local(torch.ones(2), mesh, [Partial()] * 2)})
+            ckpt.save(8, {"w": DTensor.from_local(torch.ones(2), mesh, [Partial()] * 2)})
 
 
-def test_a_changed_placement_or_mesh_is_in_the_next_save(healthy: Cluster) -> None:
+def test_a_changed_placement_mesh_or_global_shape_is_in_the_next_save(healthy: Cluster) -> None:
     on_ranks(healthy, 4, place_the_same_memory_anew, secrets.token_hex(8))
 
 

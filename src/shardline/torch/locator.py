@@ -10,7 +10,6 @@ import weakref
 from typing import Any, NamedTuple
 
 import numpy as np
-import torch
 from torch.distributed.tensor import DTensor
 
 from shardline.torch import tensors
