@@ -28,8 +28,8 @@ from shardline import InvalidInputError, ShardlineError
 from shardline.bench.meters import peak_memory_bytes
 from shardline.coordinator import exchange
 from shardline.coordinator.launch.barrier import SaveBarrier
-from shardline.coordinator.launch.commit import make_plan
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.planner import make_plan
 from shardline.format.manifest import Manifest, pack_manifest, read_tensor_pages, unpack_manifest
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.segments import Segment

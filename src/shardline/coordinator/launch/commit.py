@@ -1,4 +1,4 @@
-"""Plans a save from its hosts' layouts, and commits it once they have uploaded."""
+"""Commits a save once its hosts have uploaded it."""
 
 import asyncio
 import math
@@ -11,13 +11,12 @@ from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, State
 from shardline.coordinator.services import Services
 from shardline.errors import DataLossError, NotSavedError
-from shardline.format.manifest import Manifest, build_index, head_size
+from shardline.format.manifest import Manifest, head_size
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
 from shardline.format.segments import Segment
-from shardline.format.tables import unpack_layout
 from shardline.format.timeline import pack_timeline
 from shardline.limits import SECTION_BYTES
-from shardline.plan.save import compare_copies, plan_save
+from shardline.plan.save import compare_copies
 from shardline.wire.coordinator_api import Report
 
 _CONFIRM_SECONDS = 10.0
@@ -27,12 +26,6 @@ _NAMES_MAX = 16
 
 CommitRule = Callable[[Run, Checkpoint, tuple[str, ...]], None]
 """Adds the checkpoint to the run's record, with the warnings that its ranks should hear."""
-
-
-def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
-    plan = plan_save(map(unpack_layout, layouts.values()))
-    shares = dict(zip(layouts, plan.shares, strict=True))
-    return CachedPlan(digest, shares, plan.tensors, plan.twins, build_index(plan.tensors, plan.chunks))
 
 
 async def commit(

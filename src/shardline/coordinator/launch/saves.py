@@ -12,9 +12,10 @@ from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
-from shardline.coordinator.launch.commit import commit, make_plan
+from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.save import CachedPlan, LeaderSave, State
+from shardline.coordinator.launch.planner import Planner
+from shardline.coordinator.launch.save import LeaderSave, State
 from shardline.coordinator.services import Services
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, Verdict
@@ -32,7 +33,6 @@ from shardline.wire.coordinator_api import (
     Upload,
 )
 from shardline.wire.messages import as_shardline_error
-from shardline.wire.tasks import in_thread
 
 T = TypeVar("T")
 
@@ -55,8 +55,7 @@ class Saves:
         self._services = services
         self._ledger = services.ledger
         self._wake = wake
-        self._layouts: dict[bytes, bytes] = {}
-        self._plan: CachedPlan | None = None
+        self._planner = Planner()
         self._is_accepted = False
         self._endings: dict[Attempt, Verdict] = {}
         self._news: deque[Verdict] = deque(maxlen=_NEWS_KEPT)
@@ -79,7 +78,7 @@ class Saves:
     def hear(self, tell: Tell) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
         now, decided = runtime.now(), {verdict.attempt for verdict in rules.verdicts(self.record)}
-        self._layouts.update(tell.layouts)
+        self._planner.layouts.update(tell.layouts)
         if not self._is_accepted:  # a new leader goes on with its predecessor's clock
             self.schedule.last_commit = min(self.schedule.last_commit, now - tell.seconds_since_commit)
         for number, refusal in enumerate(map(Verdict.abridged, tell.refusals)):
@@ -95,7 +94,7 @@ class Saves:
                 self._announce(ending)
             elif told.attempt not in decided:
                 self._add(told, tell.agent, now)
-                if told.layout_digest and told.layout_digest not in self._layouts:
+                if told.layout_digest and told.layout_digest not in self._planner.layouts:
                     unknown.append(told.layout_digest)
         return unknown
 
@@ -190,7 +189,7 @@ class Saves:
         barrier, now = save.barrier, runtime.now()
         if verdict := save.refusal or barrier.failure:
             return verdict
-        if not (barrier.is_complete and await self._make_plan(save)):
+        if not await self._planner.plan(save, self.live.values()):
             others = [each.barrier for each in self.live.values()]
             return barrier.why_never_whole(now, self.record.restores, others, self.verdicts())
         if save.is_snapshot and not self._is_accepted:  # this fences older launches, and later it would change nothing
@@ -206,24 +205,11 @@ class Saves:
             return None
         return await self._open(save)
 
-    async def _make_plan(self, save: LeaderSave) -> bool:
-        """Return False while some host has yet to send its layout."""
-        digests, digest = save.barrier.layout_digests(), save.barrier.plan_digest()
-        if save.plan is None or save.plan.digest != digest:
-            if self._plan is None or self._plan.digest != digest:
-                if not self._layouts.keys() >= set(digests):
-                    return False
-                needed = {each for other in self.live.values() for each in other.barrier.parts}
-                self._layouts = {each: layout for each, layout in self._layouts.items() if each in needed}
-                self._plan = await in_thread(make_plan, digest, {each: self._layouts[each] for each in digests})
-            save.plan = self._plan
-        return True
-
     async def _open(self, save: LeaderSave) -> Verdict | None:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
         if reason := self._services.fleet.why_saves_are_refused():
             return Verdict(save.attempt, "failed", reason)
-        if not (save.barrier.is_complete and await self._make_plan(save) and save.plan):
+        if not (plan := await self._planner.plan(save, self.live.values())):
             return None
         if save.is_snapshot and not self._is_open(save):
             save.upload_deadline = runtime.now() + self.membership.save_deadline
@@ -232,7 +218,7 @@ class Saves:
         if serial := await self._update(
             lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence)
         ):
-            self._is_accepted, save.upload = True, Upload(save.attempt, serial, save.plan.digest)
+            self._is_accepted, save.upload = True, Upload(save.attempt, serial, plan.digest)
             save.upload_began = runtime.now()
             save.move(State.UPLOADING)
             self._wake()
