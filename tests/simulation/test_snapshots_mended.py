@@ -41,3 +41,15 @@ def test_a_restart_does_not_take_a_failed_upload_for_a_lost_host() -> None:
         assert await restart == 1
 
     play(script, Shape(domains=3))
+
+
+def test_snapshots_after_different_numbers_of_restores_stop_the_job_at_once() -> None:
+    """The leader took those of the ranks that were behind for a rollback, so only the deadline ended the others."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        snapshots = [Action("snapshot", after_seconds=2, waits=False)] * 20
+        job = start(cluster, history, [Action("restore"), Action("restore", only_by=1), *snapshots])
+        assert await job.changed.until(lambda: job.errors, 8)
+        assert "different numbers of restores" in job.errors[0]
+
+    play(script, Shape(domains=3, hosts=2))

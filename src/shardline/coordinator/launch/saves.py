@@ -171,7 +171,9 @@ class Saves:
                 return failure
         if (save.state is State.RECORDING and save.committing) or save.attempt not in self.live:
             return None
-        if reason := fenced or rules.why_undone(self.record, save.attempt):
+        # A snapshot that lacks ranks may show that they have restored unequally, which `_collect` tells the program.
+        is_lacking = save.is_snapshot and not save.is_whole
+        if reason := fenced or ("" if is_lacking else rules.why_undone(self.record, save.attempt)):
             if not (fenced or save.is_snapshot):
                 return Verdict(save.attempt, "failed", reason)
             self._end(save, Verdict(save.attempt, "failed", reason))  # the record that says so has also closed it
