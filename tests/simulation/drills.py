@@ -236,9 +236,7 @@ class Drill:
             job.kill()
         await self._until_committed("commit for agents that stop", job, CALL_SECONDS)
         job.kill()
-        # What the workers have staged since may lack the ranks of a host that is gone. It ends at its deadline.
-        seconds = job.launch.save_deadline + CALL_SECONDS
-        await self._until("agents' exit", seconds, lambda: not any(each.is_alive for each in agents))
+        await self._until("agents' exit", CALL_SECONDS, lambda: not any(each.is_alive for each in agents))
         for agent in agents:
             cluster.power_off(agent.machine)
             cluster.power_on(agent.machine)
@@ -278,7 +276,7 @@ class Drill:
     async def _fail_leader(self, plot: Plot) -> None:
         cluster = self._cluster
         if not plot.leader_fault:
-            return
+            return None
         if plot.leader_moment:
             await self._moment(plot.leader_moment, 4)
         cluster.note(f"{plot.leader_fault}: {(leader := cluster.leader())}", "FAULT")

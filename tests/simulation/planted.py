@@ -8,6 +8,7 @@ from pathlib import Path
 
 from history import planted
 from history.planted import Bug
+
 from simulation.drills import DRILLS_AFTER_A_STORM
 
 BUGS = {
@@ -91,9 +92,7 @@ _SNAPSHOT_BUGS = {
     "only-whole-snapshot-overwritten": Bug(
         "fifth promise",
         "coordinator/launch/snapshots.py",
-        {
-            '[*[each for each in useful if each.outcome == "held"][-1:], *useful[-1:]]': "[each for each in useful[-1:] if each is snapshots[-1]]"
-        },
+        {"if each.outcome and each not in kept]": "if each.outcome and each not in kept[-1:]]"},
     ),
     "snapshot-takes-a-kept-arena": Bug(
         "fifth promise",
@@ -137,8 +136,8 @@ _SNAPSHOT_BUGS = {
         "final outcome",
         "agent/save/saves.py",
         {
-            'part.learn(msgspec.structs.replace(part.status, outcome="staged"))': "self._conclude(part, Verdict(part.attempt, 'failed', why))",
-            'if part.status and (part.status.outcome or verdict.status in ("failed", "skipped")):': "if part.status and part.status.outcome:",
+            "            if part.status:\n": "            if False:\n",
+            'part.status.outcome or verdict.status in ("failed", "skipped")': "part.status.outcome",
         },
     ),
 }

@@ -16,7 +16,7 @@ from shardline.wire.tasks import cancel_all
 from simulation.auditor import Auditor
 from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_trace
 from simulation.disk import Folder
-from simulation.drills import DRILLS, DRILLS_ALONE, DRILLS_AFTER_A_STORM
+from simulation.drills import DRILLS, DRILLS_AFTER_A_STORM, DRILLS_ALONE
 from simulation.faults import Storm
 from simulation.history import History
 from simulation.incidents import INCIDENTS, Incidents

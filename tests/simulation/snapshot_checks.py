@@ -177,7 +177,7 @@ class SnapshotChecks:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
         for host, times in self._unreachable.items():
-            since = restore.began - _PROMISED_SILENCE_SECONDS
+            since = old.failed - _PROMISED_SILENCE_SECONDS
             if _SAMPLE_SECONDS * len(_between(times, since, restore.ended)) >= _SILENCE_SECONDS:
                 lost.add(host)
         copies = min(len(old.hosts), 2 if call.status == "held" else 1)

@@ -155,5 +155,5 @@ class HostSaveState:
             status=self.status,
             is_mirror=self.is_mirror,
             has_mirror_failed=self.has_mirror_failed,
-            is_urgent=is_urgent and self.attempt.is_snapshot,
+            is_urgent=is_urgent,
         )

@@ -8,17 +8,21 @@ Its outcome, "held" or "staged", is apart from its state, so that a slow mirror 
 
 import asyncio
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
 
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
+from shardline.coordinator.launch.membership import Membership
 from shardline.format.manifest import Index
 from shardline.format.records import Attempt, Verdict
 from shardline.plan.boxes import Tensor
+from shardline.plan.ranks import name_ranks
 from shardline.plan.save import Share, Twins
 from shardline.states import transition
 from shardline.wire.coordinator_api import SlowHost, SnapshotOutcome, Upload
+
+_IN_TOUCH_SECONDS = 2.0
 
 
 class State(Enum):
@@ -76,8 +80,10 @@ class LeaderSave:
     """A host or a worker has given it up for good."""
     outcome: SnapshotOutcome | None = None
     has_mirror_failed: bool = False
-    is_urgent: bool = False
-    """An agent that holds a part of this snapshot has been told to stop."""
+    stopping_agents: set[int] = field(default_factory=set)
+    """Those that hold a part of it, and have been told to stop."""
+    holds_up_since: float = math.inf
+    """Since when one of those has been in touch, and has been waiting for it."""
     is_given_up: bool = False
     """It is of no use any more, most often because a restart has gone ahead without it."""
 
@@ -110,6 +116,20 @@ class LeaderSave:
         """Those that have yet to be uploaded, and whose hosts are silent. A host whose upload failed can try again."""
         silent = self.barrier.silent_ranks(now, LOST_HOST_SECONDS)
         return silent and silent & self.barrier.silent_ranks(now, LOST_HOST_SECONDS, self.upload)
+
+    def why_not_to_wait(self, membership: Membership, now: float) -> Verdict | None:
+        """A dead job's lost host may return with its part, but that is not worth holding up an agent that must stop.
+
+        The time counts only while that agent is heard, since otherwise it may be the leader that is cut off.
+        """
+        is_awaited = any(membership.silence(each, now) < _IN_TOUCH_SECONDS for each in self.stopping_agents)
+        self.holds_up_since = min(self.holds_up_since, now) if is_awaited and membership.departed else math.inf
+        if now - self.holds_up_since > LOST_HOST_SECONDS and (silent := self.lost_ranks(now)):
+            reason = (
+                f"An agent must stop, and step {self.attempt.step} lacks {name_ranks(silent)}, whose host is silent."
+            )
+            return Verdict(self.attempt, "failed", reason)
+        return None
 
     def slowest_hosts(self, now: float) -> list[SlowHost]:
         return self.barrier.slowest_hosts(self.upload, now - (self.upload_began if self.upload else self.barrier.began))

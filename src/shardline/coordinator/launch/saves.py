@@ -144,7 +144,8 @@ class Saves:
         save = self._save(told.attempt, now, told.seconds_left)
         save.barrier.add(told, agent, now)
         save.has_mirror_failed |= told.has_mirror_failed
-        save.is_urgent |= told.is_urgent
+        if told.is_urgent:
+            save.stopping_agents.add(agent)
         if told.status and save.is_snapshot:  # an earlier leader may have said so
             if save.state is State.COLLECTING:
                 save.sequence = told.status.sequence
@@ -177,6 +178,9 @@ class Saves:
             if not (fenced or save.is_snapshot):
                 return Verdict(save.attempt, "failed", reason)
             self._end(save, Verdict(save.attempt, "failed", reason))  # the record that says so has also closed it
+        elif verdict := save.why_not_to_wait(self.membership, runtime.now()):
+            save.is_given_up = True
+            return verdict
         elif save.state is State.COLLECTING:
             return await self._collect(save)
         elif save.state is not State.COMMITTED and save.upload and not self._is_open(save):

@@ -138,7 +138,7 @@ class Schedule:
         membership, newest = self._membership, uncommitted[-1].sequence
         patience = max(_HUNG_SECONDS_MIN, _HUNG_GAPS * max(self._gaps, default=0))
         is_hung = self._last_snapshot is not None and now - self._last_snapshot > patience
-        is_failing = is_hung or bool(membership.departed - membership.closing) or uncommitted[-1].is_urgent
+        is_failing = is_hung or bool(membership.departed - membership.closing or uncommitted[-1].stopping_agents)
         if (is_failing or membership.closing) and self._requested < newest:
             self.request(newest, is_failing, now)
 
