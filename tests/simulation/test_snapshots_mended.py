@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from simulation.cluster import Cluster, Shape
 from simulation.faults import next_message
 from simulation.history import History
@@ -53,3 +55,66 @@ def test_snapshots_after_different_numbers_of_restores_stop_the_job_at_once() ->
         assert "different numbers of restores" in job.errors[0]
 
     play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("last", [Action("snapshot", left_out_by=0), Action("save", left_out_by=0), Action("snapshot")])
+def test_an_agent_that_must_stop_does_not_wait_for_a_lost_host_of_a_dead_job(last: Action) -> None:
+    """It waited for the ten minutes of the deadline, and meanwhile skipped every snapshot of the next job."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("restore"), last, FOR_GOOD])
+        await asyncio.sleep(3)
+        cluster.power_off("host0")
+        cluster.power_off("host1")
+        job.kill()
+        agent = cluster.stop_agent("host2")
+        await asyncio.sleep(15)
+        assert not agent.is_alive
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+def test_a_leader_that_hears_no_host_for_a_while_does_not_give_up_what_stopping_agents_hold() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 1)
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.nodes.values())))
+        cluster.kill(f"{job.launch}/0")
+        agents = [cluster.stop_agent(host) for host in cluster.hosts]
+        await asyncio.sleep(0.5)
+        cluster.network.cuts[:] = [(set(cluster.hosts), set(cluster.machines()))]
+        await asyncio.sleep(25)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        await asyncio.sleep(30)
+        assert len(history.commits) == 1 and not any(each.is_alive for each in agents)
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_a_leader_that_has_stood_still_does_not_take_the_old_job_s_hosts_for_lost(seed: int, is_new: bool) -> None:
+    """Each launch's loop excused its own hosts, and the restart's loop could look at them before that."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 1)
+        hosts, cluster.hosts = cluster.hosts, ["spare"]
+        cluster.network.cuts.append((set(hosts), set(cluster.machines() if is_new else cluster.nodes.values())))
+        job.kill()
+        if is_new:
+            cluster.kill("coordinator0")
+            cluster.start("coordinator0")
+        restart = asyncio.create_task(restored_step(cluster, history))
+        while not history.restores:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(cluster.random.uniform(0.5, 1))
+        cluster.processes["coordinator0"].pause()
+        await asyncio.sleep(13)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        cluster.processes["coordinator0"].resume()
+        assert await restart == 1
+
+    play(script, Shape(domains=3, hosts=2), seed)

@@ -50,6 +50,7 @@ class SaveBarrier:
         self.chronicle = Chronicle("save", attempt.step, world_size, now)
         self._world_size = world_size
         self._membership = membership
+        self._stalled_before = membership.stalled_seconds(now)
         self._late_until: float | None = now + _LATE_SECONDS
         self._restored_until: float | None = None
         self._unequal_until: float | None = None
@@ -107,12 +108,16 @@ class SaveBarrier:
         serials = (None, upload.serial) if upload else (None,)
         return [each for each in part.holders if each not in self.failures or self.failures[each].serial not in serials]
 
+    def seconds_awaited(self, now: float) -> float:
+        """For how long the hosts have had a leader to tell of this save."""
+        return now - self.began - (self._membership.stalled_seconds(now) - self._stalled_before)
+
     def silent_ranks(self, now: float, seconds: float, upload: Upload | None = None) -> set[int]:
         """The ranks that are not uploaded yet, and of which no able holder has been heard for that many seconds.
 
         A host's word is enough. Its writer gives a transfer up when no bytes move, and then reports a failure.
         """
-        is_unheard = not self.is_complete and now - self.began > seconds
+        is_unheard = not self.is_complete and self.seconds_awaited(now) > seconds
         silent = set(range(self._world_size)) - self._part_of.keys() if is_unheard else set()
         for part in self.unreported(upload).values():
             if all(self._membership.silence(each.agent, now) > seconds for each in self.able_holders(part, upload)):

@@ -9,6 +9,7 @@ from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.plan.ranks import name_absent
 from shardline.wire.coordinator_api import Member, Watch
 
+_STALL_SECONDS = 1.0
 _SILENT_WORKER_SECONDS = 3.0
 """Beyond the time for which the leader may hold its agent's call. A worker that lives speaks every second."""
 
@@ -35,6 +36,8 @@ class Membership:
         self._agents: dict[int, _Agent] = {}
         self._workers_heard: dict[int, float] = {}
         self._hold_seconds = 0.0
+        self._last_look: float | None = None
+        self._stalled_seconds = 0.0
 
     def add(self, member: Member, launch: Launch, host: str, now: float) -> str:
         """Take in a member, or news of one. Return the reason if it does not belong."""
@@ -78,12 +81,22 @@ class Membership:
         for rank in watch.worker_silence.keys() & self._workers_heard.keys():
             self._workers_heard[rank] = now - watch.worker_silence[rank]
 
-    def excuse(self, seconds: float, now: float) -> None:
-        """The leader itself has stood still for that long, so its hosts' silence meanwhile says nothing of them."""
-        for agent in self._agents.values():
-            agent.heard_until = max(agent.heard_until, min(agent.heard_until + seconds, now))
+    def stalled_seconds(self, now: float) -> float:
+        """Return how long the leader has stood still in all. Its hosts' silence meanwhile says nothing of them.
+
+        The launch's loop calls this in each round, so a long gap between two calls is such a stall. Everybody who
+        judges a silence calls it too, since after a stall another launch's loop may be the first to run.
+        """
+        last = now if self._last_look is None else self._last_look
+        seconds, self._last_look = now - last, max(last, now)
+        if seconds > _STALL_SECONDS:
+            self._stalled_seconds += seconds
+            for agent in self._agents.values():
+                agent.heard_until = max(agent.heard_until, min(agent.heard_until + seconds, now))
+        return self._stalled_seconds
 
     def silence(self, agent: int, now: float) -> float:
+        self.stalled_seconds(now)
         return now - self._agents[agent].heard_until if agent in self._agents else math.inf
 
     def address(self, agent: int) -> str:

@@ -1,6 +1,7 @@
 """Takes the saves and snapshots of one launch through their states, from the first staged rank to the end."""
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 from typing import TypeVar
@@ -50,7 +51,7 @@ class Saves:
         self.mirroring = snapshots.Mirroring(membership)
         self.schedule = snapshots.Schedule(membership, runtime.now())
         self.commit_failure: CommitFailure | None = None
-        self._hosts_due = 0.0
+        self._hosts_due = -math.inf
         self._launch = launch
         self._services = services
         self._ledger = services.ledger
@@ -100,7 +101,8 @@ class Saves:
 
     def awaits_hosts(self, now: float) -> bool:
         """Whether hosts that have yet to find this leader may hold a save or a snapshot of which it knows nothing."""
-        return now < self._hosts_due and len(self.membership.members) < self.record.world_size
+        is_early = now < self._hosts_due + self.membership.stalled_seconds(now)
+        return is_early and len(self.membership.members) < self.record.world_size
 
     def in_flight(self) -> list[LeaderSave]:
         """Those that are on their way to a commit."""

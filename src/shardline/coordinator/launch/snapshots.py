@@ -51,7 +51,7 @@ class Mirroring:
         if not membership.wants_mirror:
             return "staged"
         if not barrier.is_complete:  # the hosts have yet to tell a new leader of it
-            return "staged" if now - barrier.began > LOST_HOST_SECONDS else None
+            return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
         # An agent that has replaced a dead one holds the same arenas, so two holders need not be two copies.
         kinds = ({each.is_mirror for each in barrier.able_holders(part)} for part in barrier.parts.values())
         if all(len(each) >= min(2, len(barrier.parts)) for each in kinds):

@@ -22,8 +22,6 @@ from shardline.wire.messages import Failure
 from shardline.wire.tasks import Background, Pulse, wait_for_event
 
 _TICK_SECONDS = 0.1
-_STALL_SECONDS = 1.0
-"""A round of the loop that takes longer shows that the leader has stood still, and may not have heard its hosts."""
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
 """A large launch pauses between rounds, or the leader would look all its ranks over once for each host's news."""
 _IDLE_SECONDS = 60.0
@@ -123,13 +121,11 @@ class LaunchState:
 
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
-        last_round, is_end_recorded = runtime.now(), False
+        is_end_recorded = False
         while not (self._is_idle() and is_end_recorded):
             await wait_for_event(self._has_news, _TICK_SECONDS)
             self._has_news.clear()
-            if (now := runtime.now()) - last_round > _STALL_SECONDS:
-                self._membership.excuse(now - last_round, now)
-            last_round = now
+            self._membership.stalled_seconds(runtime.now())
             await self._finish_joining()
             await self._settle_pins()
             if len(self._membership.members) > len(self._membership.departed):
