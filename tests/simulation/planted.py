@@ -92,7 +92,7 @@ _SNAPSHOT_BUGS = {
     "only-whole-snapshot-overwritten": Bug(
         "fifth promise",
         "coordinator/launch/snapshots.py",
-        {"if each.outcome and each not in kept]": "if each.outcome and each not in kept[-1:]]"},
+        {"each.outcome and each not in kept)": "each.outcome and each not in kept[-1:])"},
     ),
     "snapshot-takes-a-kept-arena": Bug(
         "fifth promise",

@@ -5,11 +5,11 @@ import asyncio
 import pytest
 
 from simulation.cluster import Cluster, Shape
-from simulation.faults import next_message
+from simulation.faults import next_message, rot_snapshot
 from simulation.history import History
-from simulation.programs import Action
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
-from simulation.test_snapshots import FOR_GOOD, outcomes, restored_step, start
+from simulation.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
 
 
 def test_an_agent_and_its_replacement_do_not_count_as_two_hosts() -> None:
@@ -118,3 +118,42 @@ def test_a_leader_that_has_stood_still_does_not_take_the_old_job_s_hosts_for_los
         assert await restart == 1
 
     play(script, Shape(domains=3, hosts=2), seed)
+
+
+def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() -> None:
+    """The leader dies as it opens step 2, which the host then gives up at its deadline. The next leader resumes it."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 1, mirror=False, commit_every=2, save_deadline=3))
+        await job.changed.until(lambda: job.action == 1, None)
+        await asyncio.sleep(0.9)
+        cluster.network.cuts.append(({"coordinator0"}, {"host0"}))
+        await next_message(cluster, "KeepNotes", 5)
+        cluster.power_off("coordinator0")
+        assert [each.split()[0] for each in await outcomes(job, 2)] == ["staged", "failed"]
+        cluster.network.cuts.clear()
+        cluster.power_on("coordinator0")
+        job.kill()
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3))
+
+
+def test_a_new_leader_that_hears_of_a_damaged_part_first_waits_to_hear_of_its_mirror() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 1)
+        assert rot_snapshot(cluster, "host0", in_mirror=False)
+        cluster.network.cuts.append(({"host1"}, {"coordinator0", *cluster.nodes.values()}))
+        job.kill()
+        await next_message(cluster, "PutFragment", 5)
+        await asyncio.sleep(0.5)
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await asyncio.sleep(3)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3, hosts=2))

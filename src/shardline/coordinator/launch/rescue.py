@@ -88,7 +88,7 @@ class _Wait:
             saves.schedule.request(wanted[-1].sequence, True, now)
         has_failed = saves.schedule.failures - self._failures_before >= _FAILURES_MAX
         is_late = now - self._began > membership.save_deadline + 3 * LOST_HOST_SECONDS
-        if not (has_failed or is_late or all(is_lost(each, now) for each in wanted)):
+        if saves.awaits_hosts(now) or not (has_failed or is_late or all(is_lost(each, now) for each in wanted)):
             return True
         for snapshot in wanted:
             is_gone = is_lost(snapshot, now)

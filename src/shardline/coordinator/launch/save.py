@@ -100,6 +100,11 @@ class LeaderSave:
         return self.state is not State.COLLECTING or self.barrier.is_complete
 
     @property
+    def is_sound(self) -> bool:
+        """False once it is known that it will never be committed."""
+        return not (self.is_given_up or self.refusal or self.barrier.why_part_failed(None))
+
+    @property
     def deadline(self) -> float:
         is_waiting_for_ranks = self.state is State.COLLECTING
         return self.upload_deadline if self.is_snapshot and not is_waiting_for_ranks else self.barrier.deadline

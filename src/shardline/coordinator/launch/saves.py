@@ -292,10 +292,9 @@ class Saves:
             self._services.outcomes[self._launch.run, snapshot.outcome or "staged"] += 1
         if self.mirroring.attempt and not self.mirroring.partners:
             self._wake()
-        needless = snapshots.needless(whole, self.record.committed_sequence)
-        for snapshot in whole:
-            is_idle = snapshot is not opened and not snapshot.committing
-            if is_idle and (snapshot.is_given_up or snapshot.refusal or snapshot in needless):
+        # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
+        for snapshot in [] if self.awaits_hosts(now) else snapshots.needless(whole, self.record.committed_sequence):
+            if snapshot is not opened and not snapshot.committing:
                 self._end(snapshot, Verdict(snapshot.attempt, "staged"))
         is_saving = any(not each.is_snapshot and each.state is not State.COLLECTING for each in self.live.values())
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)

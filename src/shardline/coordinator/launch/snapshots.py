@@ -149,13 +149,9 @@ def needless(snapshots: Sequence[LeaderSave], committed_sequence: int) -> list[L
     The newest held snapshot stays until a newer one is held or committed, since the fifth promise rests on it. A newer
     one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being made.
     """
-    useful = [
-        each
-        for each in snapshots
-        if each.outcome and each.sequence > committed_sequence and not each.barrier.why_part_failed(None)
-    ]
+    useful = [each for each in snapshots if each.outcome and each.sequence > committed_sequence and each.is_sound]
     kept = [*[each for each in useful if each.outcome == "held"][-1:], *useful[-1:]]
-    return [each for each in snapshots if each.outcome and each not in kept]
+    return [each for each in snapshots if not each.is_sound or (each.outcome and each not in kept)]
 
 
 def fallbacks(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
