@@ -157,3 +157,17 @@ def test_a_new_leader_that_hears_of_a_damaged_part_first_waits_to_hear_of_its_mi
         assert await restored_step(cluster, history) == 1
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_rescue_stays_one_when_the_leader_changes_during_its_upload() -> None:
+    """Only the old leader knew that the job hung, so the new one let that last step retire the ordinary checkpoint."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(start(cluster, history, [Action("save"), Action("snapshot"), FOR_GOOD]), 2)
+        assert await next_message(cluster, "PutFragment", 60)
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await asyncio.sleep(10)
+        assert [each.is_rescue for each in history.commits] == [False, True]
+
+    play(script, Shape(domains=3, hosts=2))

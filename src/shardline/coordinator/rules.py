@@ -150,7 +150,13 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
 
 
 def open_save(
-    run: Run, token: str, attempt: Attempt, deadline_seconds: float, intent: Intent, sequence: int = 0
+    run: Run,
+    token: str,
+    attempt: Attempt,
+    deadline_seconds: float,
+    intent: Intent,
+    sequence: int = 0,
+    is_rescue: bool = False,
 ) -> int | None:
     """Let the upload of a save or a snapshot begin. Return the serial to store it under, or None as `accept` explains.
 
@@ -166,7 +172,7 @@ def open_save(
         # A save is opened only once every rank has staged it, so each has given any earlier save up.
         abort_save(run, token, Verdict(launch.open.attempt, "failed", "The ranks went on to another save."))
     if launch.open is None:
-        launch.open = OpenSave(attempt, run.next_serial, deadline_seconds, sequence)
+        launch.open = OpenSave(attempt, run.next_serial, deadline_seconds, sequence, is_rescue)
         run.next_serial += 1
     return launch.open.serial
 

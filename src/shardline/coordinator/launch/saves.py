@@ -75,6 +75,8 @@ class Saves:
             save = self._save(opened.attempt, now, opened.deadline_seconds)
             save.sequence, save.upload_deadline = opened.sequence, now + opened.deadline_seconds
             save.move(State.STAGED)
+            if opened.is_rescue:
+                self.schedule.request(opened.sequence, True, now)
 
     def hear(self, tell: Tell) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
@@ -223,8 +225,9 @@ class Saves:
             save.upload_deadline = runtime.now() + self.membership.save_deadline
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
         attempt, seconds = save.attempt, save.deadline - runtime.now()
+        is_rescue = save.is_snapshot and self.schedule.is_rescue
         if serial := await self._update(
-            lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence)
+            lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
         ):
             self._is_accepted, save.upload = True, Upload(save.attempt, serial, plan.digest)
             save.upload_began = runtime.now()
