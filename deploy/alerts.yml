@@ -3,7 +3,7 @@ groups:
   - name: shardline
     rules:
       - alert: ShardlineNoRecentCommit
-        # Set the hour to about three of your save intervals. A run that has ended falls silent after twice that.
+        # Set the hour to about three times your `commit_every` or save interval. A run that has ended falls silent after twice that.
         expr: |
           (time() - max by (run) (shardline_last_commit_timestamp_seconds) > 3600
             or max by (run) (shardline_checkpoints) == 0)
@@ -44,7 +44,17 @@ groups:
         expr: sum by (run) (increase(shardline_saves_total{status="failed"}[1h])) > 0
         labels: {severity: warning}
         annotations:
-          summary: A save of run {{ $labels.run }} has failed.
+          summary: A save of run {{ $labels.run }}, or the commit of a snapshot, has failed.
+
+      - alert: ShardlineSnapshotsNotHeld
+        # A job takes snapshots and none is held. The wait is longer than the window, so one stray failure is quiet.
+        expr: |
+          sum by (run) (increase(shardline_snapshots_total[10m])) > 0
+          unless sum by (run) (increase(shardline_snapshots_total{status=~"held|unmirrored"}[10m])) > 0
+        for: 11m
+        labels: {severity: warning}
+        annotations:
+          summary: No snapshot of run {{ $labels.run }} is held, so a lost host would cost all steps since its last commit.
 
       - alert: ShardlineNodeDown
         expr: max by (node) (shardline_node_up) == 0

@@ -38,3 +38,30 @@ tests:
           - {labels: '{alertname="ShardlineNodeDown"}', value: 1}
           - {labels: '{alertname="ShardlineDiskSick"}', value: 1}
           - {labels: '{alertname="ShardlineNotServing"}', value: 1}
+
+  # Snapshots. One job skips or only stages some, one has no mirror by choice, and one died in its only snapshot.
+  - interval: 1m
+    input_series:
+      - {series: shardline_serving, values: 1x60}
+      - {series: 'shardline_snapshots_total{run="hasty",status="held"}', values: 0+1x60}
+      - {series: 'shardline_snapshots_total{run="hasty",status="staged"}', values: 0+1x60}
+      - {series: 'shardline_snapshots_total{run="hasty",status="skipped"}', values: 0+9x60}
+      - {series: 'shardline_snapshots_total{run="frugal",status="unmirrored"}', values: 0+3x60}
+      - {series: 'shardline_snapshots_total{run="died",status="failed"}', values: 0x5 1x55}
+      - {series: 'shardline_snapshots_total{run="walled-in",status="held"}', values: 0x60}
+      - {series: 'shardline_snapshots_total{run="walled-in",status="staged"}', values: 0+3x60}
+      - {series: 'shardline_snapshots_total{run="jammed",status="held"}', values: 0+3x20 60x40}
+      - {series: 'shardline_snapshots_total{run="jammed",status="skipped"}', values: 0x20 3+3x40}
+      - {series: 'shardline_snapshots_total{run="unsaved",status="held"}', values: 0+3x60}
+      - {series: 'shardline_saves_total{run="unsaved",status="failed"}', values: 0x30 1+1x30}
+    promql_expr_test:
+      - expr: sum by (alertname, run) (max_over_time(ALERTS{alertstate="firing"}[25m]))
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="ShardlineSnapshotsNotHeld",run="walled-in"}', value: 1}
+      - expr: sum by (alertname, run) (max_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="ShardlineSnapshotsNotHeld",run="walled-in"}', value: 1}
+          - {labels: '{alertname="ShardlineSnapshotsNotHeld",run="jammed"}', value: 1}
+          - {labels: '{alertname="ShardlineSavesFailing",run="unsaved"}', value: 1}

@@ -6,15 +6,21 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 import urllib.request
 from pathlib import Path
+from typing import Any
 
-from commands import serving
+import numpy as np
+import pytest
+from commands import serving, shardline, shardline_json
 from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 from prometheus_client.parser import text_string_to_metric_families
 from proxy import PUT, before_nodes, holding
+from test_snapshots import begin, crashing, snapshot
 
 from shardline.local.ports import Ports
+from shardline.worker.staging import Copy
 
 ROOT = Path(__file__).parents[1]
 
@@ -70,6 +76,56 @@ def test_metrics_follow_saves_and_losses_and_include_all_that_the_alerts_use(clu
     promtool("check", "metrics", given=page(leader))
     for name in set(re.findall(r"shardline_\w+", (ROOT / "deploy" / "alerts.yml").read_text())):
         assert re.search(rf"^{name}\b", served, re.MULTILINE), name
+
+
+def test_status_and_metrics_show_a_run_s_held_and_committed_steps_and_its_times(cluster: Cluster) -> None:
+    leader, began = cluster.local.process("coordinator-0").metrics_port, time.monotonic()
+    with cluster.launch("run", 2) as job:
+        job.commit(1)
+        job.restore_tensor(tensor_of(1))
+        assert snapshot(job, 2, 3) == {"held"}
+        eventually(lambda: "restore_seconds run" in scrape(leader))
+        (run,), metrics = shardline_json(cluster, "status")["runs"], scrape(leader)
+        assert (run["run"], run["held_step"], run["committed_step"]) == ("run", 3, 1)
+        assert (metrics["held_step run"], metrics["last_commit_step run"]) == (3, 1)
+        assert 0 < run["held_age_seconds"] < run["committed_age_seconds"] < time.monotonic() - began
+        assert run["held_age_seconds"] < metrics["held_age_seconds run"]
+        for name in ("stall_seconds", "commit_seconds", "restore_seconds"):
+            assert 0 < metrics[f"{name} run"] < time.monotonic() - began and run[name] > 0
+        assert re.search(r"run +3 +[\d.]+ m?s +1 +[\d.]+ m?s", shardline(cluster, "status"))
+    (after,) = cluster.status().runs
+    assert (after.held_step, after.committed_step) == (None, 3)
+
+
+def test_the_stall_leaves_out_a_copy_that_is_overlapped(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    def make_slowly(*arguments: Any, make: Any = Copy.make) -> Any:
+        time.sleep(0.5)
+        return make(*arguments)
+
+    monkeypatch.setattr(Copy, "make", make_slowly)
+    with cluster.launch("run", 1) as job:
+        assert snapshot(job, 1) == {"held"}
+        assert (cluster.status().runs[0].stall_seconds or 0) >= 0.5
+        began = time.monotonic()
+        saves, returned = begin(job, 2, overlap=True), time.monotonic()
+        assert outcome_of(saves).status == "held"
+        assert 0 < (cluster.status().runs[0].stall_seconds or 0) <= returned - began
+
+
+def test_snapshots_are_counted_apart_from_saves_and_their_failed_commits_with_them(cluster: Cluster) -> None:
+    coordinator = cluster.local.process("coordinator-0")
+    with crashing(cluster.launch("run", 2)) as job:
+        assert snapshot(job, 1) == {"held"}
+        with cluster.frozen(coordinator.name):
+            waiting = [begin(job, step) for step in (2, 3, 4)]
+        assert [outcome_of(each).status for each in waiting] == ["held", "held", "skipped"]
+        expected = {"snapshots_total run held": 3, "snapshots_total run skipped": 1, "saves_total run skipped": 0}
+        eventually(lambda: expected.items() <= scrape(coordinator.metrics_port).items())
+
+    with crashing(cluster.launch("differing", 2, mirror=False, commit_every=0.01)) as job:
+        assert outcome_of([ckpt.snapshot(1, {"w": np.full(9, ckpt.rank)}) for ckpt in job.ranks]).status == "staged"
+        expected = {"snapshots_total differing unmirrored": 1, "saves_total differing failed": 1}
+        eventually(lambda: expected.items() <= scrape(coordinator.metrics_port).items())
 
 
 def test_an_agent_serves_metrics_and_logs_json(cluster: Cluster, tmp_path: Path) -> None:

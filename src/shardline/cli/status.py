@@ -9,6 +9,7 @@ import typer
 from rich.console import RenderableType
 from rich.filesize import decimal
 from rich.table import Table
+from rich.text import Text
 
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
@@ -16,7 +17,7 @@ from shardline.errors import AuthenticationError
 from shardline.wire.client import Client
 from shardline.wire.config import token_from_environment
 from shardline.wire.diagnosis import Findings, diagnose, wrong_token
-from shardline.wire.operator_api import ProblemCode, RepairInfo, Status
+from shardline.wire.operator_api import ProblemCode, RepairInfo, RunInfo, Status
 
 _NO_STATUS = Status("", [], 0, [], [], RepairInfo(0, 0, 0, None), [], [], [])
 """So that the JSON has the same keys whatever the state."""
@@ -30,7 +31,7 @@ _HEADLINES = {
 
 
 def status(store: Store, json: Json = False, timeout: Timeout = 5) -> None:
-    """Say whether the store serves, and if not, why and what to do. Show its nodes, saves, pins and repair."""
+    """Say whether the store serves, and if not, why and what to do. Show its nodes, runs, saves, pins and repair."""
     found = asyncio.run(_find(store, timeout))
     state, exit_code = _judge(found)
     summary = {"state": state, "problems": found.problems, "coordinators": found.coordinators}
@@ -83,6 +84,8 @@ def _describe(status: Status) -> Iterator[RenderableType]:
     yield table
     for each in status.refused:
         yield f"REFUSED: {each.name} at {each.address}: {each.reason}"
+    if status.runs:
+        yield _describe_runs(status.runs)
     for save in status.saves:
         yield f"Saving: step {save.step} of {save.run}, for {save.seconds:.1f} s."
         for host in save.slowest_hosts:
@@ -90,6 +93,30 @@ def _describe(status: Status) -> Iterator[RenderableType]:
     for pin in status.pins:
         yield f"Pinned: step {pin.step} of {pin.run}, by the {pin.world_size} ranks of launch {pin.launch}."
     yield f"Repair: {_describe_repair(status.repair)}"
+
+
+def _describe_runs(runs: list[RunInfo]) -> Table:
+    table = Table("run", "held step", "age", "committed step", "age", "stall", "commit", "restore", box=None)
+    for each in runs:
+        times = each.stall_seconds, each.commit_seconds, each.restore_seconds
+        held = _step(each.held_step), _duration(each.held_age_seconds)
+        committed = _step(each.committed_step), _duration(each.committed_age_seconds)
+        table.add_row(Text(each.run), *held, *committed, *map(_duration, times))
+    return table
+
+
+def _step(step: int | None) -> str:
+    return "-" if step is None else str(step)
+
+
+def _duration(seconds: float | None) -> str:
+    if seconds is None:
+        return "-"
+    if seconds < 1:
+        return f"{seconds * 1000:.0f} ms"
+    if seconds < 120:
+        return f"{seconds:.1f} s"
+    return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.0f} h"
 
 
 def _describe_repair(repair: RepairInfo) -> str:

@@ -30,6 +30,7 @@ class Chronicle:
 
     def __init__(self, kind: Kind, step: int, world_size: int, now: float) -> None:
         self.began = now
+        self.ended = -math.inf
         self._kind = kind
         self._step = step
         self._world_size = world_size
@@ -47,6 +48,7 @@ class Chronicle:
             newest = earlier.account if earlier and earlier.account.sent_at > account.sent_at else account
             self._heard[key] = _Heard(newest, min(shift, earlier.shift) if earlier else shift)
             self.began = min(self.began, start + shift)
+            self.ended = max(self.ended, account.spans[-1].end + shift)
 
     def fail(self, reason: str, names: Mapping[int, str], now: float) -> None:
         """`names` gives each rank's host, for those that have said nothing."""
@@ -104,6 +106,11 @@ class Diary:
         if kept := self._in_order(run, kind):
             return self._runs[run][kept[-1]]
         raise NotFoundError(f"The leader knows of no {kind} of run {run!r}. It remembers only its own term.")
+
+    def restore_seconds(self, run: str) -> float | None:
+        """How long the last restore took, from the first host's read to the last one's end."""
+        last = self.last(run, "restore") if self._in_order(run, "restore") else None
+        return _rounded(last.ended - last.began) if last else None
 
     def _in_order(self, run: str, kind: Kind) -> list[Occasion]:
         kept = self._runs.get(run, {})

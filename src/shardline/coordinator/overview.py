@@ -5,18 +5,28 @@ from typing import get_args
 
 from shardline import runtime
 from shardline.coordinator import problems, witnesses
+from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.node_state import NodeState, count_domains
 from shardline.coordinator.repair import Repair
-from shardline.coordinator.services import Services
-from shardline.format import records
+from shardline.coordinator.services import RunFigures, Services
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.wire.coordinator_api import LaunchId
 from shardline.wire.metrics import Metric
 from shardline.wire.node_api import DiskFaultKind, Inventory, Origin, Page, Traffic
-from shardline.wire.operator_api import NodeInfo, PinInfo, Problem, RepairInfo, SaveInfo, Status
+from shardline.wire.operator_api import NodeInfo, PinInfo, Problem, RepairInfo, RunInfo, SaveInfo, Status
 
 _UNHEARD = Inventory("", Origin(), {}, Page(), Traffic(), 0, 0)
+_OF_SAVES = ("committed", "skipped", "failed")
+_OF_SNAPSHOTS = ("held", "staged", "unmirrored", "skipped", "failed")
+"""A launch that has turned the mirror off counts as "unmirrored", so that its choice sets off no alert."""
+_OF_RUNS = {
+    "held_step": "The newest snapshot that is held.",
+    "held_age_seconds": "Since that snapshot was taken.",
+    "stall_seconds": "Of the last save or snapshot, on its slowest rank.",
+    "commit_seconds": "Of the last commit.",
+    "restore_seconds": "Of the last restore.",
+}
 
 
 class Overview:
@@ -44,12 +54,14 @@ class Overview:
         sick += [
             problems.slow_node(name, each.reason, each.saves_left) for name, each in self._fleet.suspects.all().items()
         ]
-        return Status(self._address, nodes, writes, saves, self._pins(), self._repairs(), drained, found, refused, sick)
+        pins, repairs = self._pins(), self._repairs()
+        return Status(self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, self._runs())
 
     def metrics(self) -> Iterator[Metric]:
-        runs, outcomes, repairs = self._ledger.runs, self._services.outcomes, self._repairs()
+        runs, infos, repairs = self._ledger.runs, self._runs(), self._repairs()
         latest = {name: run.checkpoints[-1] for name, run in runs.items() if run.checkpoints}
-        saves = {(run, status): outcomes[run, status] for run in runs for status in get_args(records.Status)}
+        saves = {(run, status): self._figures(run).saves[status] for run in runs for status in _OF_SAVES}
+        snapshots = {(run, status): self._figures(run).snapshots[status] for run in runs for status in _OF_SNAPSHOTS}
         writers, tolerates = dict.fromkeys(runs, 0), dict[str, int]()
         for launch, session in self._sessions.items():
             writers[launch.run] = writers.get(launch.run, 0) + session.count_writers()
@@ -70,6 +82,10 @@ class Overview:
         yield Metric("domains_up", "Failure domains that take saves.", count_domains(writable))
         yield Metric("refused", "Processes that the leader keeps out.", len(self._fleet.admission.refused()))
         yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
+        yield Metric("snapshots_total", "Snapshots decided by this leader.", snapshots, "run status")
+        for name, text in _OF_RUNS.items():
+            known = {each.run: value for each in infos if (value := getattr(each, name)) is not None}
+            yield Metric(name, text, known, "run")
         yield Metric("saves_in_flight", "Saves that have no outcome yet.", in_flight)
         yield Metric("writers", "Ranks that may save.", writers, "run")
         yield Metric("checkpoints", "Kept.", {name: len(run.checkpoints) for name, run in runs.items()}, "run")
@@ -80,6 +96,30 @@ class Overview:
         yield Metric("pins", "Restores that hold a checkpoint.", len(self._pins()))
         yield Metric("fragments_lacking", "Fragments that repair has yet to make.", repairs.lacking)
         yield Metric("fragments_rebuilt_total", "Fragments that repair has made.", repairs.rebuilt)
+
+    def _figures(self, run: str) -> RunFigures:
+        return self._services.figures.get(run) or RunFigures()
+
+    def _runs(self) -> list[RunInfo]:
+        now, infos, held = runtime.now(), [], dict[str, LeaderSave]()
+        for launch, session in self._sessions.items():  # a newer launch's first snapshot ends those of the older
+            if snapshots := [each for each in session.saves.uncommitted_snapshots() if each.outcome == "held"]:
+                held[launch.run] = snapshots[-1]
+        for name, run in sorted(self._ledger.runs.items()):
+            snapshot, figures, latest = held.get(name), self._figures(name), next(reversed(run.checkpoints), None)
+            infos.append(
+                RunInfo(
+                    name,
+                    snapshot.attempt.step if snapshot else None,
+                    now - snapshot.barrier.began if snapshot else None,
+                    latest.step if latest else None,
+                    max(runtime.calendar_time() - latest.committed_at, 0) if latest and latest.committed_at else None,
+                    figures.stall_seconds,
+                    figures.commit_seconds,
+                    self._services.diary.restore_seconds(name),
+                )
+            )
+        return infos
 
     def _why_saves_fail(self, is_saving: bool) -> Iterator[Problem]:
         in_service, staying = self._fleet.in_service(), self._fleet.staying()

@@ -1,6 +1,7 @@
 """What all launches under one leader share."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
 
 from shardline.coordinator.chronicle import Diary
 from shardline.coordinator.election import Mandate
@@ -9,9 +10,19 @@ from shardline.coordinator.keepers import Keepers
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.tolerance import Tolerances
-from shardline.format.records import Status
 from shardline.wire.client import Client
 from shardline.wire.tasks import Background
+
+
+@dataclass
+class RunFigures:
+    """What this leader has seen of one run. Only `status` and the metrics read it."""
+
+    saves: Counter[str] = field(default_factory=Counter)
+    """By status. The commit of a snapshot counts as a save."""
+    snapshots: Counter[str] = field(default_factory=Counter)
+    stall_seconds: float | None = None
+    commit_seconds: float | None = None
 
 
 class Services:
@@ -24,5 +35,4 @@ class Services:
         self.tolerances = Tolerances(self.ledger, self.fleet, self.library)
         self.keepers = Keepers(client.as_job(), background)
         self.diary = Diary()
-        self.outcomes = Counter[tuple[str, Status]]()
-        """Of this leader's saves, by run and status."""
+        self.figures = defaultdict[str, RunFigures](RunFigures)

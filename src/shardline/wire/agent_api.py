@@ -46,6 +46,8 @@ class Staged(Message):
     """The arena's, after the copy. It moves on if a `save` finds no free arena and takes a snapshot's."""
     status: SnapshotStatus | None = None
     """What an earlier agent has said of this snapshot."""
+    stall_seconds: float = 0
+    """How long the call held the trainer up. With `overlap`, that leaves the copy out."""
 
 
 class Refused(Message):

@@ -83,6 +83,21 @@ class SaveInfo(msgspec.Struct):
     slowest_hosts: list[SlowHost]
 
 
+class RunInfo(msgspec.Struct):
+    """Whatever the leader has not seen in its own term is None, but for the committed step and its age."""
+
+    run: str
+    held_step: int | None
+    """Of the newest snapshot that the hosts hold. They let it go once it is committed."""
+    held_age_seconds: float | None
+    committed_step: int | None
+    committed_age_seconds: float | None
+    stall_seconds: float | None
+    """Of the last save or snapshot, on its slowest rank."""
+    commit_seconds: float | None
+    restore_seconds: float | None
+
+
 class PinInfo(msgspec.Struct):
     run: str
     step: int
@@ -123,6 +138,7 @@ class Status(Message):
     refused: list[RefusedInfo]
     warnings: list[Problem] = []
     """What the store works around, and an operator should still mend."""
+    runs: list[RunInfo] = []
 
 
 class Deletion(msgspec.Struct, frozen=True, order=True):

@@ -145,6 +145,8 @@ class Checkpointer:
         self._stager = Stager(self.rank, self.world_size, self._sideline, patterns)
         self._copyings: list[_Copying] = []
         self._last_save_began = -math.inf
+        self._called_at = time.monotonic()
+        """When the program last called `save` or `snapshot`. A subclass may walk the state before `_save` begins."""
         self._is_closed = False
         self._pid = os.getpid()
         self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager)
@@ -174,6 +176,7 @@ class Checkpointer:
         With `overlap` it does not wait for the copy. Plain values are taken now, but leave the arrays alone until
         `Save.wait_staged()` has returned.
         """
+        self._called_at = time.monotonic()
         return self._save(step, state, overlap, is_snapshot=False)
 
     def snapshot(self, step: int, state: State, *, overlap: bool = False) -> Save:
@@ -182,6 +185,7 @@ class Checkpointer:
         The outcome is "held" once a second host has each host's part too, and otherwise "staged". Neither means saved.
         The store commits the newest snapshot every `commit_every` seconds, at `close`, and when the job fails.
         """
+        self._called_at = time.monotonic()
         return self._save(step, state, overlap, is_snapshot=True)
 
     def commit(self, step: int, state: State) -> None:
@@ -344,6 +348,7 @@ class Checkpointer:
                     save._copy_is_over = running[-1].save._copy_is_over
                 return save
             copy = self._plan(state, flight, started + self._stall_limit)
+            flight.stall_seconds = time.monotonic() - self._called_at if overlap else 0
             self._sideline.run(partial(self._stage, copying, flight, copy))
             if not overlap:
                 save._copy_is_over.wait()
@@ -375,6 +380,7 @@ class Checkpointer:
             if (samples := copy.make(copying.started + self._stall_limit)) is None:
                 raise TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
             deadline, copied = copying.started + self._save_deadline, (copying.started, time.monotonic())
+            flight.stall_seconds = flight.stall_seconds or copied[1] - self._called_at
             with self._link.lock:
                 self._protocol.stage(flight, copy.layout, samples, copy.arena, deadline, copied)
                 verdicts = self._protocol.fail_if_unsent()

@@ -49,6 +49,7 @@ class Flight:
     staged: tuple[Staged, Arena] | None = None
     is_sent: bool = False
     status: SnapshotStatus | None = None
+    stall_seconds: float = 0
 
     @property
     def is_copying(self) -> bool:

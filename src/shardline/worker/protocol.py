@@ -103,6 +103,7 @@ class WorkerProtocol:
             points = self.continuity.points
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
             staged.sequence, staged.generation = flight.sequence, arena.generation
+            staged.stall_seconds = flight.stall_seconds
             flight.staged = staged, arena
             self.flights.move(flight, State.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)

@@ -156,4 +156,5 @@ class HostSaveState:
             is_mirror=self.is_mirror,
             has_mirror_failed=self.has_mirror_failed,
             is_urgent=is_urgent and self.attempt.is_snapshot,
+            stall_seconds=max(each.stall_seconds for each in everyone),
         )

@@ -46,6 +46,7 @@ class SaveBarrier:
         self.sequences: dict[int, int] = {}
         """For the first rank of each host, how many saves and snapshots it had begun, this one included."""
         self.has_latecomers = False
+        self.stall_seconds = 0.0
         self.resumed: set[tuple[ResumePoint, ...]] = set()
         self.chronicle = Chronicle("save", attempt.step, world_size, now)
         self._world_size = world_size
@@ -64,6 +65,7 @@ class SaveBarrier:
         self._staged.update(save.ranks)
         self.sequences[save.ranks[0]] = save.sequence
         self.has_latecomers |= save.latecomers > 0
+        self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
         if save.latecomers < len(save.ranks):
             self._late_until = None

@@ -54,6 +54,7 @@ class Saves:
         self._launch = launch
         self._services = services
         self._ledger = services.ledger
+        self._figures = services.figures[launch.run]
         self._wake = wake
         self._layouts: dict[bytes, bytes] = {}
         self._plan: CachedPlan | None = None
@@ -201,6 +202,7 @@ class Saves:
         if save.state is State.COLLECTING:  # unless a host has said meanwhile that an earlier leader did this
             save.sequence = barrier.sequences.get(0, 0)
             save.move(State.STAGED)
+        self._figures.stall_seconds = barrier.stall_seconds
         if save.is_snapshot:
             self.schedule.note_snapshot(now)
             return None
@@ -280,7 +282,8 @@ class Saves:
 
     def _note_commit(self, save: LeaderSave) -> None:
         self.schedule.note_commit(save.sequence, save.upload_began)
-        self._services.outcomes[self._launch.run, "committed"] += 1
+        self._figures.saves["committed"] += 1
+        self._figures.commit_seconds = runtime.now() - (save.upload_began if save.is_snapshot else save.barrier.began)
         log.info("Run %r committed step %d", self._launch.run, save.attempt.step)
         if not save.is_snapshot:  # its hosts read the verdict in the run's record
             save.move(State.ENDED)
@@ -295,7 +298,7 @@ class Saves:
     async def _advance_snapshots(self) -> None:
         now, whole, opened = runtime.now(), self.snapshots(), self.opened()
         for snapshot in self.mirroring.advance(whole, now):
-            self._services.outcomes[self._launch.run, snapshot.outcome or "staged"] += 1
+            self._figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         if self.mirroring.attempt and not self.mirroring.partners:
             self._wake()
         needless = snapshots.needless(whole, self.record.committed_sequence)
@@ -325,6 +328,7 @@ class Saves:
         if save.state is not State.STAGED:
             save.move(State.STAGED)
         self._note_failure(save, verdict)
+        self._figures.saves["failed"] += 1
         self.schedule.note_failure(runtime.now())
         self.commit_failure = CommitFailure(runtime.new_id(), verdict)
         save.is_given_up |= verdict.is_invalid  # the same bytes would fail in the same way
@@ -357,7 +361,7 @@ class Saves:
         return self.live[attempt]
 
     def _remember(self, verdict: Verdict, is_new: bool) -> None:
-        self._services.outcomes[self._launch.run, verdict.status] += is_new
+        (self._figures.snapshots if verdict.attempt.is_snapshot else self._figures.saves)[verdict.status] += is_new
         self._endings[verdict.attempt] = verdict
         if len(self._endings) > _ENDINGS_REMEMBERED:
             del self._endings[next(iter(self._endings))]
