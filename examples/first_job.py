@@ -1,4 +1,4 @@
-"""Tries a new store, with NumPy alone: restores and checks the last step, then saves the next.
+"""Tries a new store, with NumPy alone: restores and checks the last step, then takes a snapshot of the next.
 
 python first_job.py RANK WORLD_SIZE LAUNCH
 """
@@ -23,5 +23,8 @@ with Checkpointer(store, "first", rank=rank, world_size=world_size, launch=launc
     if not np.array_equal(weights, mine + step):
         sys.exit(f"Step {step} came back wrong.")
     weights += 1
-    ckpt.commit(step + 1, state)
-    print(f"Began at step {step}. Step {step + 1}: committed.")
+    outcome = ckpt.snapshot(step + 1, state).wait()  # it is only "staged" if the hosts cannot reach each other
+    if outcome.status not in ("held", "staged"):
+        sys.exit(f"Step {step + 1} was not taken. {outcome.reason}")
+# Leaving the block has committed the newest snapshot, or has raised.
+print(f"Began at step {step}. Step {step + 1}: committed. Its snapshot was {outcome.status}.")

@@ -2,7 +2,8 @@
 
     torchrun --nproc-per-node 8 examples/train.py --store shardline://127.0.0.1:7000
 
-Kill it at any moment, and start it again with 6 or 12. It learns to continue arithmetic sequences, on the CPU.
+It takes a snapshot after every step. Kill it at any moment and start it again with 6 or 12, and it goes on from the
+last one. It needs no signal handler for that. It learns to continue arithmetic sequences, on the CPU.
 """
 
 import argparse
@@ -71,15 +72,15 @@ def train_one_step(state: dict[str, Any]) -> float:
     return loss.item()
 
 
-def train(ckpt: Checkpointer, state: dict[str, Any], steps: int, save_every: int) -> Iterator[tuple[int, float]]:
+def train(ckpt: Checkpointer, state: dict[str, Any], steps: int) -> Iterator[tuple[int, float]]:
     """Yield each step and its loss."""
     ckpt.wait_before_step(state["optimizer"])
     for step in range((ckpt.restore(state) or 0) + 1, steps + 1):
         loss = train_one_step(state)
-        if step == steps:
-            ckpt.commit(step, state)  # a save is skipped while another is in flight, and the last one must not be
-        elif step % save_every == 0:
-            ckpt.save(step, state, overlap=True)  # copied during the next forward and backward pass
+        if step < steps:
+            ckpt.snapshot(step, state, overlap=True)  # copied during the next forward and backward pass
+        else:
+            ckpt.commit(step, state)  # a snapshot may be skipped, and the last step must not be
         yield step, loss
 
 
@@ -88,12 +89,12 @@ def main() -> None:
     parser.add_argument("--store", required=True)
     parser.add_argument("--run", default="sequences")
     parser.add_argument("--steps", type=int, default=200)
-    parser.add_argument("--save-every", type=int, default=10)
+    parser.add_argument("--commit-every", type=float, default=1200, help="seconds")
     options = parser.parse_args()
 
     dist.init_process_group("gloo")
-    with Checkpointer(options.store, options.run) as ckpt:
-        for step, loss in train(ckpt, build(), options.steps, options.save_every):
+    with Checkpointer(options.store, options.run, commit_every=options.commit_every) as ckpt:
+        for step, loss in train(ckpt, build(), options.steps):
             if ckpt.rank == 0:
                 print(f"step {step}: loss {loss:.4f}", flush=True)
     dist.destroy_process_group()

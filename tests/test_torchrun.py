@@ -12,6 +12,7 @@ from typing import Any
 
 from harness import PATIENCE, Cluster, eventually
 from proxy import PUT, before_nodes, holding
+from recorded_training import FATAL_STEP
 
 from shardline.local.ports import Ports
 
@@ -78,6 +79,23 @@ def test_a_job_killed_during_a_save_resumes_on_6_12_and_8_ranks(cluster: Cluster
     assert losses(resumed, after=0) == losses(uninterrupted, after=10)
 
 
+def test_a_killed_job_resumes_from_its_last_overlapped_snapshot_on_3_ranks(cluster: Cluster, tmp_path: Path) -> None:
+    for host in ("host-0", "host-1"):
+        cluster.host(host)
+    with torchrun(cluster, 4, RECORDED, cluster.store, "run", tmp_path, 1000, 0, "die") as launcher:
+        assert launcher.wait(3 * PATIENCE) != 0
+    last = FATAL_STEP - 1
+    for record in records(tmp_path):
+        assert [each["status"] for each in record if "status" in each] == ["held"] * last
+    (digest,) = (each["digest"] for each in records(tmp_path)[0] if each.get("step") == last)
+
+    (folder := tmp_path / "resumed").mkdir()
+    with torchrun(cluster, 3, RECORDED, cluster.store, "run", folder, last + 3, 0) as launcher:
+        output_of(launcher)
+    assert [(each[0]["restored"], each[0]["digest"]) for each in records(folder)] == [(last, digest)] * 3
+    assert [(each.step, each.rescued) for each in cluster.listing("run")] == [(last, True), (last + 3, False)]
+
+
 def test_an_elastic_restart_with_two_agents_resumes_by_itself(cluster: Cluster, tmp_path: Path) -> None:
     port = cluster.closing(Ports()).claim_any()
     elastic = f"--nnodes=2 --max-restarts=3 --rdzv-backend=c10d --rdzv-id=job --rdzv-endpoint=127.0.0.1:{port}"
@@ -97,7 +115,7 @@ def test_an_elastic_restart_with_two_agents_resumes_by_itself(cluster: Cluster, 
 def test_the_example_learns_and_resumes(cluster: Cluster) -> None:
     lines: list[str] = []
     for steps in (30, 60):
-        options = "--store", cluster.store, "--steps", steps, "--save-every", 30
+        options = "--store", cluster.store, "--steps", steps
         with torchrun(cluster, 2, ROOT / "examples" / "train.py", *options) as launcher:
             lines += [line for line in output_of(launcher).splitlines() if line.startswith("step")]
     assert [line.split(":")[0] for line in lines] == [f"step {step}" for step in range(1, 61)]

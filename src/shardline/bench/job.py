@@ -85,6 +85,27 @@ class Job:
                 saves.append(saved | self._measure(crew, _SAVES[settings.trainer], step))
         return saves
 
+    def snapshot_and_crash(self) -> tuple[Figures, Figures]:
+        """Save step 1, take a snapshot of each later one, and then kill all writers and the agent of the first host.
+
+        Return the figures of the save, and those of the last snapshot.
+        """
+        settings, writers = self._settings, self._settings.workload.writers
+        self._progress(f"Starting {writers} writers")
+        with self._launch(Layout(writers), closes=False) as crew:
+            saved: Figures = {"workers": writers, "unique_bytes": settings.workload.unique_bytes()}
+            saved |= crew.take(Rank.train, 1) | crew.take(Rank.join) | crew.take(Rank.prepare)
+            saved |= self._measure(crew, Rank.save, 1)
+            for step in range(2, settings.saves + 1):
+                self._progress(f"Taking a snapshot of step {step}")
+                crew.take(Rank.train, step)
+                held = crew.take(Rank.snapshot, step)
+            # A host's agent and workers go at once. Otherwise the agent would upload, or the workers start another.
+            if agent := agent_pid(self._store, self._hosts[0]):
+                os.kill(agent, signal.SIGSTOP)
+        stop_agent(self._store, self._hosts.pop(0))
+        return saved, held
+
     def restore(self, layout: Layout) -> Figures:
         """Launch readers, restore the last save and check every byte."""
         settings, step = self._settings, self._settings.saves
@@ -122,7 +143,7 @@ class Job:
         self.lose_hosts(surviving=0)
 
     @contextmanager
-    def _launch(self, layout: Layout) -> Iterator[Crew]:
+    def _launch(self, layout: Layout, closes: bool = True) -> Iterator[Crew]:
         settings, machines = self._settings, self._machines
         self._launches += 1
         name = f"{machines.name}-{self._launches}"
@@ -146,7 +167,8 @@ class Job:
                     for group in [ranks] if settings.threads else [[rank] for rank in ranks]:
                         crew.add(group, host)
             yield crew
-            crew.take(Rank.close)
+            if closes:
+                crew.take(Rank.close)
         finally:
             crew.kill()
 

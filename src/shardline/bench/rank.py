@@ -87,6 +87,14 @@ class Rank:
         save = self._checkpointer.save(step, self._state)
         return {"stall_seconds": perf_counter() - start} | self._commit(save, start)
 
+    def snapshot(self, step: int) -> Figures:
+        start = perf_counter()
+        save = self._checkpointer.snapshot(step, self._state)
+        stall, outcome = perf_counter() - start, save.wait(self._launch.timeout)
+        if outcome.status != "held":
+            raise BenchError(f"snapshot {step} was not held but {outcome.status}: {outcome.reason}")
+        return {"stall_seconds": stall, "held_seconds": perf_counter() - start}
+
     def save_overlapped(self, step: int) -> Figures:
         """Around a forward and backward pass that is all Python, and lasts twice the plain copy."""
         start = perf_counter()

@@ -4,11 +4,13 @@ from rich.console import Console
 
 from shardline.bench.job import Job, Settings, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
-from shardline.bench.report import as_table
+from shardline.bench.report import as_table, show
 from shardline.bench.workload import Layout, Model, Workload
 
 WORKLOAD = Workload(Model.DENSE, size=256 * 2**20, writers=16)
-SETTINGS = Settings(WORKLOAD, (Layout(12), Layout(24, transposed=True)), saves=2, timeout=120)
+LAST_STEP = 5
+READERS = Layout(12), Layout(24, transposed=True)
+SETTINGS = Settings(WORKLOAD, READERS, saves=LAST_STEP, workers_per_host=4, warm=1, timeout=120)
 VICTIM = "node-2"
 ROWS = {
     "workers": "workers",
@@ -22,7 +24,7 @@ ROWS = {
 
 
 def demo() -> None:
-    """Save from 16 workers, kill a storage node, restore on 12 and on 24, and check every byte."""
+    """Take snapshots on 16 workers, lose a host and then a storage node, resume on 12 and 24, and check every byte."""
     console = Console(highlight=False)
     unwind_on_signals()
     with (
@@ -31,16 +33,23 @@ def demo() -> None:
         Job(SETTINGS, store, Machines(), spinner.update, count_traffic=False) as job,
     ):
         console.print("[green]✓[/] Started a coordinator and 6 storage nodes")
-        saves = job.save()
-        console.print(f"[green]✓[/] Saved twice from {_describe(Layout(WORKLOAD.writers))}")
+        saved, held = job.snapshot_and_crash()
+        console.print(f"[green]✓[/] Saved step 1 from {_describe(Layout(WORKLOAD.writers))} on 4 hosts")
+        console.print(f"[green]✓[/] Took snapshots of steps 2 to {LAST_STEP}, which only the hosts' memory holds")
+        console.print(
+            f"  [dim]The last stalled training for {show(held, 'stall_seconds')}, "
+            f"and was on a second host after {show(held, 'held_seconds')}[/]"
+        )
+        console.print("[red]✗[/] Killed every worker, and lost one of the hosts with its memory")
+        restores = [job.restore(READERS[0])]
+        console.print(f"[green]✓[/] Resumed from step {LAST_STEP} on {_describe(READERS[0])}")
+        job.lose_hosts(surviving=0)
         store.kill(VICTIM)
-        console.print(f"[red]✗[/] Killed {VICTIM}, which held a sixth of the checkpoint")
-        restores = []
-        for layout in SETTINGS.readers:
-            restores.append(job.restore(layout))
-            console.print(f"[green]✓[/] Restored on {_describe(layout)}")
+        console.print(f"[red]✗[/] Lost all hosts, and {VICTIM}, which held a sixth of the checkpoint")
+        restores.append(job.restore(READERS[1]))
+        console.print(f"[green]✓[/] Resumed from step {LAST_STEP} on {_describe(READERS[1])}")
         spinner.update("Cleaning up")
-    console.print(as_table(SETTINGS, saves, restores, ROWS))
+    console.print(as_table(SETTINGS, [saved], restores, ROWS))
     console.print("[bold green]Every restored byte was right.[/] The store is stopped and its files are gone.")
 
 
