@@ -9,7 +9,7 @@ JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
 
-.PHONY: demo test simulate faults wheel
+.PHONY: demo test simulate faults slurm wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -30,6 +30,10 @@ simulate: .venv/installed
 faults: .venv/installed-dev
 	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
 	$(BIN)/python tests/long_checks.py $(OPTIONS)
+
+# It needs root and a real Slurm, and says why it is skipped on a machine that lacks them.
+slurm: .venv/installed-dev
+	tests/slurm/with-slurm $(BIN)/pytest tests/slurm/preemption.py
 
 # The wheel is built from the sdist, and tried where the checkout cannot make up for a file that either lacks.
 wheel: | $(BIN)/pip

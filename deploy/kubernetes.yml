@@ -13,13 +13,14 @@ spec:
   selector:
     matchLabels: {app: shardline-agent}
   updateStrategy:
-    type: OnDelete # replacing an agent fails the save that it is uploading
+    type: OnDelete # a host takes no snapshots while its agent is being replaced
   template:
     metadata:
       labels: {app: shardline-agent}
     spec:
       hostNetwork: true # same: it gives both the network namespace and the host name
       dnsPolicy: ClusterFirstWithHostNet # same
+      terminationGracePeriodSeconds: 630 # on SIGTERM the agent waits up to 600 s for the newest snapshot to commit
       securityContext:
         runAsUser: 1000 # same
       tolerations:
@@ -31,4 +32,6 @@ spec:
           envFrom: # same
             - secretRef: {name: shardline-job}
           resources:
-            requests: {cpu: "2", memory: 2Gi} # see "Sizing" in docs/deployment.md
+            # The mirror takes three times a host's share of the state, here 19.5 GB, and a restore up to 4.5 GiB.
+            # Set no limit on memory. See "Sizing" in docs/deployment.md.
+            requests: {cpu: "2", memory: 60Gi}
