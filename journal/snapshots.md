@@ -79,3 +79,32 @@ would be lost. It does what it does on SIGTERM instead: it takes no new snapshot
 Every failed save used to be written to the catalog, and each new leader wrote all of a host's old ones again: 60 writes for 60 old
 failures. A failure that a host or a worker has decided is final as it stands, since that host has dropped its part. It needs a write only
 to close a save that is open. What a host cannot decide alone now travels with its part (`PartFailure`), and not among its refusals.
+
+## What the simulator found
+
+Somebody who had not written the snapshots listed their promises, read the code, and had the simulator check each promise
+([the list](../docs/simulator.md#what-is-checked)). Each bug below has a case in `tests/simulation/test_snapshots_mended.py`, which fails without its fix.
+None gave wrong bytes or a mix of steps. Most made a restart lose a snapshot that it should have had.
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| Reading | A snapshot was called held with no mirror. The leader counted two agents as two copies, and an agent that replaces a dead one holds the same arenas. | Held needs a mirror of each part. |
+| A storm | A restart gave the snapshot up after one failed upload, and said that no host answered. A host that had failed this try counted as silent. | Only silence loses a part. |
+| A careless job | After one rank had restored once more than the others, their snapshots were discarded as if by a rollback. The job had no checkpoint and no error until two deadlines of ten minutes had passed. | A snapshot that lacks ranks goes the way of a save, and the error names the ranks. |
+| A drill after a storm | An agent that was told to stop waited ten minutes for a dead job's snapshot that lacked a lost host. Meanwhile it skipped every snapshot of the next job. | The leader gives that up after 10 s. |
+| A drill | A leader that had been paused for 11 s took all the old job's hosts for lost. Each launch's loop excused its own hosts, and the restart's loop ran first. | Whoever judges a silence first accounts for the stall. |
+| A storm | A new leader released the last good snapshot in favour of a newer one that its host had given up. | One that is given up replaces no other. |
+| Reading, after that one | A new leader that heard of a damaged part before it heard of its mirror dropped the held snapshot. | Nothing is released or given up until the hosts have had their 10 s to call. |
+| Reading | A rescue after a hang became an ordinary commit if the leader changed during its upload, and so retired the last ordinary checkpoint. | The open save in the catalog says that it is a rescue. |
+
+A storm alone is a weak test of the fifth promise, since with 60 faults in 30 s two hosts are often in trouble. So there are also drills, which stay within the promise.
+
+Wrong guesses and false alarms:
+
+- The first fix for the agent that must stop also gave snapshots up when it was the leader that had been cut off. The 10 s now count only while that agent is heard.
+- The three tries that a restart allows a rescue looked as if they could be over in 3 s, while the nodes restart. A script showed that each try waits 10 s for the nodes, so nothing was changed.
+- The check for "held too soon" first missed what an agent tells through a standby's relay. It now looks at both kinds of message.
+- The first drill for stopping agents demanded their exit within 45 s while the job went on saving without a pause. An agent rightly waits for those saves.
+  The drill now demands the commit within 45 s while the job runs, and the exit within 45 s once the job is gone.
+
+Known and left as it is: `close` raises at the first failed commit of the last snapshot. The leader tries again, so that step may still be committed after the error.
