@@ -176,13 +176,11 @@ def test_an_ailing_peer_does_not_send_its_readers_to_storage(
         try:
             eventually(lambda: agent_pid(saved.store, host) == agent.pid)
             job = saved.launch("run", HOSTS, hosts=HOSTS, read_only=True)
-            # The arrays come first. The leader waits only briefly for the other hosts once the bystander has asked.
-            shards = [layout(rank, HOSTS - 1) for rank in range(HOSTS - 1)]
             # Its own rank is a bystander, which may be left waiting for its frozen agent.
             with ThreadPoolExecutor(1) as bystander:
                 bystander.submit(job.ranks[-1].restore, {})
                 try:
-                    restore_and_check(Job(job.ranks[:-1]), lambda rank, _: shards[rank], HOSTS - 1)
+                    restore_and_check(Job(job.ranks[:-1]), layout, HOSTS - 1)
                 finally:
                     agent.kill()
             job.close()
