@@ -121,3 +121,13 @@ These changed because [the rules](handling-failures.md) did.
 | `test_torchrun`: a job killed during a save | The example now ends with `commit`, so `recorded_training.py` leaves that out in the trials that are meant to save nothing. |
 | The history checker's "saves copies that differ" | It leaves two failures unread, and waits for both. `save` must raise after two, and must not after one. |
 | The simulator's `close` | A step that the rank has committed since its last restore counts as saved. |
+
+## The sharper simulator
+
+[Its journal](sharper-simulator.md) has the reasons. Every seed now tells another story, since the storm has more kinds of fault and there are more shapes and aftermaths. No bound was raised.
+
+| Test | Change | Verdict of its author |
+|---|---|---|
+| `test_history`: "a silent store", "a fresh start after a restore that raised", "an operator's rewind that nobody heard of" | Each story now has a fault. | Stricter: silence with no fault is now a violation, and new stories test that. |
+| The simulator's check of a commit | A lost fragment counts only if the leader had asked its machine since the manifest was written. It was enough that the manifest had been begun. | Stricter. |
+| The simulator's aftermaths | The old ones keep their weights, and the new ones take 27% of the seeds. | A run of the same length has fewer of each old one. |
