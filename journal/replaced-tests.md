@@ -131,3 +131,9 @@ These changed because [the rules](handling-failures.md) did.
 | `test_history`: "a silent store", "a fresh start after a restore that raised", "an operator's rewind that nobody heard of" | Each story now has a fault. | Stricter: silence with no fault is now a violation, and new stories test that. |
 | The simulator's check of a commit | A lost fragment counts only if the leader had asked its machine since the manifest was written. It was enough that the manifest had been begun. | Stricter. |
 | The simulator's aftermaths | The old ones keep their weights, and the new ones take 27% of the seeds. | A run of the same length has fewer of each old one. |
+
+## The simulator with snapshots
+
+- Every third seed now has snapshots and more hosts, and half of those end with a drill in place of their aftermath. The other seeds draw as they did.
+- The check of a job's first save now runs when the launch is accepted, since a snapshot is accepted without being opened. For a save it is unchanged.
+- The check of retention counts ordinary and rescued checkpoints apart, as the rule does. With no rescued ones it is unchanged.
