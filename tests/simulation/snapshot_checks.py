@@ -85,6 +85,8 @@ class SnapshotChecks:
             latest, verdict = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
             if verdict and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
                 self._history.commits.append(Commit(launch, verdict.attempt, now, latest[0].is_rescue))
+                if verdict.attempt.is_snapshot and verdict.attempt.restores < record.restores:
+                    self._violate("rollback", f"{verdict.attempt} of {launch} commits after its restore was answered")
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
