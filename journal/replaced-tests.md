@@ -121,3 +121,8 @@ These changed because [the rules](handling-failures.md) did.
 | `test_torchrun`: a job killed during a save | The example now ends with `commit`, so `recorded_training.py` leaves that out in the trials that are meant to save nothing. |
 | The history checker's "saves copies that differ" | It leaves two failures unread, and waits for both. `save` must raise after two, and must not after one. |
 | The simulator's `close` | A step that the rank has committed since its last restore counts as saved. |
+
+## A host's refusal no longer reaches the catalog
+
+`test_a_long_reason_is_cut_before_it_reaches_the_catalog` sent its megabyte as a refusal, which the leader now keeps in memory only. It sends it as the failure
+of a host's part, which is what the leader still records. The assertions are the same.

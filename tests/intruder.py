@@ -103,6 +103,8 @@ def _example(info: inspect.Type) -> Any:
             return list(fields.values()) if info.array_like else tag | fields
         case inspect.CollectionType():
             return [_example(info.item_type)] * (info.min_length or 0)
+        case inspect.DictType() if info.min_length:
+            return {_example(info.key_type): _example(info.value_type)}
         case inspect.TupleType():
             return list(map(_example, info.item_types))
         case inspect.UnionType():

@@ -397,7 +397,7 @@ def _telling(layout: bytes) -> bytes:
 
 def test_a_long_reason_is_cut_before_it_reaches_the_catalog(healthy: Cluster) -> None:
     tell = hostile_tell("wordy", b"")
-    tell.saves, tell.refusals = [], [Verdict(Attempt(1, 0), "failed", "é" * MIB)]
+    tell.refusals, tell.saves[0].failure = [], api.PartFailure(Verdict(Attempt(1, 0), "failed", "é" * MIB))
     call(server_of(healthy, "coordinator")[1], job_token(healthy.token), tell, api.Told)
     note = healthy.folder("node-0") / "notes/run.wordy"
     eventually(lambda: note.exists() and "éé".encode() in note.read_bytes())
