@@ -136,6 +136,11 @@ class Loop:
         self._tasks = [task for task in self._tasks if not task.done()]
         return [task for task in self._tasks if task.process is process]
 
+    def forget_finished(self) -> None:
+        """Free the tasks that have ended and the timers that were cancelled. A run of a million requests needs this."""
+        self._tasks = [task for task in self._tasks if not task.done()]
+        self._timers[:] = sorted(timer for timer in self._timers if not timer[2].is_cancelled)
+
     def _start_thread(self, future: asyncio.Future[Any], function: Callable[..., object], arguments: Any) -> None:
         if not self._idle_threads:
             self._threads.append(Thread(self, self._idle_threads))
