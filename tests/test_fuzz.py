@@ -347,6 +347,7 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
                 joining,
                 api.Watch(reader, 0, 0, 0.0, True),
                 api.Want(restore, [0], 1, "127.0.0.1:1", pack_table(WANTS), 0.0),
+                api.Progress(restore, [0], 1),
                 api.GetPages(save, [0, 1]),
                 api.GetOutline(save),
                 api.GetListings(save, (1 << 32).to_bytes(8, "little") + bytes(range(8))),

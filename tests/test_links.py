@@ -30,7 +30,7 @@ from shardline.storage.reader import SegmentReader
 from shardline.storage.tally import Tally
 from shardline.storage.writer import SECTIONS_AT_ONCE, SegmentWriter, coding_buffers
 from shardline.wire.agent_api import AgentTraffic
-from shardline.wire.client import Client
+from shardline.wire.client import Client, Leader
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import NodeSet, Placement
 from shardline.wire.messages import Done, Message, Queued
@@ -311,7 +311,7 @@ def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run
     async def serve() -> None:
         client = cast(Client, SimpleNamespace(call=call))
         reader = SegmentReader(client)
-        home = Home("own", client, reader, WarmCache(), AgentTraffic())
+        home = Home("own", Leader(client, "shardline://leader:1"), reader, WarmCache(), AgentTraffic())
         with reader.counting(SAVE, Tally()):
             await serve_after(home, 0)
             await serve_after(home, 100)

@@ -45,7 +45,7 @@ from shardline.wire.tokens import job_token
 FOR_JOBS = {
     "coordinator": {
         "Tell", "Watch", "GetShare", "Want", "GetPages", "Locate", "ListSteps", "Find", "ListCheckpoints", "WhichStore",
-        "Recount", "Recall", "Describe", "GetOutline", "GetListings", "Heartbeat", "Relay",
+        "Recount", "Recall", "Describe", "GetOutline", "GetListings", "Heartbeat", "Relay", "Progress",
     },
     "node": {"PutFragment", "GetRecords", "Inspect"},
     "agent": {"GetBlocks", "IsKept"},

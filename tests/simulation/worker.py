@@ -139,7 +139,7 @@ class Worker:
                 filling = Filling(state, member.rank, member.world_size, found.world_size)
                 layout = pack_layout(filling.layout)
                 read = partial(api.Read, number=number, serial=found.serial, layout=layout, timeout=self._timeout)
-                await self._ask(read, api.Filled, filling)
+                await self._ask(partial(read, copied=filling.copied), api.Filled, filling)
                 filling.finish()
             elif step is not None:
                 raise NotFoundError(f"The run has no committed step {step}.")

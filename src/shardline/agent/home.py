@@ -23,12 +23,13 @@ from shardline.plan.trips import FEW_READERS, Run, by_section, sections_of, size
 from shardline.storage.buffers import Buffers
 from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
 from shardline.wire.agent_api import AgentTraffic
-from shardline.wire.client import Client
+from shardline.wire.client import Leader
 from shardline.wire.connection import Connection
+from shardline.wire.coordinator_api import Progress, RestoreId, Watermark
 from shardline.wire.messages import Queued
 from shardline.wire.peer_api import GetBlocks, Lot, Segments, Served
 from shardline.wire.server import reassuring
-from shardline.wire.tasks import maybe_in_thread, run_all
+from shardline.wire.tasks import Background, maybe_in_thread, run_all
 
 _CUTS_AT_ONCE = 4
 """Hundreds of hosts ask for strips at once, and a thread for each would hold megabytes of tables."""
@@ -41,9 +42,9 @@ _Parts = list[tuple[int, memoryview]]
 
 
 class Home:
-    def __init__(self, address: str, client: Client, reader: SegmentReader, keeper: WarmCache, traffic: AgentTraffic):
+    def __init__(self, address: str, leader: Leader, reader: SegmentReader, keeper: WarmCache, traffic: AgentTraffic):
         self._address = address
-        self._client = client
+        self._leader, self._client = leader, leader.client
         self._reader = reader
         self._keeper = keeper
         self._traffic = traffic
@@ -53,6 +54,8 @@ class Home:
         self._loading = asyncio.Semaphore(EXTENTS_AT_ONCE)
         self._last_loaded = 0.0
         self._shunned_until: dict[str, float] = {}
+        self._watched: set[RestoreId] = set()
+        self._background = Background()
 
     async def serve(self, request: GetBlocks, connection: Connection) -> None:
         async def reassure(waiting_since: float) -> None:
@@ -110,6 +113,9 @@ class Home:
         extents = ((lot, runs[0][0] // SECTION_BYTES) for lot in lots for runs in by_section(lot.runs))
         await run_all((load(*extent) for extent in extents), _READ_AHEAD_AT_ONCE)
 
+    def release(self, restore: RestoreId, watermark: Watermark) -> None:
+        self._shelf.release(restore, watermark.position)
+
     def forget_idle(self) -> None:
         self._shelf.forget_idle(self._reader.is_restoring)
         self._shunned_until = {keeper: end for keeper, end in self._shunned_until.items() if end > runtime.now()}
@@ -140,16 +146,15 @@ class Home:
             async with self._cutting:
                 packed, checksums = await maybe_in_thread(size_of(request.wanted) // 8, _cut, request, parts)
             payload = [packed]
-        await connection.send(Served(checksums, self._shelf.gone(request.save)), *payload)
+        await connection.send(Served(checksums), *payload)
         self._traffic.bytes_out += sum(map(len, payload))
 
     @contextlib.asynccontextmanager
     async def _holding(self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]]) -> AsyncIterator[Held]:
         """Wait until the wanted blocks are in memory. `reassure` is told now and then since when storage is awaited."""
         shelf = self._shelf
-        shelf.note_gone(request.save, request.gone)
-        while not (held := shelf.take(request.save, request.lot)):
-            if not await shelf.changed.until(lambda: shelf.take(request.save, request.lot), _LOADING_SECONDS):
+        while not (held := self._take(request)):
+            if not await shelf.changed.until(lambda: self._take(request), _LOADING_SECONDS):
                 await reassure(runtime.now())
         held.users += 1
         try:
@@ -165,6 +170,25 @@ class Home:
             held.users -= 1
             held.unserved -= request.portion
             shelf.settle(held)
+
+    def _take(self, request: GetBlocks) -> Held | None:
+        """Return the lot. If there is no room for it, ask the leader whether the lots in its way still have readers."""
+        held, restore = self._shelf.take(request.save, request.lot), request.lot.restore
+        may_ask = not held and restore not in self._watched
+        if may_ask and restore and (position := self._shelf.watermark_needed(request.lot)) is not None:
+            self._watched.add(restore)
+            self._background.spawn(self._await_watermark(restore, position))
+        return held
+
+    async def _await_watermark(self, restore: RestoreId, position: int) -> None:
+        try:
+            progress = Progress(restore, [], position, QUEUED_SECONDS)
+            self.release(restore, await self._leader.call(progress, Watermark, held_seconds=QUEUED_SECONDS))
+        except ShardlineError:
+            await asyncio.sleep(_LOADING_SECONDS)
+        finally:
+            self._watched.remove(restore)
+            self._shelf.changed.fire()
 
     def _start_loading(self, held: Held, section: int, segments: Segments) -> asyncio.Task[None]:
         def on_done(load: asyncio.Task[None]) -> None:

@@ -1,6 +1,7 @@
 """Fetches blocks from their homes. Peers only ever save time: nothing they send is believed unchecked."""
 
 import asyncio
+import contextlib
 import logging
 import statistics
 from collections import deque
@@ -9,12 +10,13 @@ from shardline import runtime
 from shardline.agent.home import checksum_of, verify
 from shardline.agent.services import Services
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.format.records import SaveId
 from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table
-from shardline.limits import TRANSFER_SECONDS
+from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
 from shardline.plan.overlaps import Fetch
-from shardline.wire.peer_api import GetBlocks, Served
-from shardline.wire.tasks import cancel_all, maybe_in_thread
+from shardline.wire.peer_api import GetBlocks, IsKept, Kept, Served
+from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
 
 log = logging.getLogger(__name__)
 
@@ -22,16 +24,26 @@ _SILENT_SECONDS_MIN = 2.0
 _TIMES_TYPICAL = 6
 
 
+class _SilentPeerError(UnavailableError):
+    pass
+
+
 class Peers:
-    """One restore's dealings with the other hosts. A peer that has let it down once is not asked again."""
+    """One restore's dealings with the other hosts. A peer that has failed is not asked again.
+
+    One that was only silent is asked again once it answers a probe. It may have been this host that was paused or cut
+    off, and stand-ins would otherwise read all further lots of those homes again, for this host alone.
+    """
 
     def __init__(self, services: Services, timeout: float) -> None:
         self._services = services
         # However sure a home is of itself, there must be time left for its stand-ins and for storage.
         self._stalled_seconds_max = timeout / 4
         self._last_fetched = runtime.now()
-        self._gone = 0.0
         self._shunned: set[str] = set()
+        self._probed: set[str] = set()
+        """Peers that were silent, and have delivered nothing since. One that crawls gets no third chance."""
+        self._probes = Background()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
     async def fetch(self, homes: list[str], request: GetBlocks, fetch: Fetch, out: memoryview) -> bool:
@@ -39,7 +51,6 @@ class Peers:
 
         All readers try the same homes in the same order, so a lost home costs one more read from storage.
         """
-        request.gone = self._gone
         for home in homes:
             if home in self._shunned:
                 continue
@@ -58,14 +69,28 @@ class Peers:
                     if checksum != await maybe_in_thread(fetch.size, checksum_of, request, out[: fetch.size]):
                         raise DataLossError("its strips fail their checksum")
                 self._last_fetched = runtime.now()
+                self._probed.discard(home)
                 return True
             except ShardlineError as error:
                 if home == self._services.peer_address:
                     return False  # the caller has fresher placements, and knows how long to try
                 if home not in self._shunned:
                     log.warning("Going around the peer at %s: %s", home, error)
+                    if isinstance(error, _SilentPeerError) and home not in self._probed:
+                        self._probed.add(home)
+                        self._probes.spawn(self._probe(home, request.save))
                 self._shunned.add(home)
         return False
+
+    async def close(self) -> None:
+        await self._probes.close()
+
+    async def _probe(self, home: str, save: SaveId) -> None:
+        while True:
+            with contextlib.suppress(ShardlineError):
+                await self._services.client.call(home, IsKept(save), Kept, silence_seconds=CONTROL_SECONDS)
+                return self._shunned.discard(home)
+            await asyncio.sleep(_SILENT_SECONDS_MIN / 4)
 
     async def _ask(self, home: str, request: GetBlocks, into: memoryview) -> bytes:
         """A home that says it is waiting for storage is not stuck: going elsewhere would only lengthen the queue."""
@@ -88,11 +113,12 @@ class Peers:
                 # Storage may take longer than any fixed time. While other homes deliver, this one's turn will come.
                 is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
                 if is_silent or is_stalled or home in self._shunned:
-                    raise UnavailableError(f"no blocks after {now - started:.1f} s")
+                    raise (_SilentPeerError if is_silent else UnavailableError)(
+                        f"no blocks after {now - started:.1f} s"
+                    )
         finally:
             await cancel_all([call])
         served = call.result()
-        self._gone = max(self._gone, served.gone)
         self._durations.append(runtime.now() - started)
         self._services.traffic.bytes_in += len(into)
         return served.checksums

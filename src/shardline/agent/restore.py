@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -18,12 +18,13 @@ from shardline.limits import EXTENT_BYTES, MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.overlaps import Fetch
 from shardline.plan.restore import PieceFinder, Pieces
+from shardline.plan.trips import Run, RunSet
 from shardline.storage.reader import EXTENTS_AT_ONCE
 from shardline.wire.agent_api import Fill, Filled, Placed, Plan
 from shardline.wire.coordinator_api import RestoreId
 from shardline.wire.local import SharedMemory
 from shardline.wire.messages import Failure, as_shardline_error
-from shardline.wire.tasks import Pulse, cancel_all, run_all
+from shardline.wire.tasks import Pulse, run_all
 
 T = TypeVar("T")
 
@@ -37,11 +38,13 @@ _DATA_LOSS_TRIES = 5
 class Reader:
     """One worker's call to fill its arrays."""
 
-    def __init__(self, call: Call, rank: int, layout: bytes, timeout: float) -> None:
+    def __init__(self, call: Call, rank: int, layout: bytes, timeout: float, runs_sent: list[Run]) -> None:
         self.call = call
         self.rank = rank
         self.layout = layout
         self.timeout = timeout
+        self.runs_sent = runs_sent
+        """The worker has copied its part of these, from this agent or an earlier one, or is about to."""
         self.is_finished = self.is_left_behind = False
         self.changed = Pulse()
         self.fills_sent = self.fills_copied = 0
@@ -61,8 +64,10 @@ class Reader:
     async def fill(self, fill: Fill) -> bool:
         """Say whether the worker copied it in good time."""
         self.call.answer(fill)
+        self.runs_sent += fill.runs
         self.fills_sent = number = self.fills_sent + 1
-        return await self.changed.until(lambda: self.fills_copied >= number or self.is_finished, _LAGGARD_SECONDS)
+        await self.changed.until(lambda: self.fills_copied >= number or self.is_finished, _LAGGARD_SECONDS)
+        return self.fills_copied >= number
 
     async def until_finished_or_due_again(self) -> None:
         await self.changed.until(
@@ -72,7 +77,7 @@ class Reader:
 
 
 class Delivery:
-    """A worker that stops copying is left behind, lest it hold up the others. It starts over when it wakes."""
+    """A worker that stops copying is left behind, lest it hold up the others. It gets the rest when it wakes."""
 
     def __init__(
         self, services: Services, restore: RestoreId, save: SaveId, readers: list[Reader], stopwatch: Stopwatch
@@ -83,6 +88,12 @@ class Delivery:
         self._save = save
         self._readers = readers
         self._finders: dict[Reader, PieceFinder] = {}
+        self._had_before = {reader: RunSet(reader.runs_sent) for reader in readers}
+        self._is_resumed = any(reader.runs_sent for reader in readers)
+        # A worker that is left behind or has hung up may still copy from its slots, and would take the bytes for its
+        # own. So a slot is reused only after all have confirmed it. Only the slots that are written take memory.
+        self._slots = range(0, (1 + len(readers)) * EXTENTS_AT_ONCE * EXTENT_BYTES, EXTENT_BYTES)
+        self._free_slots = deque(self._slots)
         self._progress_told_at = runtime.now()
 
     async def run(self) -> None:
@@ -114,9 +125,8 @@ class Delivery:
         ranks = [reader.rank for reader in readers]
         trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
         self._stopwatch.begin("fetching")
-        window = SharedMemory.create("window", EXTENTS_AT_ONCE * EXTENT_BYTES)
-        reading_ahead = asyncio.create_task(source.read_ahead())
-        try:
+        window = SharedMemory.create("window", self._slots.stop)
+        async with source.sharing(self._restore, lambda: [reader.rank for reader in self._readers]):
             # Rounds are worked out in no thread, since malloc would keep as much again for each.
             for fetches, pieces in overlaps.rounds(trips, source.is_from_peer):
                 if all(reader.is_finished for reader in self._readers):
@@ -124,25 +134,23 @@ class Delivery:
                 for reader, plan in zip(readers, lookup.by_reader(pieces), strict=True):
                     self._send_plan(reader, plan, window)
                 await self._deliver_round(source, fetches, window)
-        finally:
-            await cancel_all([reading_ahead])
 
     async def _deliver_round(self, source: Source, fetches: list[Fetch], window: SharedMemory) -> None:
-        free_offsets = deque(range(0, len(window.view), EXTENT_BYTES))
-
         async def deliver(batch: list[Fetch]) -> None:
-            slot = offset = free_offsets.popleft()
+            slot = offset = self._free_slots.popleft()
             fill = Fill([])
             for fetch in batch:
-                if not all(reader.is_finished for reader in self._readers):
+                if any(self._lacks(reader, fetch) for reader in self._readers):
                     size = await self._persist(partial(source.fetch, fetch, window.view[offset:]))
                     for start, stop in fetch.ranges:
                         fill.ranges.append(Placed(start, stop, offset))
                         offset += stop - start
+                    fill.runs += fetch.trip.runs
                     self._stopwatch.size += size
                     self._tell_progress()
-            await self._hand_over(fill)
-            free_offsets.append(slot)
+                source.finish(fetch.trip)
+            if await self._hand_over(fill):
+                self._free_slots.appendleft(slot)
 
         await run_all(map(deliver, _batches(fetches)), EXTENTS_AT_ONCE)
 
@@ -153,12 +161,21 @@ class Delivery:
             if len(pieces) and not reader.is_finished:
                 reader.call.answer(Plan(pieces.counts.shape[1], dump_columns(pieces)), window)
 
-    async def _hand_over(self, fill: Fill) -> None:
-        readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, fill)]
-        for reader, kept_up in zip(readers, await asyncio.gather(*(each.fill(fill) for each in readers)), strict=True):
-            if not kept_up and reader in self._readers:
+    async def _hand_over(self, fill: Fill) -> bool:
+        """Say whether all workers are done with the fill's slot."""
+        ranges = [(each.start, each.stop) for each in fill.ranges]
+        readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, ranges)]
+        have_kept_up = await asyncio.gather(*(each.fill(fill) for each in readers))
+        for reader, has_kept_up in zip(readers, have_kept_up, strict=True):
+            if not has_kept_up and not reader.is_finished and reader in self._readers:
                 self._readers.remove(reader)
                 reader.fall_behind()
+        return all(have_kept_up)
+
+    def _lacks(self, reader: Reader, fetch: Fetch) -> bool:
+        if reader.is_finished or self._had_before[reader].covers(fetch.trip.runs):
+            return False
+        return not self._is_resumed or self._is_for(reader, fetch.ranges)
 
     def _tell_progress(self) -> None:
         if runtime.now() - self._progress_told_at > _RETRY_SECONDS:
@@ -166,8 +183,8 @@ class Delivery:
             for reader in self._readers:
                 reader.call.still_waiting(None)
 
-    def _is_for(self, reader: Reader, fill: Fill) -> bool:
-        found = (self._finders[reader].within(each.start, each.stop) for each in fill.ranges)
+    def _is_for(self, reader: Reader, ranges: Sequence[Run]) -> bool:
+        found = (self._finders[reader].within(start, stop) for start, stop in ranges)
         return any(rows.stop > rows.start for rows in found)
 
     async def _persist(self, attempt: Callable[[], Awaitable[T]]) -> T:

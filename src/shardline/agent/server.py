@@ -247,7 +247,7 @@ class Conversation:
                 case api.Read():
                     member, self._worker.last_read = self._worker.member, ask.number
                     restore = RestoreId(launch.id, ask.number, member.world_size)
-                    self._reader = Reader(call, member.rank, ask.layout, ask.timeout)
+                    self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied)
                     await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
                 case api.AskSteps():
                     await calls.list_steps(self._services, launch.id.run, call)

@@ -13,7 +13,7 @@ from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client, Leader
 from shardline.wire.config import family_of, parse_address, parse_store
 from shardline.wire.coordinator_api import LaunchId, Recount
-from shardline.wire.messages import Done
+from shardline.wire.messages import Done, Message
 from shardline.wire.server import listen
 from shardline.wire.tasks import Background
 
@@ -29,18 +29,22 @@ class Services:
         self.leader = Leader(self.client, store)
         self.reader = SegmentReader(self.client)
         self.traffic = AgentTraffic()
-        self.home = Home(peer_address, self.client, self.reader, self.keeper, self.traffic)
+        self.home = Home(peer_address, self.leader, self.reader, self.keeper, self.traffic)
         self.coding_buffers = coding_buffers()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
         self._background = Background()
 
     def recount(self, recount: Recount) -> None:
-        """Nobody waits for this, and if it is lost a timeline lacks a host."""
+        """If this is lost, a timeline lacks a host."""
+        self.send_to_leader(recount, Done)
+
+    def send_to_leader(self, request: Message, reply_type: type[Message]) -> None:
+        """Try once, and let nobody wait for it."""
 
         async def send() -> None:
             with contextlib.suppress(ShardlineError):
-                await self.leader.call(recount, Done)
+                await self.leader.call(request, reply_type)
 
         self._background.spawn(send())
 

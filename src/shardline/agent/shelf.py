@@ -14,6 +14,7 @@ from shardline.format.records import SaveId
 from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
 from shardline.plan.sharing import ADDRESS_MAX, LOT_BYTES
 from shardline.plan.trips import Run, by_section, size_of
+from shardline.wire.coordinator_api import RestoreId
 from shardline.wire.peer_api import Lot
 from shardline.wire.tasks import Pulse
 
@@ -45,6 +46,10 @@ class Held:
     def is_busy(self) -> bool:
         return self.users > 0 or not all(load.done() for load in self.loads.values())
 
+    @property
+    def is_awaited(self) -> bool:
+        return self.unserved > _NOBODY and runtime.now() - self.last_used < self.lot.patience
+
     def place_of(self, address: int) -> int:
         run = bisect_right(self.lot.runs, (address, ADDRESS_MAX)) - 1
         return self._places[run] + address - self.lot.runs[run][0]
@@ -62,8 +67,11 @@ class Shelf:
     """Holds at most `HELD_BYTES_MAX`. When it is full, readers that are ahead wait for those that are behind.
 
     That costs a restore nothing, since it ends with its slowest host, while dropping a lot too soon costs reading it
-    again. Only lots that are due earlier are waited for, so readers cannot wait for each other in a circle. Readers
-    that once outlast a lot's patience are taken for gone, and as many are not waited for again.
+    again. Only lots that are due earlier are waited for, so readers cannot wait for each other in a circle.
+
+    A lot is dropped when all its readers have been served. Some never come, because they have died or have asked a
+    stand-in, and a count cannot tell those from slow ones. Such a lot is dropped when the leader's watermark shows that
+    every host is past it. If the leader is silent too, the lot's patience ends the wait.
     """
 
     def __init__(self) -> None:
@@ -73,7 +81,6 @@ class Shelf:
         self._unused: list[mmap.mmap] = []
         self._dropped: dict[_Key, tuple[float, float]] = {}
         """When each lot was dropped, and how many readers it still had."""
-        self._gone: dict[SaveId, float] = {}
 
     def take(self, save: SaveId, lot: Lot) -> Held | None:
         """Return the lot, empty if it is new, or None if there is no room for it yet."""
@@ -88,12 +95,17 @@ class Shelf:
             self.size += len(self._held[key].data)
         return self._held[key]
 
-    def gone(self, save: SaveId) -> float:
-        """How many of its readers are not waited for."""
-        return self._gone.get(save, 0)
+    def watermark_needed(self, lot: Lot) -> int | None:
+        """The lowest watermark that would release a lot for which this one waits, if there is any."""
+        awaited = (held.lot for held in self._held.values() if held.unserved > _NOBODY)
+        earlier = (each.due_until for each in awaited if each.restore == lot.restore and each.due_until <= lot.due)
+        return min(earlier, default=None)
 
-    def note_gone(self, save: SaveId, readers: float) -> None:
-        self._gone[save] = max(self.gone(save), readers)
+    def release(self, restore: RestoreId, watermark: int) -> None:
+        for held in list(self._held.values()):
+            if held.lot.restore == restore and held.lot.due_until <= watermark:
+                held.unserved = 0
+                self.settle(held)
 
     def has_dropped(self, save: SaveId, lot: Lot, since: float) -> bool:
         return (dropped := self._dropped.get((save, lot.runs))) is not None and dropped[0] >= since
@@ -123,25 +135,23 @@ class Shelf:
         self._dropped = {
             key: entry for key, entry in self._dropped.items() if is_restoring(key[0]) or now - entry[0] < KEEP_SECONDS
         }
-        self._gone = {save: count for save, count in self._gone.items() if any(key[0] == save for key in self._held)}
         self.changed.fire()
 
     def _make_room(self, save: SaveId, lot: Lot) -> bool:
+        def is_earlier(held: Held) -> bool:
+            return held.save == save and held.lot.due_until <= lot.due
+
+        def order(held: Held) -> tuple[bool, bool, int]:
+            """Lots that are not due earlier go last, and of those the one that is needed last goes first."""
+            return held.save == save, not is_earlier(held), held.lot.due if is_earlier(held) else -held.lot.due
+
         most = HELD_BYTES_MAX - size_of(lot.runs)
-        # Those that are due later go last, and only if no earlier one will make room by itself.
-        for held in sorted(self._held.values(), key=lambda held: (held.save == save, held.lot.due)):
-            is_earlier = held.save == save and held.lot.due < lot.due
-            if self.size <= most or (is_earlier and (held.is_busy or self._is_awaited(held))):
+        for held in sorted(self._held.values(), key=order):
+            if self.size <= most or (held.save == save and held.is_busy) or (is_earlier(held) and held.is_awaited):
                 break
             if not held.is_busy:
-                if is_earlier and held.lot.patience:
-                    self.note_gone(save, held.unserved)
                 self._drop(held)
         return self.size <= most
-
-    def _is_awaited(self, held: Held) -> bool:
-        has_readers = held.unserved > self.gone(held.save) + _NOBODY
-        return has_readers and runtime.now() - held.last_used < held.lot.patience
 
     def _allocate(self, size: int) -> mmap.mmap:
         """Take a dropped lot's memory if there is some. Fresh pages cost more than moving their bytes does."""

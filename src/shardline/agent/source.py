@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Callable
 from itertools import pairwise
 
@@ -21,12 +21,12 @@ from shardline.format.tables import pack_table, unpack_layout, unpack_table
 from shardline.limits import EXTENT_BYTES
 from shardline.plan.boxes import run_starts
 from shardline.plan.overlaps import Fetch, Overlaps
-from shardline.plan.sharing import Candidates, Lots, Wants, no_lots
+from shardline.plan.sharing import DUE_MAX, Candidates, Lots, Wants, no_lots
 from shardline.plan.trips import FEW_READERS, NO_LOT, Run, Trip, by_section, plan_trips, sections_of, size_of
 from shardline.wire import coordinator_api as api
 from shardline.wire.manifests import get_listings, get_outline, get_pages
 from shardline.wire.peer_api import GetBlocks, Lot, Segments
-from shardline.wire.tasks import cancel_all, in_thread, maybe_in_thread
+from shardline.wire.tasks import Pulse, cancel_all, in_thread, maybe_in_thread
 
 _HOLD_SECONDS = 0.5
 _RELOCATE_SECONDS = 0.25
@@ -75,6 +75,10 @@ class Source:
         self._lots: dict[int, Lot] = {}
         self._homes_of: dict[int, list[str]] = {}
         self._wanted_of: Counter[int] = Counter()
+        self._left_of: Counter[int] = Counter()
+        self._unfinished: deque[int] = deque()
+        """The lots that this host wants, by the end of their time. The first still has bytes to be fetched."""
+        self._has_advanced = Pulse()
         self._sections: list[tuple[int, int]] = []
         self._segments = Segments([], [])
         self._has_keepers = False
@@ -87,19 +91,37 @@ class Source:
             self._homes = await self._services.leader.call(want, api.Homes, held_seconds=hold)
             on_waiting()
         lots = unpack_table(Lots, self._homes.lots) if self._homes.lots else no_lots()
-        self._learn(lots)
+        self._learn(restore, lots)
         trips = plan_trips(self._wants, lots, np.random.default_rng(runtime.new_id()), restore.world_size)
         self._wanted_of.clear()
         for trip in trips:
             self._wanted_of[trip.lot] += size_of(trip.runs)
+        self._left_of = self._wanted_of.copy()
+        self._unfinished = deque(sorted(self._left_of.keys() - {NO_LOT}, key=lambda row: self._lots[row].due_until))
         needed = [trip.runs for trip in trips] + [lot.runs for lot in self._own_lots()]
         self._sections = sections_of(run for runs in needed for run in runs)
         await self._locate()
         return trips
 
-    async def read_ahead(self) -> None:
-        lots = sorted((lot for lot in self._own_lots() if not self._is_kept(lot)), key=lambda lot: lot.due)
-        await self._services.home.read_ahead(self._save, map(self._awaited, lots), lambda: self._segments, self._began)
+    @contextlib.asynccontextmanager
+    async def sharing(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> AsyncIterator[None]:
+        """Meanwhile, read this host's own lots ahead, and tell the leader how far `ranks` have got with the others."""
+        jobs = [self._read_ahead(), self._report_progress(restore, ranks)] if self._lots else []
+        tasks = [asyncio.create_task(job) for job in jobs]
+        try:
+            yield
+        finally:
+            await cancel_all(tasks)
+            await self._peers.close()
+            if self._lots:
+                self._services.send_to_leader(api.Progress(restore, ranks(), DUE_MAX), api.Watermark)
+
+    def finish(self, trip: Trip) -> None:
+        """Call this when the trip has been fetched, or is not needed."""
+        self._left_of[trip.lot] -= size_of(trip.runs)
+        while self._unfinished and self._left_of[self._unfinished[0]] <= 0:
+            self._unfinished.popleft()
+            self._has_advanced.fire()
 
     def is_from_peer(self, trip: Trip) -> bool:
         return trip.lot != NO_LOT or self._keeper_of(trip) not in ("", self._services.peer_address)
@@ -114,6 +136,8 @@ class Source:
             lot, portion = Lot(trip.runs, 1), 1.0
             if trip.lot != NO_LOT:
                 lot, portion = self._awaited(self._lots[trip.lot]), size_of(trip.runs) / self._wanted_of[trip.lot]
+                if self._homes.is_resumed:  # counted twice, this host would make the home drop the lot too soon
+                    portion = 0
             request = GetBlocks(self._save, self._segments.around(trip.runs), lot, trip.runs, portion)
             if await self._peers.fetch(homes, request, fetch, out):
                 return size
@@ -126,12 +150,31 @@ class Source:
                 await maybe_in_thread(size_of(runs) // 8, cutter.cut, parts_of(runs, buffer), out)
         return size
 
-    def _learn(self, lots: Lots) -> None:
+    async def _read_ahead(self) -> None:
+        if not self._homes.is_resumed:  # otherwise many of the lots have been served already
+            lots = sorted((lot for lot in self._own_lots() if not self._is_kept(lot)), key=lambda lot: lot.due)
+            await self._services.home.read_ahead(
+                self._save, map(self._awaited, lots), lambda: self._segments, self._began
+            )
+
+    async def _report_progress(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> None:
+        def position() -> int:
+            return max(self._lots[self._unfinished[0]].due_until - 1, 0) if self._unfinished else DUE_MAX
+
+        progress, hold = api.Progress(restore, [], position()), _hold_seconds(restore)
+        while True:
+            await asyncio.sleep(hold / 8)
+            await self._has_advanced.until(lambda: position() != progress.position, 2 * hold)
+            progress.ranks, progress.position = ranks(), position()
+            with contextlib.suppress(ShardlineError):
+                self._services.home.release(restore, await self._services.leader.call(progress, api.Watermark))
+
+    def _learn(self, restore: api.RestoreId, lots: Lots) -> None:
         runs = list(zip(lots.start.tolist(), lots.stop.tolist(), strict=True))
         candidates = unpack_table(Candidates, self._homes.candidates).hosts.tolist() if runs else []
-        readers, due = lots.readers.tolist(), lots.due_from.tolist()
+        readers, due, until = lots.readers.tolist(), lots.due_from.tolist(), lots.due_until.tolist()
         for first, stop in pairwise([*np.flatnonzero(run_starts(lots.number)).tolist(), len(lots)]):
-            self._lots[first] = Lot(tuple(runs[first:stop]), readers[first], due[first])
+            self._lots[first] = Lot(tuple(runs[first:stop]), readers[first], due[first], 0, until[first], restore)
             self._homes_of[first] = [self._homes.addresses[host] for host in candidates[first]]
 
     def _own_lots(self) -> list[Lot]:
@@ -149,7 +192,9 @@ class Source:
         return lot.readers <= FEW_READERS and self._has_keepers
 
     def _awaited(self, lot: Lot) -> Lot:
-        return Lot(lot.runs, lot.readers, lot.due, 0 if self._is_kept(lot) else self._patience)
+        return Lot(
+            lot.runs, lot.readers, lot.due, 0 if self._is_kept(lot) else self._patience, lot.due_until, lot.restore
+        )
 
     async def _read_from_storage(self, runs: tuple[Run, ...], out: memoryview) -> None:
         placement, blocks = self._segments.find(runs)

@@ -29,7 +29,7 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-_OfLaunch = api.Tell | api.Watch | api.GetShare | api.Want | api.Recount
+_OfLaunch = api.Tell | api.Watch | api.GetShare | api.Want | api.Progress | api.Recount
 _OfManifest = api.GetOutline | api.GetPages | api.GetListings | api.Locate | api.Describe
 _Listing = api.ListSteps | api.Find | api.Recall | api.ListCheckpoints
 _OfOperator = (
@@ -84,6 +84,8 @@ class Desk:
                 return self._session(request.launch).saves.share(request)
             case api.Want(restore):
                 return await self._session(restore.launch).want(request)
+            case api.Progress(restore):
+                return await self._session(restore.launch).progress(request)
             case api.Recount(occasion):
                 record = rules.find_launch(self._ledger.run(occasion.launch.run), occasion.launch.token)
                 self._services.diary.hear(request, record, self._save_in_flight(occasion), runtime.now())

@@ -1,18 +1,22 @@
-"""The one exchange of a restore: hosts say what they want, and learn the homes of what others want too."""
+"""The one exchange of a restore: hosts say what they want, and learn the homes of what others want too.
+
+They then report how far they have got, so that a home can learn which of its lots nobody will ask for any more.
+"""
 
 import asyncio
 import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+import msgspec
 import numpy as np
 
 from shardline import runtime
 from shardline.errors import InvalidInputError
 from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
-from shardline.plan.sharing import Candidates, Wants, share_out
-from shardline.wire.coordinator_api import Homes, Want
+from shardline.plan.sharing import DUE_MAX, Candidates, Wants, share_out
+from shardline.wire.coordinator_api import Homes, Progress, Want, Watermark
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
 _HOMES_PER_LOT = 3
@@ -20,6 +24,9 @@ _WANTS_BYTES_MAX = 64 * MIB
 _ANSWERS_SECONDS = 30.0
 _LINGERS_MAX = 6
 """For hosts that say they are coming. One that wants strips and is left out may read the whole checkpoint alone."""
+SILENT_SECONDS_MAX = 30.0
+"""How long homes keep their lots for a host that has fallen silent. A restore ends with its slowest host, so the wait
+costs the job nothing, while a host that returns later has every lot that it missed read again."""
 
 
 def linger_seconds(world_size: int, checkpoint_size: int) -> float:
@@ -74,12 +81,21 @@ class Exchange:
         self._cohorts: dict[int, _Cohort] = {}
         self._last_arrival = self._last_word = 0.0
         self._is_complete = Pulse()
+        self._dealt: dict[int, Homes] = {}
+        """By rank, for ranks that come again because their agent was restarted."""
+        self._positions = np.zeros(world_size, np.int64)
+        # A new leader knows no positions. It must not release any lot before the hosts have had time to report.
+        self._heard_at = np.full(world_size, runtime.now())
+        self._watermark = 0
+        self._has_risen = Pulse()
 
     async def ask(self, want: Want) -> Homes:
         if want.runs is None:
             self._last_word = runtime.now()
             return Homes(is_ready=False)
         if want.nonce not in self._cohorts:
+            if want.address and (homes := self._unfinished_lots(want.ranks)):
+                return msgspec.structs.replace(homes, is_resumed=True)
             if self._forming is None:
                 self._forming = _Cohort()
                 self._background.spawn(self._conduct(self._forming))
@@ -92,6 +108,26 @@ class Exchange:
         await wait_for_event(cohort.is_answered, min(want.hold_seconds, _ANSWERS_SECONDS))
         return cohort.answers.get(want.nonce) or Homes(is_ready=cohort.is_answered.is_set())
 
+    async def hear(self, progress: Progress) -> Watermark:
+        self._note(progress.ranks, progress.position)
+        if progress.hold_seconds > 0:
+            hold = min(progress.hold_seconds, _ANSWERS_SECONDS)
+            await self._has_risen.until(lambda: self._watermark >= progress.position, hold)
+        return Watermark(self._watermark)
+
+    def _note(self, ranks: list[int], position: int) -> None:
+        now, ranks = runtime.now(), [rank for rank in ranks if rank < self._world_size]
+        self._positions[ranks], self._heard_at[ranks] = min(position, DUE_MAX), now
+        before, is_awaited = self._watermark, now - self._heard_at < SILENT_SECONDS_MAX
+        self._watermark = int(self._positions.min(where=is_awaited, initial=DUE_MAX))
+        if self._watermark > before:
+            self._has_risen.fire()
+
+    def _unfinished_lots(self, ranks: list[int]) -> Homes | None:
+        """In a cohort of its own, a host that wants a strip of everything would read the whole checkpoint alone."""
+        unfinished = (rank for rank in ranks if rank in self._dealt and self._positions[rank] < DUE_MAX)
+        return next((self._dealt[rank] for rank in unfinished), None)
+
     def _deadline(self) -> float:
         return min(self._last_word + self._linger, self._last_arrival + _LINGERS_MAX * self._linger)
 
@@ -101,6 +137,10 @@ class Exchange:
         self._forming = None
         try:
             cohort.answers = await in_thread(answer, list(cohort.wants.values()))
+            for nonce, want in cohort.wants.items():
+                homes = cohort.answers[nonce]
+                self._dealt.update((rank, homes) for rank in want.ranks if rank < self._world_size)
+                self._note(want.ranks, 0 if homes.lots else DUE_MAX)
         finally:
             cohort.is_answered.set()
         await asyncio.sleep(_ANSWERS_SECONDS)

@@ -1,5 +1,6 @@
 """Cuts what a host wants into trips, each of which is one request. It works on runs, and never lists their blocks."""
 
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 from typing import NamedTuple
@@ -83,6 +84,17 @@ def by_section(runs: Iterable[Run]) -> Iterator[tuple[Run, ...]]:
 def sections_of(runs: Iterable[Run]) -> list[tuple[int, int]]:
     """The sections that the runs touch, as few ranges of their numbers."""
     return _joined(sorted((start // SECTION_BYTES, -(-stop // SECTION_BYTES)) for start, stop in runs))
+
+
+class RunSet:
+    """The addresses of some runs, which may overlap and come in any order."""
+
+    def __init__(self, runs: Iterable[Run]) -> None:
+        self._runs = _joined(sorted(runs))
+
+    def covers(self, runs: Iterable[Run]) -> bool:
+        rows = ((bisect_right(self._runs, start, key=lambda run: run[0]) - 1, stop) for start, stop in runs)
+        return all(row >= 0 and stop <= self._runs[row][1] for row, stop in rows)
 
 
 def _joined(runs: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:

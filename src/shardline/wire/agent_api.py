@@ -87,6 +87,8 @@ class Read(Ask):
     serial: int
     layout: bytes
     timeout: float
+    copied: list[tuple[int, int]] = []
+    """The `runs` of all fills that the worker has copied. If its agent dies, the next one fetches only the rest."""
 
 
 class AskSteps(Ask):
@@ -169,6 +171,8 @@ class Placed(msgspec.Struct, array_like=True):
 
 class Fill(Message):
     ranges: list[Placed]
+    runs: list[tuple[int, int]] = []
+    """The addresses in the save that these come from. They hold all that the worker wants of those addresses."""
 
 
 class Filled(Message):

@@ -11,7 +11,7 @@ from shardline.format.records import Attempt, Natural, SaveId
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.plan.trips import Run
 from shardline.wire.agent_api import Staged
-from shardline.wire.coordinator_api import LaunchId, Placement, Rank, Seconds, SnapshotStatus
+from shardline.wire.coordinator_api import LaunchId, Placement, Rank, RestoreId, Seconds, SnapshotStatus
 from shardline.wire.messages import Message
 
 RunList = Annotated[tuple[Run, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
@@ -26,6 +26,9 @@ class Lot(msgspec.Struct, frozen=True, array_like=True):
     """Readers ask for a home's lots in the order of this."""
     patience: Seconds = 0.0
     """How long a home that is out of room waits for the lot's next reader."""
+    due_until: Natural = 0
+    restore: RestoreId | None = None
+    """Once the `Watermark` of this restore has reached `due_until`, the lot has no more readers."""
 
 
 class Segments(msgspec.Struct, array_like=True):
@@ -69,15 +72,11 @@ class GetBlocks(Message):
     """This request's part in all that its reader asks of the lot. A reader's portions add up to 1."""
     strips: bytes | None = None
     """If given, only their bytes in the wanted runs are sent, end to end."""
-    gone: float = 0
-    """The most that the reader has heard from any home. It passes that on, so that they need not each wait in turn."""
 
 
 class Served(Message):
     checksums: bytes
     """The writer's for each block, or the home's for the strips."""
-    gone: float = 0
-    """How many readers of this save the home no longer waits for."""
 
 
 class BeginMirror(Message):
@@ -99,7 +98,10 @@ class PutMirror(Message):
 
 
 class IsKept(Message):
-    """From the coordinator: does this host still have in memory what it uploaded of a save? Answered by `Kept`."""
+    """Does this host still have in memory what it uploaded of a save? Answered by `Kept`.
+
+    The coordinator asks this. So does an agent that only wants to know whether a silent peer is back.
+    """
 
     save: SaveId
 

@@ -36,6 +36,8 @@ class Filling:
         # How large a value is comes with the plan.
         self._arrays += [np.empty((), "V0")] * (len(flat.boxes) - self._first_value)
         self.layout, self._box_of_row = layout_of(flat.boxes, rank)
+        self.copied: list[tuple[int, int]] = []
+        """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
 
     def begin(self, plan: Plan, window: SharedMemory) -> None:
         """A large restore has many plans, one after the other."""
@@ -72,6 +74,7 @@ class Filling:
                 self._copies[rows].run_from(placed.start, placed.stop, self._window.pointer + placed.offset)
             if self._devices:
                 self._devices.copy(placed.start, placed.stop, placed.offset)
+        self.copied += fill.runs
 
     def finish(self) -> None:
         for slot, boxes in self._value_boxes:

@@ -34,7 +34,7 @@ class Pinned:
             require_saved_keys(name, mapping, self.tensors(f"{name}."))
         layout, serial = pack_layout(filling.layout), self.checkpoint.serial
         read = partial(api.Read, number=self._number, serial=serial, layout=layout, timeout=self._timeout)
-        for content, window in self._link.ask(read, self._timeout):
+        for content, window in self._link.ask(partial(read, copied=filling.copied), self._timeout):
             match content:
                 case api.Plan() if window:
                     filling.begin(content, window)

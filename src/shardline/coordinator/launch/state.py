@@ -17,7 +17,20 @@ from shardline.coordinator.launch.snapshots import fallbacks
 from shardline.coordinator.services import Services
 from shardline.errors import LaunchError
 from shardline.format.records import Launch
-from shardline.wire.coordinator_api import Homes, LaunchId, Successor, Tell, Told, View, Want, Watch, Watched
+from shardline.plan.sharing import DUE_MAX
+from shardline.wire.coordinator_api import (
+    Homes,
+    LaunchId,
+    Progress,
+    Successor,
+    Tell,
+    Told,
+    View,
+    Want,
+    Watch,
+    Watched,
+    Watermark,
+)
 from shardline.wire.messages import Failure
 from shardline.wire.tasks import Background, Pulse, wait_for_event
 
@@ -112,14 +125,22 @@ class LaunchState:
         return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""))
 
     async def want(self, want: Want) -> Homes:
-        launch, number = self._launch, want.restore.number
+        exchange = self._exchange(want.restore.number)
+        return await exchange.ask(want) if exchange else Homes(is_ready=True)
+
+    async def progress(self, progress: Progress) -> Watermark:
+        exchange = self._exchange(progress.restore.number)
+        return await exchange.hear(progress) if exchange else Watermark(DUE_MAX)
+
+    def _exchange(self, number: int) -> Exchange | None:
+        launch = self._launch
         pin = next((pin for pin in launch.pins if pin.number == number), None) if launch else None
         if not (launch and pin and pin.checkpoint):  # the pin has expired, so the other hosts have long finished
-            return Homes(is_ready=True)
+            return None
         if number not in self._exchanges:
             linger = linger_seconds(launch.world_size, pin.checkpoint.size)
             self._exchanges[number] = Exchange(launch.world_size, linger, self._background)
-        return await self._exchanges[number].ask(want)
+        return self._exchanges[number]
 
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
