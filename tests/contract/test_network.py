@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import ctypes
+import socket
+import struct
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -174,3 +177,28 @@ async def test_a_server_that_stops_fails_its_calls_and_refuses_new_ones(server: 
         with pytest.raises(UnavailableError) as raised:
             await each
         assert isinstance(raised.value.__cause__, ConnectionError)  # and not a timeout
+
+
+def test_a_call_ends_soon_after_its_server_has_forgotten_the_connection() -> None:
+    """As after a power cut. The server's reset is dropped by a filter, so only a keepalive can draw another."""
+    attach_filter, detach_filter = 26, 27
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))  # in BPF: return 0
+
+    async def run() -> None:
+        server = Server(listener := listen("127.0.0.1:0"), "{}:{}".format(*listener.getsockname()))
+        with contextlib.closing(Client(TOKEN)) as client:
+            await echo(server, client, b"x")
+            ours, theirs = client._idle[server.address][0][0]._stream.socket, server.connections[0]._stream.socket
+            call = asyncio.create_task(client.call(server.address, Hold(60), Done, silence_seconds=30))
+            await server.is_holding.wait()
+            await asyncio.sleep(0.5)  # the request has been acknowledged, so TCP has nothing to send again
+            ours.setsockopt(socket.SOL_SOCKET, attach_filter, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+            theirs.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            await server.stop()
+            await asyncio.sleep(0.1)
+            assert not call.done()
+            ours.setsockopt(socket.SOL_SOCKET, detach_filter, 0)
+            with pytest.raises(UnavailableError, match="reset"):
+                await call
+
+    asyncio.run(run())

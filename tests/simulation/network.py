@@ -13,7 +13,7 @@ from shardline.errors import AuthenticationError
 from shardline.format.parsing import parse
 from shardline.limits import MESSAGE_BYTES_MAX, TRANSFER_SECONDS
 from shardline.wire.config import parse_address
-from shardline.wire.connection import Connection
+from shardline.wire.connection import KEEPALIVE_SECONDS, Connection
 from shardline.wire.messages import Message
 from shardline.wire.tasks import Background
 from shardline.wire.tokens import is_job_token, job_token
@@ -73,6 +73,7 @@ class Network:
         stalled, self.stalled = self.stalled, {}
         for pipe in stalled:
             self.loop.call_later(self.loop.random.uniform(0, 1), pipe.transmit, context=self.loop.outside.context)
+        self.loop.call_later(KEEPALIVE_SECONDS, self._reset_half_open, context=self.loop.outside.context)
 
     def reset(self, machine: str) -> None:
         """Break the machine's connections, as a firewall that has lost its table does."""
@@ -80,11 +81,18 @@ class Network:
             pipe.unsent.clear()
             pipe.arrive(None)
 
+    def _reset_half_open(self) -> None:
+        """A keepalive reaches a machine that has forgotten its connection, and the answer is a reset."""
+        for pipe in list(self.pipes):
+            is_forgotten = pipe.has_keepalive and pipe.peer and pipe.peer.has_lost_power
+            if is_forgotten and self.passes(pipe.here, pipe.there) and self.passes(pipe.there, pipe.here):
+                pipe.arrive(None)
+
     def _close_all(self, process: Process) -> None:
         for pipe in [pipe for pipe in self.pipes if pipe.process is process]:
             if process.machine in self.dark:
                 pipe.unsent.clear()
-                pipe.is_closed = True  # the peer finds out when it next sends to the rebooted machine
+                pipe.is_closed = pipe.has_lost_power = True  # the peer finds out when it next sends something
                 del self.pipes[pipe]
             pipe.close()
 
@@ -98,7 +106,7 @@ class Pipe(Connection):
         self.peer: Pipe | None = None
         self.address = ""
         """Of the server, on a client's end."""
-        self.is_closed = self._is_reset = False
+        self.is_closed = self._is_reset = self.has_keepalive = self.has_lost_power = False
         self.unsent: deque[_Frame] = deque()
         self._network, self._clock = network, network.loop
         self._inbox: deque[_Frame] = deque()
@@ -131,6 +139,9 @@ class Pipe(Connection):
 
     async def until_delivered(self, while_needed: Callable[[], bool]) -> None:
         pass
+
+    def set_keepalive(self, is_on: bool) -> None:
+        self.has_keepalive = is_on
 
     def is_stale(self) -> bool:
         return bool(self._inbox)
@@ -210,7 +221,7 @@ class _Sockets:
 
     async def connect(self, address: str, token: str, silence_seconds: float) -> Connection:
         pipe = Pipe(self._network, self._process, parse_address(address)[0], silence_seconds)
-        pipe.address = address
+        pipe.address, pipe.has_keepalive = address, True
         try:
             pipe.post((token.encode(), b""))
             is_known, _ = await pipe.next_frame()

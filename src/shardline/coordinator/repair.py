@@ -32,6 +32,7 @@ from shardline.limits import MIB, TRANSFER_SECONDS
 from shardline.wire.client import Client
 from shardline.wire.messages import Done
 from shardline.wire.node_api import Rebuild
+from shardline.wire.tasks import cancel_all
 
 log = logging.getLogger(__name__)
 
@@ -89,12 +90,14 @@ class Repair:
         self._bytes_read: Counter[str] = Counter()
         """From each node, since repair last had nothing to do."""
         self._working: dict[str, asyncio.Task[None]] = {}
+        self._process_ids: dict[str, int | None] = {}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._watch_traffic())
             while True:
                 await asyncio.sleep(_PAUSE_SECONDS)
+                await self._forget_restarted()
                 self._working = {node: task for node, task in self._working.items() if not task.done()}
                 for node in await self._find_jobs():  # a stuck node holds up only its own queue
                     if node not in self._working or self._working[node].done():
@@ -104,6 +107,14 @@ class Repair:
                 if self._ledger.store.draining and not any(each.lacking for each in self.health.values()):
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
                         await self._drain.release()
+
+    async def _forget_restarted(self) -> None:
+        """A node that has restarted will never answer the rebuild that it was asked for, and may begin it again now."""
+        before = self._process_ids
+        self._process_ids = {node.address: node.process_id for node in self._fleet.nodes.values()}
+        restarted = {node for node, now in self._process_ids.items() if before.get(node) not in (None, now)}
+        await cancel_all(task for node, task in self._working.items() if node in restarted)
+        self._held_until = {key: when for key, when in self._held_until.items() if key[1] not in restarted}
 
     async def _watch_traffic(self) -> None:
         """The surveys tell the nodes. A round can wait long for a manifest, so this is no part of it."""

@@ -22,7 +22,7 @@ from shardline.errors import (
 )
 from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY_SECONDS_MAX, RETRY_SECONDS
 from shardline.wire.config import family_of, parse_address, parse_store
-from shardline.wire.connection import Connection
+from shardline.wire.connection import Connection, limit_tcp_pauses
 from shardline.wire.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.wire.handshake import greet_server
 from shardline.wire.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
@@ -91,7 +91,9 @@ class Client:
             connection = self._reuse(address) or await self._connect(address, silence_seconds)
             connection.silence_seconds = silence_seconds
             try:
+                connection.set_keepalive(True)
                 yield connection
+                connection.set_keepalive(False)
             except BaseException:
                 connection.close()
                 raise
@@ -143,6 +145,7 @@ class Client:
         sock = socket.socket(family_of(host))
         with contextlib.ExitStack() as on_failure:
             on_failure.enter_context(sock).setblocking(False)
+            limit_tcp_pauses(sock)
             async with asyncio.timeout(silence_seconds):
                 await asyncio.get_running_loop().sock_connect(sock, (host, port))
             connection = on_failure.enter_context(contextlib.closing(Connection(sock, silence_seconds)))

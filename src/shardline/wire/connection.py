@@ -5,6 +5,7 @@ only while the socket keeps up: a stalled peer never holds one. With TLS, the lo
 """
 
 import asyncio
+import contextlib
 import fcntl
 import select
 import socket
@@ -31,8 +32,24 @@ _HEADER = struct.Struct("<IIQ")  # the message's size and CRC-32, the payload's 
 _LAST_DATA = struct.Struct("44xI4xI")  # in tcp_info: the milliseconds since data was sent, and since it was received
 _READ_AHEAD_BYTES = 16 * KIB
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
+KEEPALIVE_SECONDS = 2
+_KEEPALIVES_MAX = 127  # the most that Linux allows, so that `silence_seconds` ends a wait before the kernel does
+_TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX = 44, 3000  # Python has no name for this option
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(Payload)
 _CONTINUE_DECODER = msgspec.msgpack.Decoder(Continue)
+
+
+def limit_tcp_pauses(sock: socket.socket) -> None:
+    """A machine that loses power closes no connection, but once it is back it resets those on which it gets a packet.
+
+    So a client that waits for an answer keeps sending packets: keepalives, or repeats of what is unacknowledged.
+    """
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVES_MAX)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    with contextlib.suppress(OSError):  # before Linux 6.15, the pause between repeats goes on doubling
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX)
 
 
 class Connection:
@@ -139,6 +156,10 @@ class Connection:
         data = self._ahead[:size]
         del self._ahead[:size]
         return data
+
+    def set_keepalive(self, is_on: bool) -> None:
+        """It is off between calls, since a node may have idle connections from thousands of hosts."""
+        self._stream.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, is_on)
 
     def is_stale(self) -> bool:
         """An idle connection has something to read only if the peer has hung up."""
