@@ -10,11 +10,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import PATIENCE, Cluster, Job, State, eventually, split, tensor_of
+from harness import PATIENCE, Cluster, Job, eventually, split, tensor_of
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shardline import Checkpointer, Shard
+from shardline import Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB
 from shardline.plan.sharing import STRIPS_FRACTION_MAX, Wants, share_out, wants_of
@@ -131,15 +131,12 @@ def bytes_out_of_nodes(cluster: Cluster) -> int:
     return cluster.bytes_out_of_nodes()
 
 
-def restore_and_check(job: Job, layout: Callable[[int, int], Shard], readers: int) -> None:
-    """Ranks beyond `readers` want nothing, but their agents are homes like any other."""
-    shards = [layout(rank, readers) for rank in range(readers)]
+def allocate(layout: Callable[[int, int], Shard], readers: int) -> list[Shard]:
+    return [layout(rank, readers) for rank in range(readers)]
 
-    def restore(ckpt: Checkpointer) -> int | None:
-        state: State = {"w": shards[ckpt.rank]} if ckpt.rank < readers else {}
-        return ckpt.restore(state)
 
-    assert job.each(restore) == [1] * job.size
+def restore_and_check(job: Job, shards: list[Shard]) -> None:
+    assert job.each(lambda ckpt: ckpt.restore({"w": shards[ckpt.rank]})) == [1] * job.size
     for shard in shards:
         assert np.array_equal(shard.data, WHOLE[:, shard.offset[1] :][:, : shard.data.shape[1]])
 
@@ -155,7 +152,7 @@ def saved(cluster: Cluster) -> Cluster:
 @pytest.mark.parametrize(("layout", "delivered"), [(copies, HOSTS), (columns, 1)])
 def test_storage_serves_each_block_once(saved: Cluster, layout: Callable[[int, int], Shard], delivered: int) -> None:
     with saved.launch("run", HOSTS, hosts=HOSTS, read_only=True) as job:
-        restore_and_check(job, layout, HOSTS)
+        restore_and_check(job, allocate(layout, HOSTS))
     assert bytes_out_of_nodes(saved) <= 1.05 * WHOLE.nbytes
     served = [agent_traffic(saved.store, f"host-{host}").bytes_out for host in range(HOSTS)]
     assert sum(served) <= delivered * WHOLE.nbytes
@@ -176,11 +173,13 @@ def test_an_ailing_peer_does_not_send_its_readers_to_storage(
         try:
             eventually(lambda: agent_pid(saved.store, host) == agent.pid)
             job = saved.launch("run", HOSTS, hosts=HOSTS, read_only=True)
-            # Its own rank is a bystander, which may be left waiting for its frozen agent.
+            # This can take seconds. If a host had asked already, the leader would stop waiting for the others.
+            shards = allocate(layout, HOSTS - 1)
+            # Its own rank wants nothing, and may be left waiting for its frozen agent. It is a home like any other.
             with ThreadPoolExecutor(1) as bystander:
                 bystander.submit(job.ranks[-1].restore, {})
                 try:
-                    restore_and_check(Job(job.ranks[:-1]), layout, HOSTS - 1)
+                    restore_and_check(Job(job.ranks[:-1]), shards)
                 finally:
                     agent.kill()
             job.close()
@@ -195,7 +194,7 @@ def test_an_ailing_peer_does_not_send_its_readers_to_storage(
 def test_a_host_that_does_not_share_still_restores(saved: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("SHARDLINE_PEER_PORTS", "off")
     with saved.launch("run", 3, hosts=3, read_only=True) as job:
-        restore_and_check(job, copies, 3)
+        restore_and_check(job, allocate(copies, 3))
     assert bytes_out_of_nodes(saved) >= 3 * WHOLE.nbytes
 
 
