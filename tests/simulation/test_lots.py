@@ -7,11 +7,13 @@ from dataclasses import dataclass
 import pytest
 
 from shardline.agent import shelf
+from shardline.coordinator.exchange import SILENT_SECONDS_MAX
 from shardline.limits import BLOCK_BYTES
 from shardline.plan import overlaps, sharing
 from shardline.wire.messages import Message
 from shardline.wire.node_api import GetRecords
 from shardline.wire.peer_api import GetBlocks
+from simulation import fan_in
 from simulation.cluster import Cluster, Shape
 from simulation.faults import next_message
 from simulation.history import History
@@ -86,6 +88,35 @@ def test_homes_that_cannot_hold_their_shares_wait_for_a_slow_reader_and_read_not
     assert seen.restored == RANKS
     assert seen.checkpoints_read == pytest.approx(1)
     assert seen.wide_requests
+
+
+@pytest.mark.parametrize("fault", fan_in.PASSING_FAULTS)
+def test_one_failing_agent_costs_little_with_the_real_proportions_of_lots(fault: str) -> None:
+    """`python -m simulation.fan_in` does the same on 192 hosts. With seed 2 the fault comes late in the restore."""
+    for seed in (0, 2):
+        assert fan_in.measure(fan_in.Trial(12, fault, seed)).is_within_limits(fan_in.Cost(1, 2))
+
+
+def test_a_host_that_is_silent_for_good_is_waited_for_once() -> None:
+    cost = fan_in.measure(fan_in.Trial(12, "paused for good", 1))
+    assert cost.checkpoints_read < 1.25 and cost.seconds < 1.2 * SILENT_SECONDS_MAX
+
+
+def test_a_new_leader_does_not_release_lots_that_a_paused_host_still_wants() -> None:
+    async def pause_and_restart_the_leader(cluster: Cluster, launch: str) -> None:
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await pause(cluster, "agent@host0", 15)
+
+    seen = restore_with(pause_and_restart_the_leader)
+    assert seen.restored == RANKS
+    assert seen.checkpoints_read < 1.25
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_worker_that_was_left_behind_does_not_copy_the_bytes_of_later_fills(seed: int) -> None:
+    """It is not sent again what it has copied, so garbage from a slot that was reused meanwhile would stay."""
+    assert restore_with(lambda cluster, launch: pause(cluster, f"{launch}/0", 15), seed).restored == RANKS
 
 
 @pytest.mark.parametrize("seed", range(4))
