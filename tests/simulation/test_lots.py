@@ -90,11 +90,12 @@ def test_homes_that_cannot_hold_their_shares_wait_for_a_slow_reader_and_read_not
     assert seen.wide_requests
 
 
+@pytest.mark.parametrize("seed", [2, 3])
 @pytest.mark.parametrize("fault", fan_in.PASSING_FAULTS)
-def test_one_failing_agent_costs_little_with_the_real_proportions_of_lots(fault: str) -> None:
-    """`python -m simulation.fan_in` does the same on 192 hosts. With seed 2 the fault comes late in the restore."""
-    for seed in (0, 2):
-        assert fan_in.measure(fan_in.Trial(12, fault, seed)).is_within_limits(fan_in.Cost(1, 2))
+def test_one_failing_agent_costs_little_with_the_real_proportions_of_lots(fault: str, seed: int) -> None:
+    """`python -m simulation.fan_in` does this on 192 hosts. With seed 3 the fault comes while the hosts plan."""
+    cost = fan_in.measure(fan_in.Trial(16, fault, seed, workers=2))
+    assert cost.is_within_limits(fan_in.Cost(checkpoints_read=1, seconds=2)), cost
 
 
 def test_a_host_that_is_silent_for_good_is_waited_for_once() -> None:

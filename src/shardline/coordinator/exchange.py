@@ -15,6 +15,7 @@ from shardline import runtime
 from shardline.errors import InvalidInputError
 from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
+from shardline.plan import sharing
 from shardline.plan.sharing import DUE_MAX, Candidates, Wants, share_out
 from shardline.wire.coordinator_api import Homes, Progress, Want, Watermark
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
@@ -30,33 +31,38 @@ costs the job nothing, while a host that returns later has every lot that it mis
 
 
 def linger_seconds(world_size: int, checkpoint_size: int) -> float:
-    """How long the hosts that have asked wait for a further one. It is not worth much for a small checkpoint."""
-    return min(2 + world_size / 512, 0.5 + checkpoint_size / (8 * MIB))
+    """How long the hosts that have asked wait for a further one. It is not worth much for a small checkpoint.
+
+    A host that is left out may have to read the whole checkpoint alone, which takes half an hour at 5 TB. So the wait
+    grows with the checkpoint, by a second for every 80 GiB.
+    """
+    for_its_size = min(checkpoint_size / (64 * sharing.LOT_BYTES), SILENT_SECONDS_MAX)
+    return max(min(2 + world_size / 512, 0.5 + checkpoint_size / (8 * MIB)), for_its_size)
 
 
 def answer(wants: Sequence[Want]) -> dict[int, Homes]:
     """By nonce. Hosts that do not share, or that talk nonsense, are left out of it altogether."""
-    sharing, tables = [], []
+    sharers, tables = [], []
     for want in wants:
         with contextlib.suppress(InvalidInputError):
             if want.address and want.runs and (table := unpack_table(Wants, want.runs, _WANTS_BYTES_MAX)).are_sound():
-                sharing.append(want)
+                sharers.append(want)
                 tables.append(table)
     answers = {want.nonce: Homes(is_ready=True) for want in wants}
-    if len(sharing) < 2:
+    if len(sharers) < 2:
         return answers
     lots, rows_by_host = share_out(tables)
     # Each lot has its own stand-ins, so the lots of a lost home go to different hosts.
-    step = 1 + lots.number * 0x9E3779B1 % (len(sharing) - 1)
-    others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_LOT, len(sharing)) - 1)) % (len(sharing) - 1) + 1
-    homes = np.column_stack([lots.home, (lots.home[:, None] + others) % len(sharing)])
-    for host, (want, read) in enumerate(zip(sharing, rows_by_host, strict=True)):
+    step = 1 + lots.number * 0x9E3779B1 % (len(sharers) - 1)
+    others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_LOT, len(sharers)) - 1)) % (len(sharers) - 1) + 1
+    homes = np.column_stack([lots.home, (lots.home[:, None] + others) % len(sharers)])
+    for host, (want, read) in enumerate(zip(sharers, rows_by_host, strict=True)):
         is_told = lots.home == host
         is_told[read] = True
         if is_told.any():
             theirs = homes[is_told]
-            is_named = np.bincount(theirs.ravel(), minlength=len(sharing)) > 0
-            addresses = [sharing[other].address for other in np.flatnonzero(is_named).tolist()]
+            is_named = np.bincount(theirs.ravel(), minlength=len(sharers)) > 0
+            addresses = [sharers[other].address for other in np.flatnonzero(is_named).tolist()]
             candidates = Candidates((np.cumsum(is_named) - 1)[theirs])
             answers[want.nonce] = Homes(True, pack_table(lots[is_told]), pack_table(candidates), addresses)
     return answers
