@@ -18,7 +18,7 @@ import numpy as np
 import typer
 
 from shardline import Shard
-from shardline.agent import restore, shelf
+from shardline.agent import shelf
 from shardline.limits import BLOCK_BYTES
 from shardline.plan import sharing
 from shardline.storage.reader import EXTENTS_AT_ONCE
@@ -74,7 +74,6 @@ def _lots_of_one_block() -> Iterator[None]:
     with (
         patch.multiple(sharing, LOT_BYTES=BLOCK_BYTES, WIDE_LOT_BYTES_MIN=0),
         patch.multiple(shelf, LOT_BYTES=BLOCK_BYTES, HELD_BYTES_MAX=int(LOTS_HELD * BLOCK_BYTES)),
-        patch.multiple(restore, _BATCH_BYTES_MAX=0),  # a real reply is 7 MB, and so has a slot of the window to itself
     ):
         yield
 

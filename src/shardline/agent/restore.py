@@ -15,10 +15,11 @@ from shardline.errors import DataLossError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import dump_columns
 from shardline.limits import EXTENT_BYTES, MIB
+from shardline.plan import sharing
 from shardline.plan.batches import batched_by_size
 from shardline.plan.overlaps import Fetch
 from shardline.plan.restore import PieceFinder, Pieces
-from shardline.plan.trips import Run, RunSet
+from shardline.plan.trips import Run, RunSet, size_of
 from shardline.storage.reader import EXTENTS_AT_ONCE
 from shardline.wire.agent_api import Fill, Filled, Placed, Plan
 from shardline.wire.coordinator_api import RestoreId
@@ -203,6 +204,12 @@ class Delivery:
 
 
 def _batches(fetches: list[Fetch]) -> Iterator[list[Fetch]]:
-    """Small trips share a slot of the window, since waking eight workers costs more than copying them does."""
+    """Small trips share a slot of the window, since waking eight workers costs more than copying them does.
+
+    But a batch draws on at most about one full lot. Homes must hold all that the batches in flight draw on, and must
+    read it again if this agent dies.
+    """
     most = min(_BATCH_BYTES_MAX, sum(fetch.size for fetch in fetches) // (4 * EXTENTS_AT_ONCE))
-    return batched_by_size(fetches, lambda fetch: fetch.size, most)
+    return batched_by_size(
+        fetches, lambda fetch: max(fetch.size, most * size_of(fetch.trip.runs) // sharing.LOT_BYTES), most
+    )
