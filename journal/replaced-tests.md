@@ -126,3 +126,9 @@ These changed because [the rules](handling-failures.md) did.
 
 `test_a_long_reason_is_cut_before_it_reaches_the_catalog` sent its megabyte as a refusal, which the leader now keeps in memory only. It sends it as the failure
 of a host's part, which is what the leader still records. The assertions are the same.
+## The ailing peer that was never asked
+
+`test_an_ailing_peer_does_not_send_its_readers_to_storage[frozen-copies]` started the ailing host's restore, and only then allocated 448 MiB for the seven readers. The leader waits 2 s for
+further hosts. On a busy machine the allocation took longer, so the ailing host formed a cohort of its own, was nobody's home, and the assertion that it had been asked failed.
+
+The test now allocates the arrays first. Its ailments, layouts, sizes, limit of 1.3 times the checkpoint, and the assertion that the ailing peer was asked are all as they were.
