@@ -21,6 +21,7 @@ from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
 log = logging.getLogger(__name__)
 
 _SILENT_SECONDS_MIN = 2.0
+_LOOK_SECONDS = _SILENT_SECONDS_MIN / 4
 _TIMES_TYPICAL = 6
 
 
@@ -31,8 +32,8 @@ class _SilentPeerError(UnavailableError):
 class Peers:
     """One restore's dealings with the other hosts. A peer that has failed is not asked again.
 
-    One that was only silent is asked again once it answers a probe. It may have been this host that was paused or cut
-    off, and stand-ins would otherwise read all further lots of those homes again, for this host alone.
+    One that was only silent is asked again once it answers a probe. It may have been this host that was cut off,
+    and stand-ins would otherwise read all further lots of those homes again, for this host alone.
     """
 
     def __init__(self, services: Services, timeout: float) -> None:
@@ -90,11 +91,11 @@ class Peers:
             with contextlib.suppress(ShardlineError):
                 await self._services.client.call(home, IsKept(save), Kept, silence_seconds=CONTROL_SECONDS)
                 return self._shunned.discard(home)
-            await asyncio.sleep(_SILENT_SECONDS_MIN / 4)
+            await asyncio.sleep(_LOOK_SECONDS)
 
     async def _ask(self, home: str, request: GetBlocks, into: memoryview) -> bytes:
         """A home that says it is waiting for storage is not stuck: going elsewhere would only lengthen the queue."""
-        started = last_heard = runtime.now()
+        started = last_heard = last_looked = runtime.now()
 
         def heard(_: object) -> None:
             nonlocal last_heard
@@ -106,9 +107,11 @@ class Peers:
             )
         )
         try:
-            while not (await asyncio.wait([call], timeout=_SILENT_SECONDS_MIN / 4))[0]:
+            while not (await asyncio.wait([call], timeout=_LOOK_SECONDS))[0]:
                 # Slow is relative: where all peers take seconds, the network or this host is to blame.
                 now, usual = runtime.now(), _TIMES_TYPICAL * statistics.median(self._durations)
+                # If this process has stood still, that time does not count against the peer.
+                last_heard, last_looked = min(last_heard + max(now - last_looked - _LOOK_SECONDS, 0), now), now
                 is_silent = now - last_heard > max(_SILENT_SECONDS_MIN, usual)
                 # Storage may take longer than any fixed time. While other homes deliver, this one's turn will come.
                 is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
