@@ -57,6 +57,7 @@ can hold a third of their share (`tests/simulation/test_lots.py`):
 
 Readers that have died must not be waited for at every lot. After one wait of 30 s a home takes as many for gone: the others then finished in under 45 s, against 60 without that rule.
 A later run of that test took 60 s all the same. I take it that two homes waited one after the other: since readers pass the count on from home to home, 16 seeds of 16 wait once.
+That count has since been [replaced by a watermark](one-failing-agent.md).
 My first version would drop a lot that was due later sooner than wait for an earlier one, and read 1.03 times with no fault at all.
 
 **The price.** A host that is over 30 s late, or whose agent is restarted, has the lots that it missed read again for it alone. At 5 TB that can be the whole checkpoint.
