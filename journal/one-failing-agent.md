@@ -48,6 +48,8 @@ A run on 192 hosts takes a quarter of an hour, so there are fewer. The old code 
 | Cut off | 1.012 | 1.005 | 6.3 | 6.0 |
 | Killed | 2.001 | 1.005 | 32.2 | 3.0 |
 
+With seed 1, run only after the change, a pause read 1.002 times in 5.2 s, and a kill 1.005 times in 2.5 s. Its cut was not run to the end.
+
 All the runs *after* were made before the agent discounted its own pause. With 16 real agents, a pause of 3 s now takes a restore from 1.3 s to 4.2 s and reads 1.04 times. Killing an agent halfway takes it to 1.9 s and reads 1.05 times.
 That was 1.19 times until a batch was kept to about one lot.
 
