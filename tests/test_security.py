@@ -48,7 +48,7 @@ FOR_JOBS = {
         "Recount", "Recall", "Describe", "GetOutline", "GetListings", "Heartbeat", "Relay", "Progress",
     },
     "node": {"PutFragment", "GetRecords", "Inspect"},
-    "agent": {"GetBlocks", "IsKept"},
+    "agent": {"GetBlocks", "IsKept", "BeginMirror", "PutMirror"},
 }  # fmt: skip
 NOBODY = 65534
 
