@@ -13,11 +13,12 @@ import pytest
 from commands import argv, serving, shardline, shardline_json
 from harness import PATIENCE, Cluster, eventually
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 from proxy import before_nodes, holding
 
 from shardline.coordinator import lineage, recovery
 from shardline.errors import RefusedError
-from shardline.format.records import TERM_SHIFT, Checkpoint, Note, Run, Store, Term
+from shardline.format.records import TERM_SHIFT, Checkpoint, Note, Quorum, Run, Store, Term
 from shardline.format.segments import Segment
 from shardline.local.ports import Ports
 from shardline.wire import operator
@@ -281,3 +282,37 @@ def test_force_does_not_let_a_copy_s_node_replace_an_intact_catalog_while_the_re
     catalog, theirs = holder("a", [FIRST, SECOND], [1], "abc").notes, holder("b", [FIRST, COPY], [9], "abc")
     plan = recovery.plan(catalog, [theirs], False, force=True)
     assert (plan.left_out, plan.changes, plan.deletions) == ([theirs], [], [])
+
+
+@pytest.mark.parametrize("steps", [[2, 3], [2]], ids=["trained", "removed a step"])
+def test_force_does_not_follow_a_node_that_its_own_notes_do_not_list(steps: list[int]) -> None:
+    """The real store has had no leader since it was copied, so the copy's history looks like its continuation."""
+    ours, theirs = holder("a", [FIRST], [1, 2], "abc"), holder("spare", [FIRST, COPY], steps, "abc")
+    for catalog in (ours.notes, {}):
+        plan = recovery.plan(catalog, [theirs, ours], False, force=True)
+        assert (plan.left_out, plan.deletions) == ([theirs], [])
+
+
+def plan_after_a_short_term(steps: list[int], address: str = "") -> recovery.Plan:
+    """The catalog is lost, and its last term had reached only two of five witnesses. They list these steps."""
+    names = "abcde"
+    store = Store({name: name for name in names}, quorum=Quorum({name: name for name in names}, 2, 1))
+    holders = [holder(name, [FIRST], [1, 2]) for name in "abc"] + [holder(n, [FIRST, SECOND], steps) for n in "de"]
+    for number, (name, _, notes) in enumerate(holders):
+        notes = {**notes, "store": replace(notes["store"], body=encode(store))}
+        holders[number] = recovery.Holder(name, address if address and name in "de" else name, notes)
+    return recovery.plan({}, holders, False, False)
+
+
+@pytest.mark.parametrize("steps", [[1, 2], [2]], ids=["the same steps", "a step removed"])
+def test_nodes_that_heard_of_a_short_term_count_as_heard_but_decide_nothing(steps: list[int]) -> None:
+    plan = plan_after_a_short_term(steps)
+    assert [each.name for each in plan.heard] == list("abcde") and plan.deletions == []
+    assert plan.changes[0] == holder("a", [FIRST], [1, 2]).notes["run.run"]
+
+
+@pytest.mark.parametrize(
+    ("steps", "address"), [([1, 2, 3], ""), ([1], ""), ([1, 2], "stray")], ids=["a commit", "a rewind", "elsewhere"]
+)
+def test_outvoted_nodes_do_not_count_as_heard_if_a_commit_may_be_lost_that_way(steps: list[int], address: str) -> None:
+    assert [each.name for each in plan_after_a_short_term(steps, address).heard] == list("abc")

@@ -37,6 +37,8 @@ class Plan:
     deletions: list[Deletion]
     believed: list[Holder]
     left_out: list[Holder]
+    heard: list[Holder]
+    """The nodes that can hide no commit from this plan: those believed, and those left out that have nothing to add."""
 
     @property
     def runs(self) -> list[str]:
@@ -62,13 +64,38 @@ def plan(catalog: Notes, holders: Sequence[Holder], is_catalog_foreign: bool, fo
     superseded = dict.fromkeys(note for note in (*catalog.values(), *held) if note != newest[note.key])
     deletions = {each for old in superseded for each in _deletions(old, newest, catalog, believed)}
     store = _store_of(newest[STORE_KEY]) if STORE_KEY in newest else None
-    return Plan(store, changes, sorted(deletions), believed, [each for each in holders if each not in believed])
+    left_out = [each for each in holders if each not in believed]
+    heard = believed + [each for each in left_out if store and _adds_nothing(each, store, newest)]
+    return Plan(store, changes, sorted(deletions), believed, left_out, heard)
+
+
+def _adds_nothing(holder: Holder, store: Store, newest: Notes) -> bool:
+    """Whether one of the store's own nodes knows of no checkpoint that the plan lacks, whatever terms it has heard of.
+
+    A leader that reached only a few nodes before its catalog was lost leaves them like that. None of their notes is
+    used, since a copy's disk looks the same. But recovery would wait for them for ever if they counted as silent.
+    """
+
+    def is_covered(note: Note) -> bool:
+        if note.key == STORE_KEY or note.key not in newest:
+            return note.key == STORE_KEY or not _run_of(note).checkpoints
+        if _is_of(newest[STORE_KEY], note):
+            return note.version <= newest[note.key].version and not _have_diverged(note, newest[note.key])
+        theirs, ours = _run_of(note), _run_of(newest[note.key])
+        is_within = set(theirs.checkpoints) <= set(ours.checkpoints) and set(theirs.kept_steps) <= set(ours.kept_steps)
+        return is_within and theirs.checkpoints[-1:] == ours.checkpoints[-1:]
+
+    is_ours = store.nodes.get(holder.name) == holder.address and _are_all_of(newest[STORE_KEY].store_id, holder.notes)
+    return is_ours and all(map(is_covered, holder.notes.values()))
 
 
 def _choose_source(catalog: Notes, holders: Sequence[Holder], force: bool) -> Notes | None:
     """Return the notes, a node's or the catalog's, whose history most nodes fit."""
     voters = [each for each in holders if STORE_KEY in each.notes]
-    distinct = {frozenset(each.notes.values()): each.notes for each in voters}.values()
+    # A node that its own notes do not list is no witness, so no commit rests on it. It may be a copy's.
+    listed = [each for each in voters if each.name in _store_of(each.notes[STORE_KEY]).nodes]
+    candidates = listed if listed or STORE_KEY in catalog else voters
+    distinct = {frozenset(each.notes.values()): each.notes for each in candidates}.values()
     sources = [notes for notes in distinct if not _is_outvoted(notes[STORE_KEY], voters, force)]
     if STORE_KEY in catalog:
         sources = [*(notes for notes in sources if _may_replace(catalog, notes, voters)), catalog]
