@@ -36,8 +36,8 @@ def serve(port: int) -> None:
         with sock:
             while order := sock.recv(_ORDER.size, socket.MSG_WAITALL):
                 sent, wanted = _ORDER.unpack(order)
-                _receive(sock, sent)
-                _send(sock, wanted)
+                receive(sock, sent)
+                send(sock, wanted)
 
     with socket.create_server(("", port), backlog=1024) as listener:
         while True:
@@ -62,8 +62,8 @@ def move(
 
     def exchange(sock: socket.socket, order: tuple[int, int]) -> None:
         sock.sendall(_ORDER.pack(*order))
-        _send(sock, order[0])
-        _receive(sock, order[1])
+        send(sock, order[0])
+        receive(sock, order[1])
 
     with Machines(machines, machine) as group, ThreadPoolExecutor(len(servers)) as threads:
         if machines > 1:
@@ -83,12 +83,12 @@ def _address(text: str) -> tuple[str, int]:
     return host, int(port)
 
 
-def _send(sock: socket.socket, size: int) -> None:
+def send(sock: socket.socket, size: int) -> None:
     for start in range(0, size, MIB):
         sock.sendall(_PIECE[: size - start])
 
 
-def _receive(sock: socket.socket, size: int) -> None:
+def receive(sock: socket.socket, size: int) -> None:
     while size:
         if not (count := sock.recv_into(_SINK[:size], 0, socket.MSG_WAITALL)):
             raise ConnectionResetError("the other end has gone")
