@@ -9,7 +9,8 @@ run only the agents' code for sending and receiving. They read the same arenas, 
 times `--size` is enough.
 
 The limit is 10 s for 19.5 GB, in proportion for other sizes, or 70% of the speed of raw TCP if that is slower. Raw TCP
-is measured before each mirror. The first mirrors take their memory page by page, and are judged like the others.
+is measured before each mirror, and its median counts. The first mirrors take their memory page by page, and are judged
+like the others.
 """
 
 import asyncio
@@ -156,23 +157,23 @@ def raw_seconds(share: int) -> float:
 
 def main(size: str = "19.5GB", bare: bool = False, mirrors: int = 6) -> None:
     unwind_on_signals()
-    share, seconds, limits = parse_size(size), [], []
+    share, seconds, raw = parse_size(size), [], []
     hosts: AbstractContextManager[Hosts] = bare_hosts(share) if bare else real_hosts(share)
     print(f"{share / 1e9:g} GB each way, at a load of {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
-    print("| Mirror | s | Limit, s | Raw TCP, s | CPU of one agent, s | CPU of raw TCP for one host, s |")
-    print("|--:" * 6 + "|")
+    print("| Mirror | s | Raw TCP, s | CPU of one agent, s | CPU of raw TCP for one host, s |")
+    print("|--:" * 5 + "|")
     with hosts as (mirror_step, pids):
         for step in range(1, mirrors + 1):
             figures: Figures = {}
             with meters.cpu(figures, "raw", [os.getpid()]):
-                raw = raw_seconds(share)
+                raw.append(raw_seconds(share))
             with meters.cpu(figures, "agents", pids):
                 seconds.append(mirror_step(step))
-            limits.append(max(share / LIMIT_BYTES_PER_SECOND, raw / SHARE_OF_RAW))
             cpu = [figures[f"{who}_cpu_seconds"] / HOSTS for who in ("agents", "raw")]
-            print(f"| {step} |", " | ".join(f"{each:.2f}" for each in (seconds[-1], limits[-1], raw, *cpu)), "|")
-    misses = sum(each > limit for each, limit in zip(seconds, limits, strict=True))
-    print(f"mean {statistics.mean(seconds):.2f} s, worst {max(seconds):.2f} s, {misses} of {mirrors} over the limit")
+            print(f"| {step} |", " | ".join(f"{each:.2f}" for each in (seconds[-1], raw[-1], *cpu)), "|")
+    limit = max(share / LIMIT_BYTES_PER_SECOND, statistics.median(raw) / SHARE_OF_RAW)
+    misses = sum(each > limit for each in seconds)
+    print(f"mean {statistics.mean(seconds):.2f} s, worst {max(seconds):.2f} s, limit {limit:.2f} s, {misses} missed")
     raise typer.Exit(1 if misses else 0)
 
 

@@ -24,6 +24,9 @@ from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import own_store, unwind_on_signals
 from shardline.format.records import Attempt
+from shardline.format.tables import pack_layout, unpack_layout
+from shardline.plan.boxes import PER_RANK
+from shardline.plan.layout import combine
 from shardline.wire import agent_api as api
 from shardline.wire import operator
 from shardline.wire.config import parse_address, token_from_environment
@@ -32,6 +35,7 @@ from shardline.wire.coordinator_api import LaunchId
 from shardline.wire.messages import Done
 from shardline.wire.peer_api import BeginMirror, PutMirror
 from shardline.wire.server import listen, reassuring, serve
+from shardline.worker.state import Box, layout_of
 
 CPU_LIMIT_SECONDS, HELD_LIMIT_SECONDS = 0.3, 1.0
 STEP_SECONDS, MIRROR_SECONDS, COPIES_SECONDS = 20.0, 10.0, 0.5
@@ -61,6 +65,13 @@ class Host(headroom.Host):
         while (status := (await self._next(api.Whole)).status).attempt != attempt or not status.outcome:
             pass
         assert status.outcome == "held", status
+
+    async def change_one_layout(self) -> None:
+        """As when a PerRank value outgrows its box on one rank."""
+        if self.ranks[0] == 0:
+            layout = unpack_layout(self.layouts[0])
+            value = layout_of([Box("rng", PER_RANK, (self.world_size,), (0,), (1,), 256)], 0)[0]
+            self.layouts[0] = pack_layout(combine([layout, value]))
 
     async def _serve_peer(self, request: BeginMirror | PutMirror, connection: Connection) -> Done:
         mirrors = self.launch.saves.mirrors
@@ -97,11 +108,13 @@ def main(writers: int = 2048, snapshots: int = 10, steps: int = 3, processes: in
         with launched(store.store, LaunchId("run", "writers"), writers, writers, processes, Host) as pipes:
             order(pipes, "join")
             first, *quick = (take(pipes, leader, step, False) for step in range(1, snapshots + 2))
-            paced = [take(pipes, leader, snapshots + 2 + step, True) for step in range(steps)]
+            order(pipes, "change_one_layout")
+            changed = take(pipes, leader, snapshots + 2, False)
+            paced = [take(pipes, leader, snapshots + 3 + step, True) for step in range(steps)]
             idle: Figures = {}
             with meters.cpu(idle, "leader", [leader]):
                 time.sleep(STEP_SECONDS * bool(steps))
-    print(f"{writers} writers in {processes} processes, at a load of {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
+    print(f"{writers} writers in {processes} processes, load {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
     print("| Seconds | Mean | Worst | Limit |\n|---|--:|--:|--:|")
     misses = [
         report("Leader's CPU for a snapshot", [cpu for cpu, _ in quick], CPU_LIMIT_SECONDS),
@@ -113,6 +126,8 @@ def main(writers: int = 2048, snapshots: int = 10, steps: int = 3, processes: in
         report("Leader's whole CPU in 20 s without a snapshot", [idle["leader_cpu_seconds"]])
     report("Leader's CPU for a launch's first snapshot, which it must plan", first[:1])
     report("From the last copy until that one is held", first[1:])
+    report("Leader's CPU for a snapshot after one rank's layout has changed", changed[:1])
+    report("From the last copy until that one is held", changed[1:])
     raise typer.Exit(1 if any(misses) else 0)
 
 

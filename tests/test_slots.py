@@ -12,7 +12,8 @@ import pytest
 from harness import PATIENCE, eventually
 from test_memory import arenas_of
 
-from shardline import StagingError
+from shardline import PerRank, StagingError
+from shardline.format.values import unpack_value
 from shardline.limits import MIB
 from shardline.wire.local import Arena
 from shardline.worker import arenas
@@ -81,3 +82,17 @@ def test_a_slot_that_could_not_be_reserved_says_so_when_it_is_used(stager: Stage
         with pytest.raises(StagingError):
             stager.plan(state_of(1), 1, slot=1)
         copy_into(stager, 0, state_of(1))
+
+
+def test_a_per_rank_value_that_varies_in_size_keeps_its_layout(stager: Stager) -> None:
+    """The leader plans the whole job again whenever one rank's layout changes."""
+
+    def layout_with(size: int) -> bytes:
+        copy = stager.plan({"loader": PerRank(b"x" * size)}, 1)
+        assert copy.make(math.inf) is not None and unpack_value(bytes(copy.arena.view)) == b"x" * size
+        return copy.layout
+
+    usual = layout_with(5000)
+    assert {layout_with(size) for size in (9000, 10, 4000, 5000)} == {usual}
+    assert usual != layout_with(40_000) == layout_with(70_000) == layout_with(5000)
+    assert layout_with(8 * MIB) != layout_with(5000) == usual  # one large value does not swell every later save

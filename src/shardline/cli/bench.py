@@ -43,7 +43,7 @@ def bench(
     machines: Annotated[int, Option(min=1, help="Machines that run this same command.")] = 1,
     machine: Annotated[int, Option(min=0, help="Which of them this is. Machine 0 prints the totals.")] = 0,
     rendezvous: Annotated[str, Option(help="HOST:PORT of machine 0, where they meet.")] = "",
-    run: Annotated[str | None, Option(help="The run's name. By default a new one.")] = None,
+    run: Annotated[str | None, Option(help="A run that has no checkpoints yet. By default a new one.")] = None,
     keep_last: Annotated[int, Option(min=1, help="Checkpoints that retention keeps.")] = 3,
     seed: Annotated[int, Option(help="Chooses the bytes.")] = 0,
     timeout: Annotated[float, Option(min=1, help="Seconds that any one step may take.")] = 600,

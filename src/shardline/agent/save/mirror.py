@@ -22,7 +22,8 @@ from shardline.wire.peer_api import BeginMirror, PutMirror
 from shardline.wire.server import reassuring
 from shardline.wire.tasks import Pulse, maybe_in_thread, run_all
 
-PIECE_BYTES = 8 * MIB
+PIECE_BYTES = 128 * MIB
+"""Each piece costs two round trips and four hand-overs to a thread. At 8 MiB, those took a fifth of the CPU."""
 _PIECES_AT_ONCE = 8
 _SILENCE_SECONDS = 2.5 * QUEUED_SECONDS
 _ROOM_SECONDS = 3.0
