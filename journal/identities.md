@@ -53,3 +53,14 @@ begins only if it has heard a witness of every commit, so waiting can give no wr
 
 The price is in one rare case: the catalog is really rolled back, a witness has lost its disk too, and most nodes have been away. `status` then says that the leader waits for nodes and names the refused one,
 where it used to say that the catalog is lost.
+
+## Two more cases for `recover`
+
+In seed 221, a term reached two of five witnesses before the catalog was emptied. The other three outvoted them, which is right. But `recover` then counted the two as silent,
+and asked for ever that they be started. Believing them would let a copy's `rm` delete a real step, since a copy that has committed nothing looks the same. Always counting them as heard would lose a
+commit of an earlier term that only they have witnessed. So they count as heard if they answer at their own addresses and list no checkpoint or kept step that the plan lacks. None of their notes is used.
+If they do list one, `recover` still refuses, and now says that they answer with another history.
+
+In seed 57, `recover --force` heard one real node and a copy's node named `spare`. The real store had had no new leader since the copy was made, so the copy looked like its continuation. The plan
+followed the copy, and with the operator's consent gave up two real steps. The simulator noticed only because its auditor knew no disk of that name. The store was wrong: a node that its own notes do not list is no
+witness, so its history is no longer a candidate. A copy's node under a real name still looks like a rollback in that case, and consent remains the only guard.
