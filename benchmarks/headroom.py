@@ -92,7 +92,8 @@ class Host:
         self.restores = 0
 
     async def join(self) -> None:
-        members = [Member(rank + 1, rank, self.world_size, False, 3) for rank in self.ranks]
+        # These hosts also save, without restoring first, into runs that the benchmarks have filled.
+        members = [Member(rank + 1, rank, self.world_size, False, 3, overwrite=True) for rank in self.ranks]
         self.workers = [self.launch.add(member, self.link) for member in members]
         self.running = asyncio.create_task(self.launch.run())
         await calls.join(self.launch, self.workers[0], Call(self.link, 0), PATIENCE)
