@@ -8,8 +8,9 @@ JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
 
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
+FIRST ?= 0
 
-.PHONY: demo test simulate faults slurm wheel
+.PHONY: demo test simulate simulate-coverage faults slurm wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -24,12 +25,17 @@ test: .venv/installed-dev
 	$(BIN)/pytest --numprocesses $(JOBS)
 
 simulate: .venv/installed
-	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS)
+	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS) --first $(FIRST)
+
+# Which lines of the servers those seeds run. Try SEEDS=1000.
+simulate-coverage: .venv/installed
+	PYTHONPATH=tests $(BIN)/python -m simulation coverage $(SEEDS) --first $(FIRST)
 
 # OPTIONS="--faults N --saves N" and SEEDS change the lengths. Much shorter runs miss their floors, and do not level off.
+# FIRST moves the seeds of the simulator and of the history checker alike.
 faults: .venv/installed-dev
 	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
-	$(BIN)/python tests/long_checks.py $(OPTIONS)
+	$(BIN)/python tests/long_checks.py --first $(FIRST) $(OPTIONS)
 
 # It needs root and a real Slurm, and says why it is skipped on a machine that lacks them.
 slurm: .venv/installed-dev

@@ -31,7 +31,7 @@ class Result(NamedTuple):
     """The last line of its output."""
 
 
-def lanes(out: Path, faults: int, saves: int) -> list[list[Check]]:
+def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[list[Check]]:
     """The lanes run side by side, and the checks of each lane in turn.
 
     Real processes have deadlines to meet, and the simulator has none, so it gets only the cores that they leave.
@@ -47,11 +47,16 @@ def lanes(out: Path, faults: int, saves: int) -> list[list[Check]]:
 
     with_domains = ",".join(["domains-sqlite", "domains-etcd"] * 3)
     return [
-        [Check("simulator", ["nice", "-n", "19", "make", "--silent", "--no-print-directory", "simulate"])],
         [
-            history("history-seed-1", "--seed", "1"),
-            history("history-seed-3", "--seed", "3"),
-            history("history-domains", "--seed", "1", "--catalogs", with_domains, "--low-limits"),
+            Check(
+                "simulator",
+                ["nice", "-n", "19", "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}"],
+            )
+        ],
+        [
+            history("history-seed-1", "--seed", str(first + 1)),
+            history("history-seed-3", "--seed", str(first + 3)),
+            history("history-domains", "--seed", str(first + 1), "--catalogs", with_domains, "--low-limits"),
         ],
         [soak("soak-sqlite")],
         [soak("soak-warm", "--warm")],
@@ -92,10 +97,11 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", type=int, default=1000, help="in each run of the history checker")
     parser.add_argument("--saves", type=int, default=1000, help="in each soak")
+    parser.add_argument("--first", type=int, default=0, help="is added to every seed")
     parser.add_argument("--out", type=Path, default=_ROOT / "build" / "faults" / time.strftime("%Y%m%d-%H%M%S"))
     options = parser.parse_args()
     out = options.out.resolve()
-    return run_all(lanes(out, options.faults, options.saves), out)
+    return run_all(lanes(out, options.faults, options.saves, options.first), out)
 
 
 if __name__ == "__main__":

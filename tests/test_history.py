@@ -72,6 +72,10 @@ class Story:
         stamps = [] if step is None else [self.launches[launch].stamp(step), *([] if also is None else [also])]
         return self.add(*(record.Restored(len(self.launches) - 1, rank, 0, step, stamps) for rank in ranks))
 
+    def outlive(self, kind: str) -> Self:
+        """A fault comes and goes, and the store commits again."""
+        return self.add(record.Fault(kind, "catalog"), record.Lifted(kind, "catalog")).save(0, 3)
+
     def fail(self, error: str, after: float = 1) -> Self:
         return self.add(record.Raised(len(self.launches) - 1, 0, 0, error), after=after)
 
@@ -84,7 +88,15 @@ STORIES = {
     "a rollback": ("", Story().launch().save(1, 1).ask().get(1, launch=1)),
     "a retired step": ("", Story().save(0, 3).ask(1).get(None)),
     "a reader that fences nobody": ("", Story().ask().get(2).save(0, 3)),
-    "a silent store": ("", Story().ask().fail("UnavailableError")),
+    "a silent store": ("", Story().add(record.Fault("pause", "node-0")).ask().fail("UnavailableError")),
+    "a silent store with no fault": ("errors", Story().ask().fail("UnavailableError")),
+    "a silent store after it has healed": ("errors", Story().outlive("pause").ask().fail("UnavailableError")),
+    "a call that began before the store had healed": ("", Story().ask().outlive("pause").fail("UnavailableError")),
+    "a false alarm after a recovery": ("errors", Story().outlive("old catalog").ask().fail("CatalogLostError")),
+    "a false alarm in a later fault": (
+        "errors",
+        Story().outlive("old catalog").add(record.Fault("pause", "node-0")).ask().fail("CatalogLostError"),
+    ),
     "a pin that ran out": ("", Story().ask().fail("PinExpiredError", after=PIN_SECONDS)),
     "a lost catalog": ("", Story().add(record.Fault("old catalog", "catalog")).ask().fail("CatalogLostError")),
     "garbage": ("bytes", Story().ask().get(2, also=-1)),
@@ -239,7 +251,7 @@ STORIES |= {
     "a restore that raises for the fence": ("errors", Story().resume().fail("LaunchError")),
     "a fresh start that is refused": ("", fresh().save(1, 2, FAILED, reason=UNRESTORED).save(0, 3)),
     "a fresh start at the last step": ("fresh", fresh().save(1, 2)),
-    "a fresh start after a restore that raised": ("fresh", Story().resume().fail("UnavailableError").save(1, 1)),
+    "a fresh start after a restore that raised": ("fresh", Story().add(record.Fault("pause", "node-0")).resume().fail("UnavailableError").save(1, 1)),
     "a fresh start above the others": ("fresh", fresh().save(1, 3)),
     "a lower step after a restore": ("fresh", Story().resume().get(2).save(1, 1)),
     "a lower step that is refused": ("", Story().resume().get(2).save(1, 1, FAILED, reason=UNRESTORED)),
@@ -291,7 +303,10 @@ STORIES |= {
     "an operator's rewind": ("", outside().refuse(0, 3, "LaunchError").ask().get(1)),
     "an operator's rewind that is lost": ("rewind", outside().ask().get(2)),
     "an operator's rewind that fences nobody": ("fence", outside().save(0, 3)),
-    "an operator's rewind that nobody heard of": ("", outside(3).ask().get(2).ask().get(1)),
+    "an operator's rewind that nobody heard of": (
+        "",
+        outside(3, Story().add(record.Fault("pause", "node-0"))).ask().get(2).ask().get(1),
+    ),
     "an operator's second rewind that discards commits": ("rewind", outside(0, outgrown())),
     "an operator's second rewind with overwrite": ("", outside(0, outgrown(), overwrite=True)),
     "an operator's second rewind that is refused": ("", outside(6, outgrown())),

@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from long_checks import Check, run_all
+from long_checks import Check, lanes, run_all
 
 
 def ending(name: str, exit_code: int) -> Check:
@@ -21,6 +21,12 @@ def test_a_check_that_fails_stops_no_other_and_fails_the_whole(
         ("second", "passed", "0", "violations"),
         ("beside", "passed", "0", "violations"),
     ]
+
+
+def test_first_moves_every_seed(tmp_path: Path) -> None:
+    commands = [check.argv for lane in lanes(tmp_path, 1, 1, first=700) for check in lane]
+    assert "FIRST=700" in commands[0]
+    assert [argv[argv.index("--seed") + 1] for argv in commands if "--seed" in argv] == ["701", "703", "701"]
 
 
 def test_checks_that_all_pass_exit_with_0(tmp_path: Path) -> None:

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
@@ -15,7 +16,7 @@ import msgspec
 import typer
 
 from history import isolation
-from history.check import Violation, check, figures, idleness
+from history.check import Violation, check, check_and_count_excuses, figures, idleness
 from history.conductor import Conductor
 from history.faults import KINDS, NEED_NAMESPACES, Faults
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
@@ -127,14 +128,20 @@ def conduct(machines: Machines, out: Out, seconds: float = 300, etcd: bool = Tru
 def judge(records: list[Path]) -> None:
     """Check records again."""
     histories = [msgspec.json.Decoder(Entry).decode_lines(path.read_bytes()) for path in records]
-    violations = [
-        Violation(promise, f"{path.parent.name}: {detail}")
-        for path, history in zip(records, histories, strict=True)
-        for promise, detail in [*check(history), *idleness(history)]
-    ]
+    violations, used, seconds = list[Violation](), Counter[str](), Counter[str]()
+    for path, history in zip(records, histories, strict=True):
+        found, excuses = check_and_count_excuses(history)
+        violations += [
+            Violation(each.promise, f"{path.parent.name}: {each.detail}") for each in found + idleness(history)
+        ]
+        used.update(+excuses.used)
+        seconds.update(excuses.seconds())
     totals = sum(map(figures, histories[1:]), figures(histories[0]))
     for name, count in sorted(totals.items()):
         print(f"{count:7} {name}")
+    for name in sorted(used.keys() | seconds.keys() - {"run"}):
+        share = f", which held for {seconds[name] / max(seconds['run'], 1):.0%} of the run" * (name in seconds)
+        print(f"{used[name]:7} excused: {name}{share}")
     for promise, details in itertools.groupby(sorted(violations), lambda each: each.promise):
         for violation in itertools.islice(details, 10):
             print(f"VIOLATED {promise}: {violation.detail}")

@@ -9,18 +9,23 @@ from collections.abc import Iterator, Sequence
 from math import inf
 
 from history import check_slips, record
-from history.model import CATALOG_FAULTS, REFUSALS, Change, Model, Restore, Save, Violation
+from history.excuses import CATALOG_FAULTS, Excuses
+from history.model import FENCED, REFUSALS, Change, Model, Restore, Save, Violation
 from history.record import DRILL, PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Entry, Launch
 
-__all__ = ["CATALOG_FAULTS", "Violation", "check", "figures", "idleness"]
+__all__ = ["CATALOG_FAULTS", "Violation", "check", "check_and_count_excuses", "figures", "idleness"]
 
 _OVERRAN = "On rank {}, the local copy failed: overran"
 _SCHEDULING_SECONDS = 0.5
 
 
 def check(history: Sequence[Entry]) -> list[Violation]:
+    return check_and_count_excuses(history)[0]
+
+
+def check_and_count_excuses(history: Sequence[Entry]) -> tuple[list[Violation], Excuses]:
     judge = _Judge(history)
-    return [*judge.violations(), *check_slips.violations(judge)]
+    return [*judge.violations(), *check_slips.violations(judge)], judge.excuses
 
 
 def idleness(history: Sequence[Entry]) -> list[Violation]:
@@ -176,18 +181,22 @@ class _Judge(Model):
                 yield Violation(promise, f"{restore} got {got}, though {newer} was confirmed since")
 
     def _of_error(self, event: record.Raised) -> Iterator[Violation]:
-        promise = "errors"
+        promise, launch = "errors", self.launches[event.launch]
+        began = launch.at if event.restore is None else self.restores[event.launch, event.restore].began
         match event.error:
-            case "UnavailableError":
+            case "UnavailableError" if self.excuses.outage(began, event.at):
                 return
             case "LaunchError" if (event.launch, event.rank) not in self.members:
-                return  # ranks are missing, or a newer launch was quicker
+                if FENCED in event.text and check_slips.may_be_fenced(self, launch, event.at):
+                    return  # a newer launch was quicker
+                if FENCED not in event.text and self.excuses.outage(began, event.at):
+                    return  # ranks are missing
             case error if error in (*REFUSALS, "LaunchError") and self.is_of_rewind(event):
                 return  # `check_slips` asks whether it had cause
-            case "CatalogLostError" if min(self.catalog_losses, default=inf) < event.at:
+            case "CatalogLostError" if self.excuses.lost_catalog(began, event.at):
                 return
             case "PinExpiredError" if event.restore is not None:
-                if event.at - self.restores[event.launch, event.restore].began > PIN_SECONDS:
+                if self.excuses.allow("restore outlasted its pin", event.at - began > PIN_SECONDS):
                     return
                 promise = "pin"
             case "DataLossError":

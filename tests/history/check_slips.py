@@ -92,7 +92,8 @@ def _of_rewind(model: Model, rewind: Rewind) -> Iterator[Violation]:
 
 
 def _of_failed_command(model: Model, rewind: Rewind, end: record.Rewound) -> Iterator[Violation]:
-    saves, has_lost_catalog = model.saves_of[rewind.run], min(model.catalog_losses, default=inf) < end.at
+    saves = model.saves_of[rewind.run]
+    excuses = {EXIT_UNANSWERED: model.excuses.outage, EXIT_CATALOG_LOST: model.excuses.lost_catalog}
     if end.exit_code == EXIT_NOT_FOUND:
         confirmed = (each for each in saves if each.step == rewind.step and each.known < rewind.began)
         if save := next((each for each in confirmed if not model.may_be_retired(each, end.at)), None):
@@ -100,7 +101,7 @@ def _of_failed_command(model: Model, rewind: Rewind, end: record.Rewound) -> Ite
     elif end.exit_code == EXIT_REFUSED:
         if not _may_be_refused(model, rewind, end.at):
             yield Violation("rewind", f"{rewind} was refused for no cause: {end.text}")
-    elif end.exit_code != EXIT_UNANSWERED and not (end.exit_code == EXIT_CATALOG_LOST and has_lost_catalog):
+    elif not (end.exit_code in excuses and excuses[end.exit_code](rewind.began, end.at)):
         yield Violation("errors", f"{rewind} exited with {end.exit_code}: {end.text}")
 
 
@@ -115,7 +116,7 @@ def _may_be_refused(model: Model, rewind: Rewind, at: float) -> bool:
     )
 
 
-def _may_be_fenced(model: Model, launch: Launch, at: float) -> bool:
+def may_be_fenced(model: Model, launch: Launch, at: float) -> bool:
     """Joining and restoring are no cause, and neither is a save or a rewind that was refused."""
     for change in model.changes_of(launch.run):
         if change.launch is None:
@@ -130,9 +131,9 @@ def _may_be_fenced(model: Model, launch: Launch, at: float) -> bool:
         lifts = (e.at for e in model.history if isinstance(e, record.Lifted) and e.target == "catalog" and e.at > loss)
         lifted = next(lifts, inf)
         if not any(lifted < save.began and save.known < launch.at for save in model.saves.values()):
-            return True
+            return model.excuses.allow("launch that a lost catalog forgot", True)
     newer = [each for each in model.launches.values() if each.run == launch.run and launch.at < each.at < at]
-    return len(newer) >= _LAUNCHES_REMEMBERED
+    return model.excuses.allow("launch too old to be remembered", len(newer) >= _LAUNCHES_REMEMBERED)
 
 
 class _Rank:
@@ -216,7 +217,7 @@ class _Rank:
             yield "rewind", f"{rewind} was refused for no cause: {event.text}"
 
     def _of_fence(self, event: record.OfRank, text: str) -> Iterator[tuple[str, str]]:
-        if not _may_be_fenced(self._model, self._model.launches[event.launch], event.at):
+        if not may_be_fenced(self._model, self._model.launches[event.launch], event.at):
             yield "bystander", f"no newer launch had saved or rewound, but it was told: {text}"
 
 

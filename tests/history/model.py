@@ -10,9 +10,9 @@ from math import inf
 from typing import NamedTuple
 
 from history import record
+from history.excuses import CATALOG_FAULTS, Excuses
 from history.record import Entry, Launch
 
-CATALOG_FAULTS = ("empty catalog", "old catalog")
 REFUSALS = ("InvalidInputError", "RefusedError")
 """The errors with which the store may turn down what a program asks."""
 
@@ -132,6 +132,7 @@ class Restore:
 class Model:
     def __init__(self, history: Sequence[Entry]) -> None:
         self.history = history
+        self.excuses = Excuses(history)
         self.launches = {each.number: each for each in history if isinstance(each, Launch)}
         self.joined: dict[int, float] = {}
         self.members: set[tuple[int, int]] = set()

@@ -6,10 +6,10 @@ from typing import Annotated
 
 import typer
 
+from simulation.lines import describe_coverage, lines_run
 from simulation.planted import BUGS, hunt
-from simulation.progress import AFTERMATHS
-from simulation.report import Totals, describe, run_seeds, violations_of
-from simulation.scenario import simulate
+from simulation.report import Totals, describe, map_seeds, run_seeds, violations_of
+from simulation.scenario import ENDINGS, simulate
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_is_help=True)
 
@@ -17,7 +17,7 @@ _CORES = len(os.sched_getaffinity(0))
 _TRACE_LINES = 60
 
 Jobs = Annotated[int, typer.Option(help="How many processes to use.")]
-Aftermath = Annotated[str, typer.Option(help=f"In place of each seed's own. One of: {', '.join(AFTERMATHS)}.")]
+Aftermath = Annotated[str, typer.Option(help=f"In place of each seed's own. One of: {', '.join(ENDINGS)}.")]
 
 
 @app.command()
@@ -39,9 +39,9 @@ def run(seeds: int, first: int = 0, jobs: Jobs = _CORES, aftermath: Aftermath = 
 
 
 @app.command()
-def find(pattern: str, seeds: int = 2000, jobs: Jobs = _CORES) -> None:
+def find(pattern: str, seeds: int = 2000, jobs: Jobs = _CORES, aftermath: Aftermath = "") -> None:
     """Run seeds until the name of a violation matches the pattern, and say how many that took."""
-    for result in run_seeds(range(seeds), jobs):
+    for result in run_seeds(range(seeds), jobs, aftermath):
         if found := [each for each in result.violations if re.search(pattern, each.name)]:
             return print(f"{result.seed + 1} seeds ({found[0].name}: {found[0].detail})")
     print(f"not found in {seeds} seeds")
@@ -49,13 +49,24 @@ def find(pattern: str, seeds: int = 2000, jobs: Jobs = _CORES) -> None:
 
 
 @app.command()
-def planted(seeds: int = 2000, jobs: Jobs = _CORES) -> None:
-    """Plant each known bug in a copy of the source, and say how many seeds it takes to find it."""
+def planted(
+    names: Annotated[list[str] | None, typer.Argument()] = None, seeds: int = 2000, jobs: Jobs = _CORES
+) -> None:
+    """Plant each known bug, or the named ones, in a copy of the source, and say how many seeds it takes to find it."""
     searches = []
-    for name in BUGS:
+    for name in names or BUGS:
         searches.append(search := hunt(name, seeds, jobs))
         print(f"{name}: {search.stdout.strip()}{search.stderr * bool(search.returncode)}", flush=True)
     raise typer.Exit(any(search.returncode for search in searches))
+
+
+@app.command()
+def coverage(seeds: int, first: int = 0, jobs: Jobs = _CORES) -> None:
+    """Say how many lines of the servers' functions those seeds run, and name the functions and lines that none does."""
+    reached = set[tuple[str, int]]()
+    for lines in map_seeds(lines_run, range(first, first + seeds), jobs):
+        reached |= lines
+    print(describe_coverage(reached))
 
 
 @app.command()

@@ -4,10 +4,11 @@ It also tells the fault injector how much damage the store has promised to survi
 """
 
 import contextlib
+import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
-from functools import partial
+from functools import lru_cache, partial
 from itertools import combinations
 from pathlib import Path
 from typing import NamedTuple
@@ -16,18 +17,18 @@ import msgspec
 
 from shardline.errors import VersionError
 from shardline.format.manifest import unpack_manifest
-from shardline.format.records import STORE_KEY, Checkpoint, Note, Run, SaveId, Store
-from shardline.format.seals import unseal
-from shardline.format.segments import M_MAX, Segment, decode
+from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId, Store
+from shardline.format.segments import M_MAX, Segment, check, decode
 from shardline.wire.coordinator_api import Announce
 from shardline.wire.messages import Failure, Message
-from shardline.wire.node_api import Inventory, PutFragment
+from shardline.wire.node_api import GetRecords, Inventory, PutFragment, Survey
 from simulation.cluster import ROOT, Cluster
-from simulation.copies import COPY
-from simulation.disk import File, Folder, Mount
+from simulation.disk import File, Mount
+from simulation.doubts import Doubts
 from simulation.history import History, Launch
 from simulation.loop import Process
 from simulation.succession import Succession, why_retention_is_wrong
+from simulation.witnesses import Witnesses, note_in
 
 _RECORDS = b"shardline/records/"
 _SAVE_PATH = re.compile(rf"{ROOT}/saves(?:/([^/]+)/(\d+)(?:/.*)?)?")
@@ -51,18 +52,30 @@ class Auditor:
         self.segments: dict[SaveId, list[Segment]] = {}
         """Of each save that has committed."""
         self.may_lose_catalog = self.has_lost_catalog = False
-        self.asked_to_remove: set[SaveId] = set()
-        self.asked_to_release: set[tuple[str, int]] = set()
+        self.removals = Counter[SaveId]()
+        self.releases = Counter[tuple[str, int]]()
+        """These two count the operator's commands that may yet take effect."""
         self.asked_to_drain: set[str] = set()
+        self.doubts = Doubts(cluster, lambda: self.store, self.asked_to_drain)
+        self.witnesses = Witnesses(cluster)
+        self.blocks_read = 0.0
+        """How many blocks the agents have asked the nodes for. One fragment's record is 1/k of a block."""
         self._cluster, self._history = cluster, history
         self._succession = Succession(history)
         self._term = 0
-        self._good_answers: dict[tuple[str, str], int] = {}
-        self.may_believe_copy = self._may_doubt_catalog = False
-        self._records: set[bytes] = set()
+        self._retired: dict[bytes, set[int]] = {}
+        """For every record that the catalog has had, the saves that it retires and must not delete yet."""
+        self._released: set[tuple[str, int]] = set()
         self._dead: set[SaveId] = set()
-        self._first_put: dict[Segment, float] = {}
+        self._settled: dict[tuple[Launch | None, int], float] = {}
+        """When a commit of each launch and step was first settled."""
+        self._last_put: dict[SaveId, float] = {}
+        """When a leader last sent a fragment of each save's manifest."""
+        self._asked: dict[str, float] = {}
+        self._answered: dict[str, float] = {}
+        """When a survey was last sent to each machine, and when each node last answered one."""
         self._destroyed: list[tuple[float, Copy]] = []
+        """Each with the time of the last survey that may have seen it."""
         cluster.etcd.on_write = self._check_record
         cluster.taps.append(self._check_message)
         for name in cluster.nodes:
@@ -75,9 +88,8 @@ class Auditor:
         """The fragments that would outlast a power cut, rotten or not."""
         for node in self._cluster.nodes if nodes is None else nodes:
             for path, file in self._cluster.drives[node].root.durable_files():
-                if match := _FRAGMENT_PATH.fullmatch(path):
-                    segment = Segment(int(match[3], 16), *map(int, match.group(4, 5, 6)))
-                    yield Copy(SaveId(match[1], int(match[2])), segment, int(match[7]), node, file)
+                if fragment := _parse_fragment(path):
+                    yield Copy(*fragment, node, file)
 
     def can_spare(self, lost: Collection[Copy]) -> bool:
         """Whether every segment that can be read now could still be read without these, and without a draining node."""
@@ -98,25 +110,33 @@ class Auditor:
         intact = {each.index for each in copies if each.segment == hit.segment and not each.file.is_rotten}
         return len(intact) > hit.segment.k and self.can_spare([hit])
 
-    def note_rollback(self, node: str, contents: Folder) -> None:
-        """If most witnesses have never heard of the catalog's term, the store must take the catalog for a copy's."""
-        voters = self.store.quorum.witnesses
-        roots = (contents if name == node else self._cluster.drives[name].root for name in voters)
-        notes = (dict(root.durable_files()).get(f"{ROOT}/notes/{STORE_KEY}") for root in roots)
-        outdated = sum(_note_in(file.data).term.number < self._term for file in notes if file and not file.is_rotten)
-        self._may_doubt_catalog |= 2 * outdated > sum(name not in self.asked_to_drain for name in voters)
+    def note_loss(self, node: str, only: File | None = None) -> None:
+        """Call this just before a disk loses its contents, or one file."""
+        self.witnesses.note_loss(node)
+        asked = self._asked.get(self._cluster.nodes[node], 0)
+        self._destroyed += [(asked, copy) for copy in self.copies([node]) if only in (None, copy.file)]
 
-    def note_loss(self, node: str) -> None:
-        """Call this just before a disk loses its contents."""
-        self._destroyed += [(self._cluster.loop.now, copy) for copy in self.copies([node])]
+    def forget_commands(self) -> None:
+        """Call this when no request of the operator's can be on its way any more."""
+        for pending in (self.removals, self.releases, self.witnesses.recoveries):
+            pending.clear()
 
-    def margins(self, nodes: Collection[str]) -> Iterator[tuple[SaveId, Segment, int]]:
-        """How many domains each segment of each checkpoint can lose, if only these nodes count."""
+    def check_outcomes(self) -> None:
+        """Call this at the end. Nobody may hear of a commit that the loss of the catalog could still undo."""
+        for version in self._history.committed():
+            heard = min(call.heard for call in version.calls if call.status == "committed")
+            if heard < self._settled.get(
+                (version.launch, version.step), self._settled.get((None, version.step), math.inf)
+            ):
+                self._cluster.violate("safety", "unwitnessed commit", f"{version} was confirmed before it was settled")
+
+    def margins(self, nodes: Collection[str], in_nodes: bool = False) -> Iterator[tuple[SaveId, Segment, int]]:
+        """How many domains, or nodes, each segment of each checkpoint can lose, if only these nodes count."""
         copies = _by_segment(each for each in self.copies(nodes) if not each.file.is_rotten)
         for run in self.runs.values():
             for save in (SaveId(run.name, checkpoint.serial) for checkpoint in run.checkpoints):
                 for segment in self.segments[save]:
-                    yield save, segment, self._margin(segment, copies[segment])
+                    yield save, segment, self._margin(segment, copies[segment], in_nodes)
 
     def garbage(self, nodes: Collection[str]) -> Iterator[str]:
         """The folders of dead saves that these nodes still have."""
@@ -132,12 +152,14 @@ class Auditor:
     def reread_catalog(self) -> None:
         """Call this when the catalog has been emptied or rolled back."""
         self.has_lost_catalog = True
-        notes = (_note_in(value) for key, (value, _) in self._cluster.etcd.keys.items() if key.startswith(_RECORDS))
+        notes = [note_in(value) for key, (value, _) in self._cluster.etcd.keys.items() if key.startswith(_RECORDS)]
+        self.doubts.note_catalog_loss(notes)
+        self.witnesses.reread(notes)
         runs = (msgspec.msgpack.decode(note.body, type=Run) for note in notes if note.key != STORE_KEY)
         self.runs = {run.name: run for run in runs}
 
-    def _margin(self, segment: Segment, copies: list[Copy]) -> int:
-        held = {(self._cluster.nodes[copy.node], copy.index) for copy in copies}
+    def _margin(self, segment: Segment, copies: list[Copy], in_nodes: bool = False) -> int:
+        held = {(copy.node if in_nodes else self._cluster.nodes[copy.node], copy.index) for copy in copies}
         for losses in range(M_MAX + 1):
             for lost in combinations({domain for domain, _ in held}, losses):
                 if len({index for domain, index in held if domain not in lost}) < segment.k:
@@ -145,31 +167,27 @@ class Auditor:
         return M_MAX
 
     def _check_message(self, sender: Process, target: str, message: Message) -> None:
-        if isinstance(message, PutFragment):
-            self._first_put.setdefault(message.fragment.segment, self._cluster.loop.now)
-        elif isinstance(message, Failure) and message.kind == "CatalogLostError" and not self.has_lost_catalog:
-            if not (self.may_believe_copy or self._may_doubt_catalog):
-                detail = f"{sender.name} takes an intact catalog for lost"
-                self._cluster.violate("progress", "false catalog loss", detail)
-        elif isinstance(message, Inventory | Announce):
-            self._count_vote(sender.name, target, message)
-
-    def _count_vote(self, sender: str, leader: str, message: Inventory | Announce) -> None:
-        """The node of a copy is outvoted only by a majority that has the store's notes (docs/promises.md).
-
-        A node counts from its second good answer on, since the leader may not have got the first.
-        """
-        if isinstance(message, Inventory):
-            is_own = sender in self._cluster.nodes and sender not in self._cluster.foreign_drives
-            count = self._good_answers.get((leader, message.name), 2) + 1
-            self._good_answers[leader, message.name] = count if is_own and STORE_KEY in message.note_versions else 0
-        if sender == COPY:
-            voters = sum(self._good_answers.get((leader, name), 2) >= 2 for name in self.store.nodes)
-            self.may_believe_copy |= 2 * voters <= len(self.store.nodes)
+        cluster = self._cluster
+        match message:
+            case Survey():
+                self._asked[target] = cluster.loop.now
+            case Inventory():
+                self._answered[sender.name] = cluster.loop.now
+                self.witnesses.note_answer(target, message)
+                self.doubts.note_message(sender.name, target, message)
+            case Announce():
+                self.doubts.note_message(sender.name, target, message)
+            case PutFragment() if sender.name == cluster.leader():
+                self._last_put[message.fragment.save] = cluster.loop.now
+            case GetRecords() if sender.machine in cluster.hosts:
+                self.blocks_read += len(message.blocks) / message.fragment.segment.k
+            case Failure(kind="CatalogLostError"):
+                self.doubts.judge(sender.name)
 
     def _check_deletion(self, node: str, verb: str, path: str) -> None:
         """Invariant 7: bytes are deleted only if the catalog has their save as dead, or as committed without them.
 
+        What a commit retires is dead only once the commit is settled.
         A surplus copy may go too, if another node has the same file, synced and intact.
         """
         if verb == "remove" and (file := _FRAGMENT_PATH.fullmatch(path)):
@@ -177,7 +195,7 @@ class Auditor:
             if named and all(segment.id != int(file[3], 16) for segment in named):
                 return
             others = (self._cluster.drives[name].root for name in self._cluster.nodes if name != node)
-            twins = (dict(root.durable_files()).get(path) for root in others)
+            twins = (root.durable_file(path) for root in others)
             if named and any(twin and not twin.is_rotten for twin in twins):
                 return
         match = _SAVE_PATH.fullmatch(path) if verb == "remove" and node not in self.store.drained else None
@@ -185,10 +203,14 @@ class Auditor:
             self._cluster.violate("safety", "wrong deletion", f"{node} removes {path}, which is not dead")
 
     def _check_record(self, key: bytes, value: bytes) -> None:
+        if key == b"shardline/leader":
+            self.witnesses.note_election(self._cluster.leader())
         if not key.startswith(_RECORDS):
             return
-        note, is_recovered = _note_in(value), value in self._records
-        self._records.add(value)
+        note, is_recovered = note_in(value), value in self._retired
+        retired = self._retired.setdefault(value, set())
+        self.witnesses.check(note, is_recovered)
+        self.doubts.note_write(note, is_recovered)
         if note.term.number != self._term:
             self._term, self._history.last_election = note.term.number, self._cluster.loop.now
         if note.key == STORE_KEY:
@@ -196,14 +218,18 @@ class Auditor:
             return
         run = msgspec.msgpack.decode(note.body, type=Run)
         before, self.runs[run.name] = self.runs.get(run.name, Run(run.name)), run
-        live = {each.serial for each in run.checkpoints} | {each.open.serial for each in run.launches if each.open}
-        live |= _pinned(run)
+        if not (note.is_settled or is_recovered):
+            retired |= _live(before) - _live(run)
         self._dead |= {SaveId(run.name, serial) for serial in range(run.next_serial)}
-        self._dead -= {SaveId(run.name, serial) for serial in live}
+        self._dead -= {SaveId(run.name, serial) for serial in _live(run) | retired}
+        if note.is_settled and run.checkpoints:
+            latest = run.checkpoints[-1]
+            self._settled.setdefault((self._launch_of(run, latest), latest.step), self._cluster.loop.now)
         if not self.has_lost_catalog:  # which takes commits with it that the account has counted
             for detail in self._succession.follow(before, run):
                 self._cluster.violate("safety", "first save", detail)
         if not is_recovered:
+            self._check_kept_steps(before, run)
             commit = next((each for each in run.checkpoints if each not in before.checkpoints), None)
             if commit:
                 self._check_commit(SaveId(run.name, commit.serial), commit)
@@ -211,13 +237,24 @@ class Auditor:
                 if reason := self._why_to_keep(gone, before, run, commit):
                     self._cluster.violate("safety", "retention", f"step {gone.step} of {run.name} is gone, {reason}")
 
-    def _check_commit(self, save: SaveId, checkpoint: Checkpoint) -> None:
-        """Invariant 3: data and manifest are fsynced, and can lose any one domain.
+    def _check_kept_steps(self, before: Run, run: Run) -> None:
+        for step in sorted(set(before.kept_steps) - set(run.kept_steps)):
+            self._released.add((run.name, step))
+            if self.releases[run.name, step] <= 0:
+                self._cluster.violate(
+                    "safety", "retention", f"step {step} is no longer kept, and nobody asked for that"
+                )
+        if missing := set(run.kept_steps) - {each.step for each in run.checkpoints}:
+            self._cluster.violate("safety", "retention", f"the kept steps {sorted(missing)} of {run.name} are gone")
 
-        The leader checks this after it has written the manifest. It cannot know of a disk that is lost later still.
+    def _check_commit(self, save: SaveId, checkpoint: Checkpoint) -> None:
+        """Invariant 3: data and manifest are fsynced, and can lose any one domain, as their nodes have just confirmed.
+
+        The leader asks them after it has written the manifest. It cannot know of a fragment that is lost later still.
         """
-        checked_after = self._first_put[checkpoint.manifest[0]]
-        copies = _by_segment([*self.copies(), *(copy for when, copy in self._destroyed if when >= checked_after)])
+        written = self._last_put[save]
+        lost_since = [copy for asked, copy in self._destroyed if asked >= written]
+        copies = _by_segment(each for each in (*self.copies(), *lost_since) if each.save == save)
         data, self.segments[save] = bytearray(), list(checkpoint.manifest)
         for segment in checkpoint.manifest:
             intact = {
@@ -230,19 +267,26 @@ class Auditor:
         with contextlib.suppress(ValueError, VersionError):  # its own margin then says why
             self.segments[save] += unpack_manifest(data).segments
         for segment in self.segments[save]:
-            if self._margin(segment, copies[segment]) < 1:
-                detail = f"step {checkpoint.step} of {save.run} commits with {_describe(segment, copies[segment])}"
+            confirmed = [each for each in copies[segment] if self._answered.get(each.node, 0) >= written]
+            what = f"step {checkpoint.step} of {save.run} commits with"
+            if self._margin(segment, confirmed) < 1:
+                detail = f"{what} {_describe(segment, copies[segment])}, {len(confirmed)} of them just confirmed"
                 self._cluster.violate("safety", "unsafe commit", detail)
+            elif lost_since:
+                is_short = self._margin(segment, [each for each in confirmed if each not in lost_since]) < 1
+                self._cluster.excuses("fragment lost after the check before the commit", is_short)
+            if damaged := [each for each in copies[segment] if not (each.file.is_rotten or _is_intact(each))]:
+                self._cluster.violate("safety", "unsafe commit", f"{what} wrong bytes in {_describe(segment, damaged)}")
 
     def _launch_of(self, run: Run, checkpoint: Checkpoint) -> Launch | None:
-        """None for an import."""
-        name = next(each.token for each in run.launches if each.epoch == checkpoint.epoch)
+        """None for a launch that the history or the record lacks, as an import's."""
+        name = next((each.token for each in run.launches if each.epoch == checkpoint.epoch), None)
         return next((each for each in self._history.launches if each.name == name), None)
 
     def _why_to_keep(self, gone: Checkpoint, before: Run, run: Run, commit: Checkpoint | None) -> str:
         """Invariants 6 and 9."""
         if commit is None:
-            if SaveId(run.name, gone.serial) not in self.asked_to_remove:
+            if self.removals[SaveId(run.name, gone.serial)] <= 0:
                 return "and nobody asked for that"
             is_needed = (
                 gone == before.checkpoints[-1] or gone.step in before.kept_steps or gone.serial in _pinned(before)
@@ -252,7 +296,7 @@ class Auditor:
             return reason
         author = self._launch_of(before, gone)
         is_multiple = author and author.keep_every and gone.step % author.keep_every == 0
-        is_kept = gone.step in before.kept_steps or (is_multiple and (run.name, gone.step) not in self.asked_to_release)
+        is_kept = gone.step in before.kept_steps or (is_multiple and (run.name, gone.step) not in self._released)
         if gone.step != commit.step and is_kept:
             return "though it was kept"
         return ""
@@ -263,8 +307,29 @@ def _describe(segment: Segment, copies: Iterable[Copy]) -> str:
     return f"the {segment.k}+{segment.m} segment {segment.id:x} as fragments {places}"
 
 
-def _note_in(value: bytes) -> Note:
-    return msgspec.msgpack.decode(unseal(value) or b"", type=Note)
+@lru_cache(1 << 14)
+def _parse_fragment(path: str) -> tuple[SaveId, Segment, int] | None:
+    if not (match := _FRAGMENT_PATH.fullmatch(path)):
+        return None
+    return SaveId(match[1], int(match[2])), Segment(int(match[3], 16), *map(int, match.group(4, 5, 6))), int(match[7])
+
+
+def _is_intact(copy: Copy) -> bool:
+    segment, data = copy.segment, copy.file.data
+    return len(data) == segment.fragment_size and all(
+        check(segment, copy.index, blocks, _records(copy, blocks)).all()
+        for blocks in map(segment.section, range(segment.sections))
+    )
+
+
+def _records(copy: Copy, blocks: range) -> memoryview:
+    ((offset, size),) = copy.segment.record_ranges(blocks)
+    return memoryview(bytearray(copy.file.data[offset : offset + size]))
+
+
+def _live(run: Run) -> set[int]:
+    opened = {each.open.serial for each in run.launches if each.open}
+    return {each.serial for each in run.checkpoints} | opened | _pinned(run)
 
 
 def _pinned(run: Run) -> set[int]:

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 from collections.abc import Callable, Iterator, Sequence
+from copy import copy
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
@@ -19,6 +20,13 @@ class File:
     data: bytes
     is_synced: bool = False
     is_rotten: bool = False
+    bad_sector: tuple[int, int] | None = None
+    """Where a read fails, and with which error number. Such a file counts as rotten."""
+
+    def read(self, offset: int, size: int) -> bytes:
+        if self.bad_sector and offset <= self.bad_sector[0] < offset + size:
+            raise _error(self.bad_sector[1])
+        return self.data[offset : offset + size]
 
 
 @dataclass(eq=False)
@@ -36,7 +44,7 @@ class Folder:
             if isinstance(entry, Folder):
                 kept[name] = entry.after_power_cut(random)
             elif entry and entry.is_synced:
-                kept[name] = File(entry.data, True, entry.is_rotten)
+                kept[name] = File(entry.data, True, entry.is_rotten, entry.bad_sector)
             elif entry:
                 kept[name] = File(bytes(random.choice([0, len(entry.data)]) if random else 0), True, True)
         return Folder(kept, dict(kept), self.changed_at)
@@ -48,6 +56,17 @@ class Folder:
                 entry.sync_all()
             else:
                 entry.is_synced = True
+
+    def size(self) -> int:
+        return sum(each.size() if isinstance(each, Folder) else len(each.data) for each in self.entries.values())
+
+    def durable_file(self, path: str) -> File | None:
+        found: File | Folder | None = self
+        for name in path.strip("/").split("/"):
+            if not isinstance(found, Folder) or found.synced.get(name) is not found.entries.get(name):
+                return None
+            found = found.entries.get(name)
+        return found if isinstance(found, File) and found.is_synced else None
 
     def durable_files(self, prefix: str = "") -> Iterator[tuple[str, File]]:
         """The files that are there now and would be after any power cut, by path."""
@@ -71,10 +90,21 @@ class Drive:
         self.hangs_reads = False
         """Reads of fragments wait. Listings and writes still work."""
         self.is_full = self.is_read_only = self.fails_syncs = False
+        self.capacity: int | None = None
+        """In bytes. Without one, the files take up no room."""
         self.holder: object = None
         self.changes = 0
         self.watchers: list[Callable[[str, str], None]] = []
         """Each is called before every change, with "write", "sync", "create" or "remove", and the path."""
+
+    def lose(self, path: str) -> None:
+        """Take a file away behind the node's back, whatever else ails the drive."""
+        Mount(self)._link(Path(path), None)
+
+    def usage(self) -> Usage:
+        total = self.capacity or _SIZE
+        used = total if self.is_full else min(self.root.size(), total) if self.capacity else 0
+        return Usage(total, used, total - used)
 
 
 class Mount(FileSystem):
@@ -91,7 +121,7 @@ class Mount(FileSystem):
 
     def usage(self, folder: Path) -> Usage:
         self._find(folder)
-        return Usage(_SIZE, _SIZE, 0) if self._drive.is_full else Usage(_SIZE, 0, _SIZE)
+        return self._drive.usage()
 
     def exists(self, path: Path) -> bool:
         return self._look_up(path) is not None
@@ -113,21 +143,22 @@ class Mount(FileSystem):
         return self._folder(folder).changed_at
 
     def read(self, path: Path) -> bytes:
-        return self._file(path).data
+        file = self._file(path)
+        return file.read(0, len(file.data))
 
     def read_ranges(self, path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview]:
-        data = memoryview(self._file(path).data)
+        file = copy(self._file(path))
         self._wait(self._drive.read_seconds)
         while self._drive.hangs_reads:
             self._wait(1)
-        return [memoryview(bytearray(data[offset : offset + size])) for offset, size in ranges]
+        return [memoryview(bytearray(file.read(offset, size))) for offset, size in ranges]
 
     def create(self, path: Path) -> NewFile:
         self._begin_change("write", path)
         if not self.exists(path):
             self._link(path, File(b""))
         file = self._file(path)
-        file.data, file.is_synced, file.is_rotten = b"", False, False
+        file.data, file.is_synced, file.is_rotten, file.bad_sector = b"", False, False, None
         return _OpenFile(self, path, file)
 
     write = FileSystem.write  # it only calls `create`
@@ -237,7 +268,7 @@ class _OpenFile(NewFile):
     def append(self, data: memoryview) -> None:
         if self._contents.data:  # the first write is one step with the creation, which keeps seeds quick
             self._mount._begin_change("write", self._path)
-        if self._mount._drive.is_full:
+        if self._mount._drive.usage().free < max(len(data), 1):
             raise _error(errno.ENOSPC)
         self._contents.data += bytes(data)
         self._contents.is_synced = False

@@ -5,13 +5,15 @@ Only faults that destroy data are rationed, to what the store has promised to su
 
 import asyncio
 import contextlib
+import errno
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
-from shardline.wire.messages import Message
+from shardline.wire.messages import Done, Message
+from shardline.wire.node_api import Fragment, KeepNotes, PutFragment
 from shardline.wire.tasks import wait_for_event
-from simulation.auditor import Auditor
+from simulation.auditor import Auditor, Copy
 from simulation.cluster import ROOT, TOKEN, Cluster
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder
@@ -23,6 +25,8 @@ _MOMENTS = (
     *("GetRecords", "GetBlocks", "Locate", "Rebuild"),
 )
 """Messages that are sent in the middle of a save, a restore or a repair."""
+SECTOR_ERRORS = errno.EIO, errno.ENODATA, errno.EILSEQ
+"""With direct I/O, Linux reports a medium error as ENODATA, and a failed integrity check as EILSEQ."""
 
 
 class Storm:
@@ -56,7 +60,10 @@ class Storm:
             self._foreign_disk_mounted: 0.7,
             self._stray_node: 0.7,
             self._stray_coordinator: 0.4,
-            self._rot: 2,
+            self._rot: 3,
+            self._lose_manifest_fragment: 0.7,
+            self._pause_before_a_commit: 1,
+            self._strand_a_commit: 0.4,
             self._sick_catalog: 1.5,
             self._lose_catalog: 1.5 * self._auditor.may_lose_catalog,
         }
@@ -147,7 +154,7 @@ class Storm:
                 cluster.processes[name].pause()
                 is_due.set()
 
-        with _among(cluster.drives[name].watchers, count):
+        with among(cluster.drives[name].watchers, count):
             await wait_for_event(is_due, 3)
         if is_due.is_set():
             await (self._kill(name) if self._random.random() < 0.5 else self._power_loss([cluster.nodes[name]]))
@@ -204,9 +211,9 @@ class Storm:
             return
         for name in names:
             self._auditor.note_loss(name)
-            if contents:
-                self._auditor.note_rollback(name, contents)
             self._cluster.drives[name].root = contents or Folder()
+            if contents:
+                self._auditor.doubts.note_rollback()
             if stops:
                 self._cluster.kill(name)
         await self._suffer(kind, " ".join(names) + (" while it runs" * (not stops)))
@@ -276,10 +283,104 @@ class Storm:
         if not files or not self._may_damage(name):
             return
         path, file = self._random.choice(files)
-        if not file.is_rotten and self._auditor.can_rot(file):
+        if file.is_rotten or not self._auditor.can_rot(file):
+            return
+        self._auditor.witnesses.note_loss(name)
+        at, file.is_rotten = self._random.randrange(len(file.data)), True
+        if self._random.random() < 0.6:
             self._begin("rot", f"{path.removeprefix(ROOT)} on {name}")
-            at = self._random.randrange(len(file.data))
-            file.data, file.is_rotten = file.data[:at] + bytes([file.data[at] ^ 4]) + file.data[at + 1 :], True
+            file.data = file.data[:at] + bytes([file.data[at] ^ 4]) + file.data[at + 1 :]
+        else:
+            file.bad_sector = at, self._random.choice(SECTOR_ERRORS)
+            self._begin("bad sector", f"{path.removeprefix(ROOT)} on {name}, {errno.errorcode[file.bad_sector[1]]}")
+
+    async def _lose_manifest_fragment(self) -> None:
+        """A node loses its fragment of a manifest just after it has taken it, and so before the leader's check."""
+
+        def strike(manifest: Fragment, _: set[str], taker: str) -> bool:
+            copy = next((each for each in self._auditor.copies([taker]) if each.segment == manifest.segment), None)
+            if copy is None or not self._auditor.can_rot(copy.file):
+                return False
+            self._lose_file(copy)
+            return True
+
+        await self._when_a_manifest_is_stored(strike)
+
+    async def _pause_before_a_commit(self) -> None:
+        """A node with data of the save goes silent before the leader's check, if possible one that has no manifest.
+
+        Often an earlier leader has just died in its own check. The new one then has an older listing from that node.
+        """
+        cluster, paused = self._cluster, list[Process]()
+
+        def strike(manifest: Fragment, machines: set[str], taker: str) -> bool:
+            holders = [
+                each.node
+                for each in self._auditor.copies()
+                if each.save == manifest.save and cluster.is_alive(each.node)
+            ]
+            name = self._random.choice([each for each in holders if cluster.nodes[each] not in machines] or [taker])
+            paused.append(cluster.processes[name])
+            paused[0].pause()
+            return True
+
+        if self._random.random() < 0.6 and await self._when_a_manifest_is_stored(lambda *_: True):
+            await next_message(cluster, "Inventory", 1)
+            self._begin("kill", leader := cluster.leader())
+            cluster.kill(leader)
+            cluster.start(leader)
+        if await self._when_a_manifest_is_stored(strike):
+            await self._suffer("pause", paused[0].name)
+            paused[0].resume()
+
+    async def _strand_a_commit(self) -> None:
+        """The leader dies just after writing a commit, while the disks of all domains but one refuse its note."""
+        cluster, is_written = self._cluster, asyncio.Event()
+
+        def look(_: Process, __: str, message: Message) -> None:
+            if isinstance(message, KeepNotes) and any(
+                each.next_serial and not each.is_settled for each in message.notes
+            ):
+                is_written.set()
+
+        with among(cluster.taps, look):
+            await wait_for_event(is_written, 3)
+        if is_written.is_set():
+            drives = [cluster.drives[name] for name, domain in cluster.nodes.items() if domain != self._weak_domain]
+            for drive in drives:
+                drive.is_read_only = True
+            cluster.kill(leader := cluster.leader())
+            cluster.start(leader)
+            await self._suffer("stranded commit", f"{leader} restarts, and only {self._weak_domain} takes notes")
+            for drive in drives:
+                drive.is_read_only = False
+
+    async def _when_a_manifest_is_stored(self, strike: Callable[[Fragment, set[str], str], bool]) -> bool:
+        """Call `strike` as each node acknowledges, until it returns True. Say whether it did.
+
+        It is given a fragment of the manifest, the machines that the manifest was sent to, and the node's name.
+        """
+        cluster, sent, has_struck = self._cluster, dict[Fragment, str](), asyncio.Event()
+
+        def look(sender: Process, target: str, message: Message) -> None:
+            if isinstance(message, PutFragment) and sender.name in cluster.coordinators:
+                sent[message.fragment] = target
+            elif sent and isinstance(message, Done) and sender.name in cluster.nodes and not has_struck.is_set():
+                last = next(reversed(sent))
+                machines = {machine for each, machine in sent.items() if each.segment == last.segment}
+                if not self._is_over.is_set() and strike(last, machines, sender.name):
+                    has_struck.set()
+
+        with among(cluster.taps, look):
+            await wait_for_event(has_struck, 4)
+        return has_struck.is_set()
+
+    def _lose_file(self, copy: Copy) -> None:
+        drive = self._cluster.drives[copy.node]
+        path = next(path for path, file in drive.root.durable_files() if file is copy.file)
+        self._begin("lost file", f"{path.removeprefix(ROOT)} on {copy.node}")
+        self._auditor.note_loss(copy.node, copy.file)
+        drive.lose(path)
 
     async def _sick_catalog(self) -> None:
         etcd = self._cluster.etcd
@@ -315,13 +416,13 @@ async def next_message(cluster: Cluster, kind: str, seconds: float) -> list[str]
             ends.extend([sender.machine, target])
             is_sent.set()
 
-    with _among(cluster.taps, look):
+    with among(cluster.taps, look):
         await wait_for_event(is_sent, seconds)
     return ends
 
 
 @contextlib.contextmanager
-def _among(watchers: list[Any], watcher: object) -> Iterator[None]:
+def among(watchers: list[Any], watcher: object) -> Iterator[None]:
     watchers.append(watcher)
     try:
         yield

@@ -4,14 +4,16 @@
 """
 
 import asyncio
+import contextlib
 import sys
-from collections.abc import Awaitable, Callable
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 import numpy as np
 
 from shardline.cli.verify import _verify
-from shardline.errors import CatalogLostError, NotSavedError, RefusedError, ShardlineError
+from shardline.errors import CatalogLostError, NotFoundError, NotSavedError, RefusedError, ShardlineError
 from shardline.format.records import SaveId
 from shardline.transfer.importing import Importer, Incoming
 from shardline.wire import operator_api as api
@@ -29,12 +31,14 @@ from shardline.wire.coordinator_api import (
 )
 from shardline.wire.diagnosis import diagnose
 from shardline.wire.manifests import list_tensors, look_at
-from shardline.wire.messages import Done
+from shardline.wire.messages import Done, Message
 from shardline.worker.state import Flat
 from simulation.auditor import Auditor
 from simulation.cluster import TOKEN, Cluster
 from simulation.copies import COPY
+from simulation.doubts import COPY_BELIEVED, LOST
 from simulation.history import History, Launch, Listing, Rewind, SaveCall
+from simulation.loop import Process
 from simulation.programs import Model
 
 T = TypeVar("T")
@@ -136,16 +140,41 @@ class Operator:
 
     async def _keep(self) -> None:
         (run, step), is_kept = self._any_step(), self._random.random() < 0.5
-        if not is_kept:
-            self._auditor.asked_to_release.add((run, step))
-        await self._ask(api.Keep(run, step, is_kept))
+        with self._in_effect(self._auditor.releases if not is_kept else Counter(), (run, step), api.Keep):
+            await self._ask(api.Keep(run, step, is_kept))
 
     async def _rm(self) -> None:
         run, step = self._any_step()
         serial = (await self._leader.call(Find(run, step), Found)).checkpoint.serial
-        if not (is_dry_run := self._random.random() < 0.2):
-            self._auditor.asked_to_remove.add(SaveId(run, serial))
-        await self._ask(api.Remove(run, [serial], is_dry_run))
+        is_dry_run = self._random.random() < 0.2
+        with self._in_effect(self._auditor.removals if not is_dry_run else Counter(), SaveId(run, serial), api.Remove):
+            await self._ask(api.Remove(run, [serial], is_dry_run))
+
+    @contextlib.contextmanager
+    def _in_effect(self, pending: Counter[T], key: T, kind: type[Message]) -> Iterator[None]:
+        """Count a command as pending until it is answered.
+
+        A request that got no answer, because the command was interrupted or asked again, may still be on its way. That
+        one is pending until the calls that the storm has left in flight are over.
+        """
+        sent: list[Message] = []
+
+        def count(sender: Process, _: str, message: Message) -> None:
+            if sender is self._process and isinstance(message, kind):
+                sent.append(message)
+
+        pending[key] += 1
+        self._cluster.taps.append(count)
+        is_answered = False
+        try:
+            yield
+            is_answered = True
+        except (NotFoundError, RefusedError):
+            is_answered = True
+            raise
+        finally:
+            self._cluster.taps.remove(count)
+            pending[key] -= is_answered and len(sent) == 1
 
     async def _rewind(self) -> None:
         self._history.rewinds.append(rewind := Rewind(*self._any_step(), None, self._cluster.loop.now))
@@ -185,12 +214,14 @@ class Operator:
         """With `--force` the operator gives up commits, so it is used only where the catalog has lost none."""
         force = not self._auditor.may_lose_catalog and self._random.random() < 0.3
         self._cluster.note(f"asks to recover{' with --force' * force}")
-        is_copy_about = self._cluster.is_alive(COPY)
+        is_copy_about, doubts = self._cluster.is_alive(COPY), set(self._auditor.doubts.causes)
         plan = await self._leader.call(api.Recover(force, is_dry_run=True), api.Recovered)
         is_copy_about |= self._cluster.is_alive(COPY)
+        doubts.update(self._auditor.doubts.causes)
         # With a lost catalog, even one node of a copy can make the plan. So the operator does as `recover` advises.
-        if self._auditor.may_believe_copy or (is_copy_about and self._auditor.has_lost_catalog):
+        if COPY_BELIEVED in doubts or (is_copy_about and LOST in doubts):
             self._cluster.kill(COPY)
             force, plan.deletions = False, []
-        result = await self._leader.call(api.Recover(force, consent=plan.deletions), api.Recovered)
+        with self._in_effect(self._auditor.witnesses.recoveries, force, api.Recover):
+            result = await self._leader.call(api.Recover(force, consent=plan.deletions), api.Recovered)
         self._cluster.note(f"is told {result}")

@@ -18,6 +18,48 @@ BUGS = {
         "coordinator/launch/commit.py",
         {"await _require_redundancy(services, stored_as, [*segments, *manifest])": "pass"},
     ),
+    "sealed-early-without-fsync": Bug(
+        "unsafe commit",
+        "node/disk.py",
+        {"            draft.file.sync()": "            draft.next_blocks or draft.file.sync()"},
+    ),
+    "manifest-not-checked": Bug("unsafe commit", "coordinator/saves.py", {"[*segments, *manifest])": "segments)"}),
+    "stale-surveys-trusted": Bug("unsafe commit", "coordinator/fleet.py", {"if job.done() and node.up": "if node.up"}),
+    "no-witnesses-awaited": Bug(
+        "unwitnessed commit",
+        "coordinator/ledger.py",
+        {"await self._until(witnesses.is_commit_witnessed, note, None)": "pass"},
+    ),
+    "two-witnesses-always-enough": Bug(
+        "unwitnessed commit",
+        "coordinator/witnesses.py",
+        {"return is_spread and all(": "return is_spread or all("},
+    ),
+    "inherited-commit-not-witnessed": Bug(
+        "unwitnessed commit", "coordinator/ledger.py", {"until(are_witnessed, seconds)": "until(lambda: True, seconds)"}
+    ),
+    "deleted-before-settled": Bug(
+        "wrong deletion", "coordinator/ledger.py", {"live = tuple(sorted({*live, *old.live_serials}))": "pass"}
+    ),
+    "leader-hears-too-few": Bug(
+        "deaf leader",
+        "coordinator/witnesses.py",
+        {"len(unknown) <= store.quorum.silent_max": "len(unknown) <= store.quorum.silent_max + 1"},
+    ),
+    "emptied-witness-counts": Bug(
+        "deaf leader",
+        "coordinator/witnesses.py",
+        {" for node in heard if STORE_KEY in node.note_versions}": " for node in heard}"},
+    ),
+    "former-quorum-forgotten": Bug(
+        "unsafe quorum", "coordinator/witnesses.py", {"return (wanted, current) if": "return (wanted, None) if"}
+    ),
+    "former-quorum-let-go-early": Bug(
+        "unsafe quorum",
+        "coordinator/witnesses.py",
+        {" or (former and not _can_replace(former, _holders(notes[STORE_KEY], nodes)))": ""},
+    ),
+    "kept-steps-retired": Bug("retention", "coordinator/rules.py", {"set(run.kept_steps)": "set[int]()"}),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",
         "coordinator/ledger.py",

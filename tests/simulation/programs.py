@@ -28,6 +28,11 @@ class Model(NamedTuple):
     has_replicas: bool = False
     """Without any, the store has no second way to notice that ranks have saved different states."""
 
+    @property
+    def size(self) -> int:
+        """In bytes, without the replicas."""
+        return 8 * math.prod(self.shape)
+
     def state(self, axis: int, rank: int, world_size: int, version: int) -> dict[str, Any]:
         state: dict[str, Any] = {"w": box_of(self.shape, axis, rank, world_size, version)}
         if self.has_replicas:
@@ -258,7 +263,9 @@ class Job:
             step = await worker.restore(state, action.step, action.verb == "rewind")
         except errors.ShardlineError as error:
             detail = f"restore {restore.number} of {launch} raised {error!r}"
-            if isinstance(error, errors.DataLossError) and cluster.network.garbled == garbled:
+            if isinstance(error, errors.DataLossError) and not cluster.excuses(
+                "bits flipped during the restore", cluster.network.garbled > garbled
+            ):
                 cluster.violate("safety", "survives", detail)
             if isinstance(error, errors.PinExpiredError) and not self._may_have_expired(restore):
                 cluster.violate("safety", "pin", detail)
@@ -281,7 +288,8 @@ class Job:
 
     def _may_have_expired(self, restore: Restore) -> bool:
         calls = (each for each in self._history.restores if (each.launch, each.number) == (self.launch, restore.number))
-        return self._cluster.loop.now - min(each.began for each in calls) > self._cluster.shape.pin_seconds
+        seconds = self._cluster.loop.now - min(each.began for each in calls)
+        return self._cluster.excuses("restore outlasted its pin", seconds > self._cluster.shape.pin_seconds)
 
     def _state(self, axis: int, rank: _Rank, version: int) -> dict[str, Any]:
         return self._model.state(axis, rank.number, self._program.world_size, version)

@@ -5,13 +5,14 @@ Each aftermath leaves a catalog majority, a way from every host to a coordinator
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from shardline.format.records import STORE_KEY, SaveId
 from shardline.format.segments import Segment
+from shardline.limits import BLOCK_BYTES
 from simulation.auditor import Auditor
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import Drive, Mount
@@ -28,6 +29,10 @@ FAILURE_SECONDS = 30.0
 REDUNDANCY_SECONDS = 90.0
 """A transfer that a fault has silenced, the wait for a node that may return (15 s), a round of the scrub, and slack."""
 _CALM_SECONDS = 10.0
+READS_MAX, _READS_MAX_IN_TROUBLE = 1.25, 2.0
+"""In checkpoints for each restore. In trouble, a reader may ask for the parity too, which can be as much again."""
+_WRITERS_MAX = 4
+"""Each host's share of a save ends in a block that it need not fill."""
 
 
 class _StuckError(Exception):
@@ -43,15 +48,15 @@ class Progress:
         self._dead: set[str] = set()
         self._unwritable: set[str] = set()
 
-    async def check(self, jobs: list[Job], aftermath: str) -> None:
+    async def check(self, jobs: list[Job], aftermath: str, plan: "Aftermath") -> None:
         cluster = self._cluster
         cluster.phase = "all healed"
         try:
             await self._settle(jobs)
-            if len(self._domains()) >= AFTERMATHS[aftermath].domains:  # or an operator has drained too many
+            if not cluster.excuses("too many drained for the aftermath", len(self._domains()) < plan.domains):
                 cluster.phase = aftermath
             cluster.note(cluster.phase, "AFTERMATH")
-            await AFTERMATHS[cluster.phase].run(self)
+            await (plan.run if cluster.phase == aftermath else Progress.all_healed)(self)
         except _StuckError:
             pass
 
@@ -65,7 +70,7 @@ class Progress:
 
         async def why_running() -> str:
             for job in (each for each in jobs if not each.is_over):
-                if job.is_broken or job.waits_for_its_deadline:
+                if job.is_broken or self._cluster.excuses("wait for a job's own limit", job.waits_for_its_deadline):
                     job.kill()
             waiting = [str(job.launch) for job in jobs if not job.is_over] + ["the operator"] * self._operator.is_busy
             return " ".join(f"{who} still waits." for who in waiting)
@@ -83,6 +88,7 @@ class Progress:
         await self._within("notes", CALL_SECONDS, why_unwitnessed)
         await self._until_redundant()
         await self._within("deletion", CALL_SECONDS, why_not_deleted)
+        self._auditor.forget_commands()
 
     async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
         loop, began = self._cluster.loop, self._cluster.loop.now
@@ -110,6 +116,13 @@ class Progress:
         held = sorted(Counter(islice(turns, segment.width)).values(), reverse=True)
         return sum(sum(held[lost:]) >= segment.k for lost in range(segment.m + 1)) - 1
 
+    def _best_margin_in_nodes(self, segment: Segment) -> int:
+        """With one fragment on a node. A domain takes no more than its share of the stripe, even if another is dead."""
+        nodes, drained = self._cluster.nodes, self._auditor.store.drained
+        share = -(-segment.width // len({domain for name, domain in nodes.items() if name not in drained}))
+        room = Counter(nodes[name] for name in self._nodes() if name not in self._unwritable)
+        return min(segment.width, sum(min(share, count) for count in room.values())) - segment.k
+
     async def _until_redundant(self) -> None:
         async def why_not() -> str:
             await self._operator.undo_drains()  # a command that was interrupted may have taken effect only now
@@ -120,6 +133,9 @@ class Progress:
                         f"{save} can lose {margin} domains and not {wanted}, with {self._auditor.whereabouts(segment)}"
                     )
                 margins[save] = min(margin, margins.get(save, margin))
+            for save, segment, margin in self._auditor.margins(self._nodes(), in_nodes=True):
+                if margin < (wanted := self._best_margin_in_nodes(segment)):
+                    return f"{save} can lose {margin} nodes and not {wanted}, with {self._auditor.whereabouts(segment)}"
             if (listed := await self._operator.ls()) is None:
                 return "`ls` fails"
             said, true = Counter(each.tolerates for each in listed), Counter(margins.values())
@@ -129,10 +145,20 @@ class Progress:
 
     async def _probe(self, saves: int = 1) -> None:
         """A careful job restores, and then saves. It tries each save again until it has committed."""
-        reader = self._start([Action("restore"), *[Action("restore older")] * self._random.randrange(2)], True)
+        actions, before = (
+            [Action("restore"), *[Action("restore older")] * self._random.randrange(2)],
+            self._auditor.blocks_read,
+        )
+        reader = self._start(actions, True)
         await self._until_over("restore", reader, CALL_SECONDS)
         if reader.errors:
             self._fail("restore", reader.errors[0])
+        self._check_reads(
+            before,
+            self._model,
+            len(actions),
+            READS_MAX if self._cluster.phase == "all healed" else _READS_MAX_IN_TROUBLE,
+        )
         if saves:
             writer = self._start([Action("restore"), *(Action("save") for _ in range(saves + 100))], False)
             for count in range(1, saves + 1):
@@ -143,6 +169,13 @@ class Progress:
 
                 await self._within("commit", CALL_SECONDS, why_not)
             writer.stop()
+
+    def _check_reads(self, before: float, model: Model, restores: int, times: float) -> None:
+        """The agents may ask storage for the checkpoint that many times, and each for two blocks at its borders."""
+        blocks = restores * (model.size / BLOCK_BYTES + _WRITERS_MAX)
+        read = self._auditor.blocks_read - before
+        if read > times * blocks + 2 * restores * len(self._cluster.hosts):
+            self._fail("reads", f"{restores} restores of {model.size} bytes asked storage for {read:.0f} blocks")
 
     def _start(self, actions: list[Action], read_only: bool) -> Job:
         for action in actions[1:]:
@@ -156,8 +189,8 @@ class Progress:
 
         await self._within(what, seconds, why_not)
 
-    def _lose_domain(self) -> None:
-        machine = self._random.choice(self._domains())
+    def _lose_domain(self, machine: str = "") -> None:
+        machine = machine or self._random.choice(self._domains())
         self._cluster.note(f"{machine} is gone for good", "FAULT")
         self._dead.update(self._cluster.nodes_on(machine))
         if self._random.random() < 0.5:
@@ -233,7 +266,8 @@ class Progress:
 
         async def why_not_drained() -> str:
             is_held_up = any(launch.open for run in auditor.runs.values() for launch in run.launches)
-            return "" if name in auditor.store.drained or is_held_up else f"{name} is not drained"
+            is_done = name in auditor.store.drained or self._cluster.excuses("drain held up by a save", is_held_up)
+            return "" if is_done else f"{name} is not drained"
 
         await self._within("drain", REDUNDANCY_SECONDS, why_not_drained)
         await self._until_redundant()
@@ -365,12 +399,14 @@ class Progress:
 
 
 class Aftermath(NamedTuple):
-    run: Callable[[Progress], Coroutine[Any, Any, None]]
+    run: Callable[[Any], Coroutine[Any, Any, None]]
     weight: float
     domains: int = 0
     """The fewest that leave enough healthy ones. The same goes for the next two."""
     spares: int = 0
     coordinators: int = 1
+    shape: Mapping[str, Any] = {}
+    """The fields of the store's `Shape` that it cannot leave to chance."""
 
 
 AFTERMATHS = {

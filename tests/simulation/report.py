@@ -4,12 +4,15 @@ import contextlib
 import gc
 import multiprocessing
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
+from typing import TypeVar
 
 from simulation.cluster import format_trace
 from simulation.scenario import Result, simulate
+
+T = TypeVar("T")
 
 _SEEDS_PER_PROCESS = 200
 """Killed processes leave descriptors and shared memory behind, which only an exit is sure to free."""
@@ -17,10 +20,14 @@ _SEEDS_PER_PROCESS = 200
 
 def run_seeds(seeds: Iterable[int], jobs: int, aftermath: str = "") -> Iterator[Result]:
     """Yield the results in the order of the seeds, without their traces."""
+    return map_seeds(partial(_run_briefly, aftermath=aftermath), seeds, jobs)
+
+
+def map_seeds(run: Callable[[int], T], seeds: Iterable[int], jobs: int) -> Iterator[T]:
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["simulation.scenario"])
     with contextlib.closing(pool := context.Pool(jobs, gc.freeze, maxtasksperchild=_SEEDS_PER_PROCESS)), pool:
-        yield from pool.imap(partial(_run_briefly, aftermath=aftermath), seeds)
+        yield from pool.imap(run, seeds)
 
 
 def _run_briefly(seed: int, aftermath: str) -> Result:
@@ -51,6 +58,9 @@ class Totals:
         self.seeds = self.commits = self.restores = 0
         self.seconds = 0.0
         self.faults = Counter[str]()
+        self.excuses = Counter[str]()
+        self.excused_seeds = Counter[str]()
+        self.traits = Counter[str]()
         self.waits = defaultdict[str, float](float)
         self.violations = defaultdict[str, list[int]](list)
         """The seeds, by what they violated."""
@@ -61,6 +71,9 @@ class Totals:
         self.restores += result.restores
         self.seconds += result.seconds
         self.faults += result.faults
+        self.excuses += result.excuses
+        self.excused_seeds.update(result.excuses.keys())
+        self.traits.update(result.traits)
         for what, seconds in result.waits.items():
             self.waits[what] = max(self.waits[what], seconds)
         for violation in result.violations:
@@ -70,8 +83,13 @@ class Totals:
         violations = sum(map(len, self.violations.values()))
         lines = [
             f"{self.seeds} seeds, {self.seconds / 3600:.1f} hours of virtual time, {self.restores} restores",
+            "Seeds: " + ", ".join(f"{trait} {count}" for trait, count in self.traits.most_common()),
             "Faults: " + ", ".join(f"{kind} {count}" for kind, count in self.faults.most_common()),
             "Longest waits: " + ", ".join(f"{what} {seconds:.1f} s" for what, seconds in sorted(self.waits.items())),
+            *(
+                f"Excused {count} times in {self.excused_seeds[name]} seeds: {name}"
+                for name, count in self.excuses.most_common()
+            ),
             *(
                 f"Violated by {len(seeds)} seeds, first by {seeds[0]}: {name}"
                 for name, seeds in self.violations.items()

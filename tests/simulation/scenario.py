@@ -6,7 +6,7 @@ import gc
 import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
 from random import Random
 from typing import TypeVar
@@ -18,16 +18,24 @@ from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_t
 from simulation.disk import Folder
 from simulation.faults import Storm
 from simulation.history import History
+from simulation.incidents import INCIDENTS, Incidents
 from simulation.loop import Loop
 from simulation.mistakes import check_mistake
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program, Scheduler
-from simulation.progress import AFTERMATHS, Aftermath, Progress
+from simulation.progress import AFTERMATHS, Aftermath
+from simulation.scale import RESERVED_BYTES, scaled_down
 
 T = TypeVar("T")
 
 _STORM_SECONDS = 30.0
-_LAYOUTS = [(3, 1, 0), (4, 1, 0), (4, 1, 1), (5, 1, 0), (6, 1, 0), (6, 1, 1), (7, 1, 2), (3, 2, 0), (4, 2, 0)]
+ENDINGS = AFTERMATHS | INCIDENTS
+_SCALED_SHARE, _NEARLY_FULL_SHARE = 0.25, 0.5
+"""Of all seeds whose ending leaves it open, and of the scaled ones."""
+_LAYOUTS = [
+    *[(3, 1, 0), (4, 1, 0), (4, 1, 1), (5, 1, 0), (6, 1, 0), (6, 1, 1), (7, 1, 2)],
+    *[(3, 2, 0), (4, 2, 0), (3, 3, 0)],
+]
 """Domains, disks in each, and how many of the domains are spare."""
 
 
@@ -36,6 +44,8 @@ class Result:
     seed: int
     aftermath: str
     faults: Counter[str]
+    excuses: Counter[str]
+    traits: list[str]
     commits: int
     restores: int
     violations: list[Violation]
@@ -50,9 +60,9 @@ def simulate(seed: int, aftermath: str = "", traces_messages: bool = False) -> R
     """`aftermath` overrides the one that the seed would choose."""
     foreign_disk = _foreign_disk()
     loop = Loop(seed)
-    drawn = loop.random.choices(list(AFTERMATHS), [each.weight for each in AFTERMATHS.values()])[0]
+    drawn = loop.random.choices(list(ENDINGS), [each.weight for each in ENDINGS.values()])[0]
     aftermath, history = aftermath or drawn, History()
-    cluster = Cluster(loop, _draw_shape(loop.random, AFTERMATHS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2]))
+    cluster = Cluster(loop, _draw_shape(loop.random, ENDINGS[aftermath], page_saves=(PAGE_SAVES, 1)[seed % 2]))
     if traces_messages:
         cluster.taps.append(lambda _, target, message: cluster.note(f"  to {target}: {str(message)[:1000]}"))
     with _traced(cluster):
@@ -64,13 +74,19 @@ async def _storm_and_check(
 ) -> Result:
     random, auditor = cluster.random, Auditor(cluster, history)
     auditor.may_lose_catalog = random.random() < 0.15
+    is_scaled = bool(cluster.shape.section_blocks)
+    sizes = [(192, 200), (240, 300), (300, 333)] if is_scaled else [(12, 16), (12, 16), (96, 300)]
     models = [
-        Model(run, random.choice([(12, 16), (12, 16), (96, 300)]), random.random() < 0.5)
+        Model(run, random.choice(sizes), random.random() < 0.5)
         for run in ("main", "other")[: random.choice([1, 1, 1, 2])]
     ]
+    if is_nearly_full := is_scaled and random.random() < _NEARLY_FULL_SHARE:
+        share = 1.5 * sum(model.size for model in models) / len(cluster.nodes)
+        for drive in cluster.drives.values():
+            drive.capacity = RESERVED_BYTES + int(share * random.uniform(3, 6))
     operator = Operator(cluster, history, auditor, models)
     schedulers = [Scheduler(cluster, history, model) for model in models]
-    storm, progress = Storm(cluster, auditor, foreign_disk), Progress(cluster, history, auditor, operator, models[0])
+    storm, progress = Storm(cluster, auditor, foreign_disk), Incidents(cluster, history, auditor, operator, models[0])
     cluster.note(f"seed {seed}: {cluster.shape}")
     cluster.start_servers()
     await asyncio.sleep(1.5)
@@ -81,9 +97,12 @@ async def _storm_and_check(
     await storm.rage(_STORM_SECONDS, mean_gap=random.choice([0.25, 0.5, 1]))
     await cancel_all(users)
     cluster.note("the storm is over")
-    await progress.check([job for scheduler in schedulers for job in scheduler.jobs], aftermath)
+    for drive in cluster.drives.values():
+        drive.capacity = None
+    await progress.check([job for scheduler in schedulers for job in scheduler.jobs], aftermath, ENDINGS[aftermath])
     if cluster.phase == "all healed" and not cluster.violations:
         await check_mistake(cluster, history)
+    auditor.check_outcomes()
     for name, detail in history.check():
         cluster.violate("safety", name, detail)
     restores = len({(each.launch, each.number) for each in history.restores if each.version})
@@ -91,6 +110,10 @@ async def _storm_and_check(
         seed,
         aftermath,
         storm.counts,
+        +cluster.excused,
+        ["scaled down"] * is_scaled
+        + ["nearly full"] * is_nearly_full
+        + [cluster.phase] * (cluster.phase == "random mix"),
         len(history.committed()),
         restores,
         list(cluster.violations),  # ending the processes runs code that a real kill would not
@@ -103,7 +126,7 @@ async def _storm_and_check(
 
 def _draw_shape(random: Random, needs: Aftermath, page_saves: int) -> Shape:
     layout = random.choice([each for each in _LAYOUTS if each[0] >= needs.domains and each[2] >= needs.spares])
-    return Shape(
+    shape = Shape(
         *layout,
         coordinators=max(needs.coordinators, random.choice([1, 2, 2])),
         hosts=random.randint(1, 3),
@@ -112,7 +135,9 @@ def _draw_shape(random: Random, needs: Aftermath, page_saves: int) -> Shape:
         is_warm=random.random() < 0.4,
         pin_seconds=random.choice([600, 600, 600, 4]),
         page_saves=page_saves,
+        section_blocks=random.choice([1, 1, 2]) if random.random() < _SCALED_SHARE else 0,
     )
+    return replace(shape, **needs.shape)
 
 
 @cache
@@ -138,10 +163,11 @@ def play(script: Callable[[Cluster, History], Awaitable[T]], shape: Shape, seed:
     cluster, history = Cluster(Loop(seed), shape), History()
 
     async def main() -> T:
-        Auditor(cluster, history)
+        auditor = Auditor(cluster, history)
         cluster.start_servers()
         try:
             result = await script(cluster, history)
+            auditor.check_outcomes()
             assert [*cluster.violations, *history.check()] == []
         except AssertionError as error:
             error.add_note(format_trace(cluster.trace))
@@ -161,6 +187,7 @@ def _traced(cluster: Cluster) -> Iterator[None]:
         undo.callback(logger.setLevel, logger.level)
         undo.callback(logger.removeHandler, handler := TraceHandler(cluster))
         undo.callback(gc.enable)
+        undo.enter_context(scaled_down(cluster.shape.section_blocks))
         logger.propagate = False
         logger.setLevel(logging.INFO)
         logger.addHandler(handler)

@@ -1,0 +1,73 @@
+"""Says when a fault may explain an error, and counts how often the checker lets something pass. Pure.
+
+An excuse that outlasts its cause blinds the checker for the rest of the run. So trouble begins with a fault, and ends
+as soon as all faults are lifted and a save that began after that has committed.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import inf
+
+from history import record
+from history.record import Entry
+
+CATALOG_FAULTS = ("empty catalog", "old catalog")
+
+
+@dataclass
+class _Trouble:
+    began: float
+    lost_catalog: float = inf
+    ended: float = inf
+
+
+class Excuses:
+    def __init__(self, history: Sequence[Entry]) -> None:
+        self.used = Counter[str]()
+        self._troubles = _find_troubles(history)
+        self._first: float = history[0].at if history else 0
+        self._last: float = history[-1].at if history else 0
+
+    def allow(self, name: str, holds: bool) -> bool:
+        """Ask this only about what would be a violation without the excuse. It counts the use, and returns `holds`."""
+        self.used[name] += holds
+        return holds
+
+    def outage(self, began: float, ended: float) -> bool:
+        """Whether a call that lasted from `began` to `ended` may have got no answer."""
+        return self.allow("outage", any(each.began < ended and began < each.ended for each in self._troubles))
+
+    def lost_catalog(self, began: float, ended: float) -> bool:
+        """Whether such a call may have been told that the catalog is lost."""
+        holds = any(each.lost_catalog < ended and began < each.ended for each in self._troubles)
+        return self.allow("lost catalog", holds)
+
+    def seconds(self) -> Counter[str]:
+        """How long the run was, and for how much of it each of these two excuses held."""
+        seconds = Counter({"run": round(self._last - self._first)})
+        ends = [(each, min(each.ended, self._last)) for each in self._troubles]
+        seconds["outage"] = round(sum(end - each.began for each, end in ends))
+        seconds["lost catalog"] = round(sum(max(end - each.lost_catalog, 0) for each, end in ends))
+        return seconds
+
+
+def _find_troubles(history: Sequence[Entry]) -> list[_Trouble]:
+    troubles, in_force = list[_Trouble](), 0
+    saves_since = set[tuple[int, int, int]]()
+    for event in history:
+        match event:
+            case record.Fault():
+                if not troubles or troubles[-1].ended < inf:
+                    troubles.append(_Trouble(event.at))
+                if event.kind in CATALOG_FAULTS:
+                    troubles[-1].lost_catalog = min(troubles[-1].lost_catalog, event.at)
+                in_force, saves_since = in_force + 1, set()
+            case record.Lifted():
+                in_force -= 1
+            case record.Saving() if not in_force:  # a save commits only after all its ranks have called
+                saves_since.add((event.launch, event.step, event.rollbacks))
+            case record.Decided(status="committed") if (event.launch, event.step, event.rollbacks) in saves_since:
+                if troubles:
+                    troubles[-1].ended = min(troubles[-1].ended, event.at)
+    return troubles
