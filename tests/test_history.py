@@ -251,7 +251,10 @@ STORIES |= {
     "a restore that raises for the fence": ("errors", Story().resume().fail("LaunchError")),
     "a fresh start that is refused": ("", fresh().save(1, 2, FAILED, reason=UNRESTORED).save(0, 3)),
     "a fresh start at the last step": ("fresh", fresh().save(1, 2)),
-    "a fresh start after a restore that raised": ("fresh", Story().add(record.Fault("pause", "node-0")).resume().fail("UnavailableError").save(1, 1)),
+    "a fresh start after a restore that raised": (
+        "fresh",
+        Story().add(record.Fault("pause", "node-0")).resume().fail("UnavailableError").save(1, 1),
+    ),
     "a fresh start above the others": ("fresh", fresh().save(1, 3)),
     "a lower step after a restore": ("fresh", Story().resume().get(2).save(1, 1)),
     "a lower step that is refused": ("", Story().resume().get(2).save(1, 1, FAILED, reason=UNRESTORED)),

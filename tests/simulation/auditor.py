@@ -61,7 +61,7 @@ class Auditor:
         self.blocks_read = 0.0
         """How many blocks the agents have asked the nodes for. One fragment's record is 1/k of a block."""
         self._cluster, self._history = cluster, history
-        self._succession = Succession(history)
+        self._succession = Succession(cluster, history)
         self._term = 0
         self._retired: dict[bytes, set[int]] = {}
         """For every record that the catalog has had, the saves that it retires and must not delete yet."""
@@ -156,7 +156,9 @@ class Auditor:
         self.doubts.note_catalog_loss(notes)
         self.witnesses.reread(notes)
         runs = (msgspec.msgpack.decode(note.body, type=Run) for note in notes if note.key != STORE_KEY)
-        self.runs = {run.name: run for run in runs}
+        before, self.runs = self.runs, {run.name: run for run in runs}
+        for name in before:
+            self._succession.start_over(self.runs.get(name, Run(name)))
 
     def _margin(self, segment: Segment, copies: list[Copy], in_nodes: bool = False) -> int:
         held = {(copy.node if in_nodes else self._cluster.nodes[copy.node], copy.index) for copy in copies}
@@ -225,9 +227,10 @@ class Auditor:
         if note.is_settled and run.checkpoints:
             latest = run.checkpoints[-1]
             self._settled.setdefault((self._launch_of(run, latest), latest.step), self._cluster.loop.now)
-        if not self.has_lost_catalog:  # which takes commits with it that the account has counted
-            for detail in self._succession.follow(before, run):
-                self._cluster.violate("safety", "first save", detail)
+        for detail in self._succession.follow(before, run):
+            self._cluster.violate("safety", "first save", detail)
+        if is_recovered:
+            self._succession.start_over(run)
         if not is_recovered:
             self._check_kept_steps(before, run)
             commit = next((each for each in run.checkpoints if each not in before.checkpoints), None)

@@ -4,14 +4,15 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from shardline.format.records import Checkpoint, Run
+from simulation.cluster import Cluster
 from simulation.history import History, Launch
 
 
 class Succession:
     """It keeps its own account of what has been each run's latest, and of what the programs have restored."""
 
-    def __init__(self, history: History) -> None:
-        self._history = history
+    def __init__(self, cluster: Cluster, history: History) -> None:
+        self._cluster, self._history = cluster, history
         self._latest: defaultdict[str, list[tuple[int, Launch | str | None]]] = defaultdict(lambda: [(0, "commit")])
         """Serials in order, each with "commit" or with the launch that rewound to it. An operator is None."""
         self._pinned: dict[tuple[Launch | None, int], tuple[int, int | None]] = {}
@@ -36,6 +37,10 @@ class Succession:
             if latest not in before.checkpoints:
                 self._committed[writer].append((latest.serial, latest.step))
 
+    def start_over(self, run: Run) -> None:
+        """The catalog was lost or recovered, so the account of what came before the run's latest step is void."""
+        self._latest[run.name] = [(run.checkpoints[-1].serial if run.checkpoints else 0, "commit")]
+
     def _launch(self, run: Run, epoch: int) -> Launch | None:
         name = next((each.token for each in run.launches if each.epoch == epoch), None)
         return next((each for each in self._history.launches if each.name == name), None)
@@ -49,6 +54,8 @@ class Succession:
 
     def _is_fresh(self, launch: Launch, serial: int) -> bool:
         changes = self._latest[launch.run]
+        if self._cluster.excuses("step restored from before a catalog loss", serial not in dict(changes)):
+            return True
         last = max(number for number, (latest, _) in enumerate(changes) if latest == serial)
         since = [cause for _, cause in changes[last + 1 :]]
         return since.count("commit") < 3 and all(cause in ("commit", launch) for cause in since)
