@@ -23,7 +23,9 @@ BUGS = {
         "node/disk.py",
         {"            draft.file.sync()": "            draft.next_blocks or draft.file.sync()"},
     ),
-    "manifest-not-checked": Bug("unsafe commit", "coordinator/saves.py", {"[*segments, *manifest])": "segments)"}),
+    "manifest-not-checked": Bug(
+        "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest])": "segments)"}
+    ),
     "stale-surveys-trusted": Bug("unsafe commit", "coordinator/fleet.py", {"if job.done() and node.up": "if node.up"}),
     "no-witnesses-awaited": Bug(
         "unwitnessed commit",
@@ -59,7 +61,7 @@ BUGS = {
         "coordinator/witnesses.py",
         {" or (former and not _can_replace(former, _holders(notes[STORE_KEY], nodes)))": ""},
     ),
-    "kept-steps-retired": Bug("retention", "coordinator/rules.py", {"set(run.kept_steps)": "set[int]()"}),
+    "kept-steps-retired": Bug("retention", "coordinator/retention.py", {"set(run.kept_steps)": "set[int]()"}),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",
         "coordinator/ledger.py",
