@@ -1,6 +1,7 @@
 """The first few hundred seeds, and checks of the simulator itself."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -30,6 +31,14 @@ def test_a_seed_replays_message_for_message_in_another_process(seed: int) -> Non
     other, result = simulate(seed + 100), simulate(seed)
     assert replay.stdout == f"{describe(result)}\nseed {seed} has digest {result.digest}\n"
     assert other.digest != result.digest
+
+
+def test_the_coverage_report_counts_what_runs_and_names_what_does_not() -> None:
+    command = [sys.executable, "-m", "simulation", "coverage", "1", "--jobs", "1"]
+    report = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True, check=True).stdout
+    shares = re.findall(r"^\w+/: \d+ of \d+ lines, ([\d.]+)%$", report, re.MULTILINE)
+    assert len(shares) == 4 and all(20 < float(share) < 100 for share in shares)
+    assert re.search(r"node/filesystem.py: never called: .*FileSystem.claim", report)
 
 
 @pytest.mark.timeout(3600)  # most take a few seeds, but the blend takes some hundred, and any change draws anew
