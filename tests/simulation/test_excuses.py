@@ -21,7 +21,8 @@ def test_a_lost_catalog_excuses_nothing_once_it_is_recovered(is_emptied: bool) -
             job = Job(cluster, history, MODEL, Program([Action("restore"), Action("save")], 1))
             assert await job.changed.until(lambda: job.is_over, 60) and job.outcomes == ["committed"]
 
-        cluster.taps.clear()  # this script needs an auditor that it can talk to
+        for hooks in (cluster.taps, *(drive.watchers for drive in cluster.drives.values())):
+            hooks.clear()  # the script replaces the auditor with one that it can talk to
         auditor, etcd = Auditor(cluster, history), cluster.etcd
         operator = Operator(cluster, history, auditor, [MODEL])
         await train()
