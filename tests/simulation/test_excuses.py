@@ -7,24 +7,25 @@ import pytest
 from simulation.auditor import Auditor
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
+from simulation.loop import Loop
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
-from simulation.scenario import play
 
 MODEL = Model("main")
 
 
 @pytest.mark.parametrize("is_emptied", [True, False])
 def test_a_lost_catalog_excuses_nothing_once_it_is_recovered(is_emptied: bool) -> None:
-    async def script(cluster: Cluster, history: History) -> None:
+    cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
+
+    async def script() -> None:
         async def train() -> None:
             job = Job(cluster, history, MODEL, Program([Action("restore"), Action("save")], 1))
             assert await job.changed.until(lambda: job.is_over, 60) and job.outcomes == ["committed"]
 
-        for hooks in (cluster.taps, *(drive.watchers for drive in cluster.drives.values())):
-            hooks.clear()  # the script replaces the auditor with one that it can talk to
         auditor, etcd = Auditor(cluster, history), cluster.etcd
         operator = Operator(cluster, history, auditor, [MODEL])
+        cluster.start_servers()
         await train()
         old = ({}, 1) if is_emptied else (dict(etcd.keys), etcd.revision)
         await train()
@@ -37,4 +38,4 @@ def test_a_lost_catalog_excuses_nothing_once_it_is_recovered(is_emptied: bool) -
         auditor.doubts.judge(cluster.leader())
         assert cluster.violations.pop().name == "storm: false catalog loss"
 
-    play(script, Shape(domains=3))
+    cluster.loop.run(script())
