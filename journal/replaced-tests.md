@@ -132,3 +132,12 @@ of a host's part, which is what the leader still records. The assertions are the
 further hosts. On a busy machine the allocation took longer, so the ailing host formed a cohort of its own, was nobody's home, and the assertion that it had been asked failed.
 
 The test now allocates the arrays first. Its ailments, layouts, sizes, limit of 1.3 times the checkpoint, and the assertion that the ailing peer was asked are all as they were.
+## The sharper simulator
+
+[Its journal](sharper-simulator.md) has the reasons. Every seed now tells another story, since the storm has more kinds of fault and there are more shapes and aftermaths. No bound was raised.
+
+| Test | Change | Verdict of its author |
+|---|---|---|
+| `test_history`: "a silent store", "a fresh start after a restore that raised", "an operator's rewind that nobody heard of" | Each story now has a fault. | Stricter: silence with no fault is now a violation, and new stories test that. |
+| The simulator's check of a commit | A lost fragment counts only if the leader had asked its machine since the manifest was written. It was enough that the manifest had been begun. | Stricter. |
+| The simulator's aftermaths | The old ones keep their weights, and the new ones take 27% of the seeds. | A run of the same length has fewer of each old one. |
