@@ -44,6 +44,11 @@ in its check, and then pauses a node that has data but no part of the new manife
 **A leader that does not wait for an inherited commit's witnesses** was not found in 100 seeds either. Its first note of the store comes after the commit's note, and it waits for that, so on well disks the commit
 got its witnesses anyway. A new fault makes the disks of all domains but one refuse the note as the leader dies.
 
+## A bug that nobody had known of
+
+A leader that takes its catalog for lost first asks etcd whether it still leads, and then answers. If the copy's node that caused the doubt went away during that wait, the leader began to serve, and still told the
+waiting caller to run `recover` (seed 8000). It now looks again after the wait. The old excuse, which never ended, had hidden this. `test_excuses.py` has the script.
+
 ## Where the new checks were wrong
 
 - The margin in nodes first asked repair to put two fragments of a 2+1 stripe in one domain while another domain was dead. Nothing promises that. A domain now needs to take only its share of the stripe.

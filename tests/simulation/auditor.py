@@ -184,7 +184,7 @@ class Auditor:
             case GetRecords() if sender.machine in cluster.hosts:
                 self.blocks_read += len(message.blocks) / message.fragment.segment.k
             case Failure(kind="CatalogLostError"):
-                self.doubts.judge(sender.name)
+                self.doubts.judge(sender.name, self.witnesses.recoveries[True] > 0)
 
     def _check_deletion(self, node: str, verb: str, path: str) -> None:
         """Invariant 7: bytes are deleted only if the catalog has their save as dead, or as committed without them.

@@ -28,13 +28,15 @@ class Doubts:
         self._last_ended = -TRANSFER_SECONDS
         self._has_been_lost = False
 
-    def judge(self, sender: str) -> None:
-        """Call this when a process says that the catalog is lost."""
+    def judge(self, sender: str, is_recovering: bool = False) -> None:
+        """Call this when a process says that the catalog is lost. `recover --force` writes before it is done."""
         cluster = self._cluster
         if any(cluster.excuses(cause, True) for cause in self.causes):
             return
         is_recent = cluster.loop.now - self._last_ended < TRANSFER_SECONDS
-        if not cluster.excuses("late word of a lost catalog", is_recent and sender != cluster.leader()):
+        if not cluster.excuses(
+            "late word of a lost catalog", is_recent and (is_recovering or sender != cluster.leader())
+        ):
             cluster.violate("progress", "false catalog loss", f"{sender} takes an intact catalog for lost")
 
     def note_catalog_loss(self, notes: list[Note]) -> None:

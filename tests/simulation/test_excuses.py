@@ -4,12 +4,19 @@ import asyncio
 
 import pytest
 
+from shardline.errors import CatalogLostError, ShardlineError
+from shardline.wire.client import Client
+from shardline.wire.coordinator_api import Checkpoints, ListCheckpoints
 from simulation.auditor import Auditor
-from simulation.cluster import Cluster, Shape
+from simulation.cluster import TOKEN, Cluster, Shape
+from simulation.copies import COPY, rehearsed
+from simulation.disk import Drive, Folder
+from simulation.etcd import MEMBERS
 from simulation.history import History
 from simulation.loop import Loop
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
+from simulation.scenario import play
 
 MODEL = Model("main")
 
@@ -39,3 +46,38 @@ def test_a_lost_catalog_excuses_nothing_once_it_is_recovered(is_emptied: bool) -
         assert cluster.violations.pop().name == "storm: false catalog loss"
 
     cluster.loop.run(script())
+
+
+def test_a_leader_that_has_found_its_catalog_sound_tells_no_waiting_caller_that_it_is_lost() -> None:
+    """The auditor fails this if such an answer follows the leader's first new record."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job, copy, errors = Job(cluster, history, MODEL, Program([Action("save")], 1)), Drive(), []
+        await job.changed.until(lambda: job.is_over, 60)
+        copy.root = rehearsed(cluster.drives["node0"].root, cluster.random) or Folder()
+        for name in ("coordinator0", *cluster.nodes):
+            cluster.kill(name)
+        cluster.drives["node1"].root, cluster.drives["node2"].root = Folder(), Folder()
+        for name in ("coordinator0", "node1", "node2"):
+            cluster.start(name)
+        await asyncio.sleep(3)
+        cluster.start_node(COPY, "node0", "stray:7100", copy, cluster.store)
+        await asyncio.sleep(10)
+        cluster.network.delays.update(dict.fromkeys(MEMBERS, 0.1))
+        laptop, client = cluster.new_process("operator", "laptop"), Client(TOKEN)
+
+        async def ls() -> None:
+            try:
+                await client.call("coordinator0:7000", ListCheckpoints(), Checkpoints)
+            except ShardlineError as error:
+                errors.append(type(error))
+
+        for turn in range(400):
+            if turn == 100:
+                cluster.kill(COPY)
+                cluster.start("node0")
+            laptop.spawn(ls())
+            await asyncio.sleep(0.02)
+        assert CatalogLostError in errors and len(errors) < 350
+
+    play(script, Shape(domains=3))
