@@ -7,7 +7,6 @@ import inspect
 import sys
 import threading
 from collections.abc import Iterator
-from functools import cache
 from itertools import groupby
 from pathlib import Path
 from types import CodeType, FrameType
@@ -22,17 +21,26 @@ _FOLDERS = tuple(f"{_SOURCE / package}/" for package in PACKAGES)
 
 Lines = set[tuple[str, int]]
 
+_unseen: dict[int, tuple[CodeType, set[int]]] = {}
+"""The lines of each piece of code that this process has yet to run."""
+
 
 def lines_run(seed: int) -> Lines:
     """Run a seed, and return the lines that this process has not run before."""
     found: Lines = set()
 
-    def trace(frame: FrameType, event: str, _: object) -> Any:
-        unseen = _unseen(frame.f_code, frame.f_code.co_filename)
-        if event == "line" and frame.f_lineno in unseen:
+    def trace(frame: FrameType, _: str, __: object) -> Any:
+        """This runs at every call, so it goes by the code's id: hashing code is slow."""
+        if (known := _unseen.get(id(code := frame.f_code))) is None:
+            known = _unseen[id(code)] = code, _lines_of(code) if code.co_filename.startswith(_FOLDERS) else set()
+        return trace_line if known[1] else None
+
+    def trace_line(frame: FrameType, event: str, _: object) -> Any:
+        code, unseen = _unseen[id(frame.f_code)]
+        if frame.f_lineno in unseen and event == "line":
             unseen.remove(frame.f_lineno)
-            found.add((frame.f_code.co_filename, frame.f_lineno))
-        return trace if unseen else None
+            found.add((code.co_filename, frame.f_lineno))
+        return trace_line
 
     threading.settrace(trace)
     sys.settrace(trace)
@@ -60,12 +68,6 @@ def describe_coverage(reached: Lines) -> str:
                 details.append(f"{path.relative_to(_SOURCE)}: never run: lines {_as_ranges(missed)}")
         totals.append(f"{package}/: {run} of {total} lines, {run / total:.1%}")
     return "\n".join(details + totals)
-
-
-@cache
-def _unseen(code: CodeType, file: str) -> set[int]:
-    """The caller takes out those that it sees. Equal code in two files must not share them."""
-    return _lines_of(code) if file.startswith(_FOLDERS) else set()
 
 
 def _lines_of(code: CodeType) -> set[int]:
