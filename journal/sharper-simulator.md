@@ -18,7 +18,7 @@ Only the first way of each pair was built, so these are reasons and not measurem
 
 ## The known bugs, before their fixes
 
-These are seeds 0 to 399 on the source of 02823e0, with the simulator as it was before the faults that are aimed at the check before a commit were refined. 70 of those seeds had a violation.
+These are seeds 0 to 399 on the source of 02823e0, with the simulator as it was before the faults that are aimed at the check before a commit were refined. They had 70 violations.
 
 | Bug | Seeds needed | Seeds that showed it | Shown as |
 |---|--:|--:|---|
@@ -35,7 +35,23 @@ shows that the checks can see them, and not that random faults would have led th
 
 ## Planted bugs
 
-PLANTED
+`python -m simulation planted NAME...`, on the store with all seven bugs fixed:
+
+| Bug | Seeds needed | Shown as |
+|---|--:|---|
+| A fragment is sealed early without `fsync` | 3 | unsafe commit |
+| The check before a commit skips the manifest | 2 | unsafe commit |
+| It trusts nodes that have not answered it | 27 (93 on an earlier source) | unsafe commit |
+| A commit does not wait for its witnesses | 1 | unwitnessed commit |
+| Two witnesses are always enough | 2 | unwitnessed commit |
+| A new leader does not wait for an inherited commit's witnesses | 13 | unwitnessed commit |
+| A commit's first note deletes what it retires | 1 | wrong deletion |
+| A new leader does without one domain too many | 9 | deaf leader |
+| It counts an emptied witness as heard | 9 | deaf leader |
+| The former quorum is forgotten, or is let go early | 1 each | unsafe quorum |
+| Retention ignores kept steps | 3 | retention |
+
+The trial's own edits were not at hand, so these were written anew from its descriptions.
 
 **Trusting stale surveys took two tries.** The first fault paused a node just after it had taken its fragment of the manifest, and 100 seeds found nothing. A node does not list a save while it is being
 uploaded, so the stale listing was empty, and the faulty check failed the save as the right one does. The bug does harm only if an earlier check has made the node list the save. The fault now often kills the leader
@@ -65,8 +81,18 @@ No error fell outside them. In 18 seeds of the simulator that lost the catalog, 
 
 ## Coverage
 
-COVERAGE
+`make simulate-coverage SEEDS=180 FIRST=4000` counts the lines inside functions:
+
+| Package | Lines run | Never reached |
+|---|--:|---|
+| `agent/` | 1,187 of 1,476, 80% | Snapshots and their mirrors; the socket to the workers, claiming a host and handing it to a service agent; the checks of free memory; listing steps and contents; `Reader.fall_behind`; metrics |
+| `node/` | 685 of 819, 84% | The real file system and direct I/O, which the simulator replaces; the scrub's bookmark; `Disk.drop_notes`; a scarce link; metrics |
+| `storage/` | 413 of 415, 99.5% | One line each in the reader and the writer |
+| `coordinator/` | 3,067 of 3,336, 92% | The schedule, mirroring and rescue of snapshots; two rare paths of `recover`; four of the problems that `status` reports; metrics |
+
+The largest gap is that the storm's programs took no snapshots when this was measured. The command lists every function and line.
 
 ## Cost
 
-COST
+The old simulator on the old store and the new one on the new store ran side by side, on 100 and 80 seeds. A seed took 2.8 s of CPU before and 3.5 s after, which is 1.26 times as much.
+A scaled seed took 4.1 s and another 3.3 s. A profile was as flat as before, so nothing was tuned.
