@@ -147,3 +147,4 @@ The test now allocates the arrays first. Its ailments, layouts, sizes, limit of 
 - Every third seed now has snapshots and more hosts, and half of those end with a drill in place of their aftermath. The other seeds draw as they did.
 - The check of a job's first save now runs when the launch is accepted, since a snapshot is accepted without being opened. For a save it is unchanged.
 - The check of retention counts ordinary and rescued checkpoints apart, as the rule does. With no rescued ones it is unchanged.
+- The check of quorums raised a `KeyError` when `recover --force` made a quorum and replaced it in one write. It now holds that quorum to the same rule as any other.

@@ -104,7 +104,11 @@ Wrong guesses and false alarms:
 - The first fix for the agent that must stop also gave snapshots up when it was the leader that had been cut off. The 10 s now count only while that agent is heard.
 - The three tries that a restart allows a rescue looked as if they could be over in 3 s, while the nodes restart. A script showed that each try waits 10 s for the nodes, so nothing was changed.
 - The check for "held too soon" first missed what an agent tells through a standby's relay. It now looks at both kinds of message.
+- The check that memory is given back counted a half-received mirror as a copy of its part. The snapshot could not be completed, and a host may keep such a one until its deadline.
 - The first drill for stopping agents demanded their exit within 45 s while the job went on saving without a pause. An agent rightly waits for those saves.
   The drill now demands the commit within 45 s while the job runs, and the exit within 45 s once the job is gone.
+
+Eleven bugs were planted. Ten were found, after 1 to 52 seeds, and the one that releases the only held snapshot for a staged one took 40. The eleventh reported a whole snapshot as failed.
+It was not found in the few minutes that its search had, and is not in the list of planted bugs.
 
 Known and left as it is: `close` raises at the first failed commit of the last snapshot. The leader tries again, so that step may still be committed after the error.

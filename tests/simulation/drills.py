@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from random import Random
 
+from shardline.agent.save.state import State
 from shardline.cli.flush import until_committed
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
@@ -318,7 +319,10 @@ class Drill:
             for part in (each for each in launch.saves.parts() if each.attempt.is_snapshot):
                 copies = (each for _, other in everywhere if other.id == launch.id for each in other.saves.parts())
                 ranks = {
-                    rank for each in copies if each.attempt == part.attempt and each.layout for rank in each.stagings
+                    rank
+                    for each in copies
+                    if each.attempt == part.attempt and each.state is not State.STAGING
+                    for rank in each.stagings
                 }
                 member = next(iter(launch.workers.values())).member
                 idle_seconds = cluster.processes[f"agent@{host}"].now() - launch._last_worker_left

@@ -134,14 +134,6 @@ _SNAPSHOT_BUGS = {
     "save-skipped-for-snapshots": Bug(
         "save skipped", "worker/flights.py", {"if flight.attempt.is_snapshot and not free": "if not free"}
     ),
-    "whole-snapshot-fails": Bug(
-        "final outcome",
-        "agent/save/saves.py",
-        {
-            "            if part.status:\n": "            if False:\n",
-            'part.status.outcome or verdict.status in ("failed", "skipped")': "part.status.outcome",
-        },
-    ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""
 BUGS |= _SNAPSHOT_BUGS

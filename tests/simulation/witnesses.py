@@ -105,6 +105,8 @@ class Witnesses:
             self._violate("unsafe quorum", f"{new} is not what is promised for {domains} domains")
         if (former := old.former_quorum) and store.former_quorum != former and not self._has_seen_the_change(former):
             self._violate("unsafe quorum", f"{former} is let go before it has seen its replacement")
+        if store.former_quorum and store.former_quorum not in (old.quorum, old.former_quorum):
+            self._changes[str(store.former_quorum)] = note  # `recover --force` can make and replace one in one write
         if new != old.quorum:
             self._changes[str(old.quorum)] = note
             if old.quorum.witnesses and store.former_quorum != old.quorum:
