@@ -2,6 +2,8 @@
 
     python benchmarks/soak.py [--etcd 3] [--saves 1000] [--warm]
 
+Snapshots come before every third save, in all quarters alike, so that what they leak shows as growth.
+
 A restart would hide a leak, so what is measured is never killed: the workers, the coordinators, and the first
 agent, node and etcd member. These are only paused, and their fellows take the kills.
 """
@@ -40,6 +42,7 @@ RUN, RANKS, HOSTS = "soak", 4, ("host-0", "host-1")
 ROWS, COLUMNS = 512, 1024  # for each rank
 DEADLINE_SECONDS, PAUSE_SECONDS, PATIENCE = 10.0, 0.3, 120.0
 SAVES_PER_SAMPLE = 4
+SNAPSHOTS_IN_A_ROW, SAVES_PER_RESCUE = 12, 30
 RECORD_BYTES = 6400  # what the run's record grows to
 GROWTH_ALLOWED = 0.05
 NOISE = {"memory, MB": 1.0, "descriptors": 4.0, "disk, MB": 0.5, "records, kB": 0.5}
@@ -69,6 +72,18 @@ class Job:
         meanwhile()
         (status,) = {save.wait(PATIENCE).status for save in saves}
         return status
+
+    def snapshot(self, step: int) -> str:
+        saves = [ckpt.snapshot(step, state_of(step, ckpt.rank), overlap=ckpt.rank % 2 == 1) for ckpt in self._ranks]
+        return "/".join(sorted({save.wait(PATIENCE).status for save in saves}))
+
+    def rescue(self, step: int) -> None:
+        """The workers leave as they would with an exception, and the restart must find their last snapshot."""
+        for ckpt in self._ranks:
+            with contextlib.suppress(ZeroDivisionError), ckpt:
+                raise ZeroDivisionError
+        self.check_restore(step)
+        self._ranks = self._launch()
 
     def check_restore(self, step: int) -> None:
         """All ranks at once: one that asks alone first waits for the others, to share its reading with them."""
@@ -221,6 +236,11 @@ def soak(local: LocalStore, catalog: Catalog, saves: int, has_etcd: bool) -> lis
         kinds = job.disturbances(has_etcd)
         disturbances = itertools.cycle(chance.sample(kinds, len(kinds)))
         for step in range(1, saves + 1):
+            if step % 3 == 2:
+                tally.update(("snapshot", job.snapshot(step)) for _ in range(SNAPSHOTS_IN_A_ROW))
+                if step % SAVES_PER_RESCUE == 2:
+                    job.rescue(step)
+                    tally["rescue", "committed"] += 1
             way: Callable[[int], str] = job.save if step % 3 else next(disturbances)
             status = way(step)
             tally[way.__name__, status] += 1
@@ -234,6 +254,8 @@ def soak(local: LocalStore, catalog: Catalog, saves: int, has_etcd: bool) -> lis
                 print(f"step {step}", end="\r", file=sys.stderr)
     for (name, status), count in sorted(tally.items()):
         print(f"{name:16}{count:5} {status}")
+    if tally["snapshot", "held"] < 0.9 * SNAPSHOTS_IN_A_ROW * (saves // 3):
+        sys.exit("The snapshots were left in peace, and yet more than a tenth of them were not held.")
     return samples
 
 

@@ -436,6 +436,7 @@ def test_the_promises_hold_when_whole_domains_fail(tmp_path: Path) -> None:
     [
         *("no-fencing", "no-pin", "no-checksum", "latest-alone", "staged-early", "overwritten-memory"),
         *("blend-after-rollback", "fence-at-joining", "no-fresh-start-guard", "rewind-not-durable"),
+        "snapshot-overwrites-the-last",
     ],
 )
 def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
@@ -452,6 +453,8 @@ def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
         *("rewind-at-every-start", "silent-close", "unread-failure", "no-domains"),
         *("restore-leaves-partial-save", "copies-only-warn"),
         *("any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"),
+        *("restart-does-not-wait", "held-without-a-mirror", "rollback-keeps-snapshots"),
+        *("save-skipped-for-a-snapshot", "held-is-saved"),
     ],
 )
 def test_a_bug_that_takes_long_to_catch_can_still_be_planted(tmp_path: Path, bug: str) -> None:

@@ -1,17 +1,18 @@
 """Judges a history. Pure, and it knows nothing of how the store works.
 
 A save whose outcome nobody heard may have committed at any time, or never. Only what no such choice can
-explain is a violation. The rules about programs' and operators' mistakes are in `check_slips.py`.
+explain is a violation. The rules about programs' and operators' mistakes are in `check_slips.py`,
+and those that only snapshots have are in `check_snapshots.py`.
 """
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from math import inf
 
-from history import check_slips, record
+from history import check_slips, check_snapshots, record
 from history.excuses import CATALOG_FAULTS, Excuses
 from history.model import FENCED, REFUSALS, Change, Model, Restore, Save, Violation
-from history.record import DRILL, PIN_SECONDS, SLIPS, STALL_LIMIT, WARM, Entry, Launch
+from history.record import DRILL, PIN_SECONDS, SLIPS, SNAP, STALL_LIMIT, WARM, Entry, Launch
 
 __all__ = ["CATALOG_FAULTS", "Violation", "check", "check_and_count_excuses", "figures", "idleness"]
 
@@ -25,7 +26,7 @@ def check(history: Sequence[Entry]) -> list[Violation]:
 
 def check_and_count_excuses(history: Sequence[Entry]) -> tuple[list[Violation], Excuses]:
     judge = _Judge(history)
-    return [*judge.violations(), *check_slips.violations(judge)], judge.excuses
+    return [*judge.violations(), *check_slips.violations(judge), *check_snapshots.violations(judge)], judge.excuses
 
 
 def idleness(history: Sequence[Entry]) -> list[Violation]:
@@ -44,7 +45,7 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
         least |= {"swift-warm: kB from memory during a fault": least["warm: kB from memory during a fault"]}
     if counts["faults against: domain"]:
         least |= {"domains that lost all their disks": counts["faults"] // 150}
-    least |= check_slips.floors(counts)
+    least |= check_slips.floors(counts) | check_snapshots.floors(counts)
     lacks = [f"only {counts[name]} {name}" for name in least if counts[name] < least[name]]
     if counts["kB from memory"]:
         lacks.append("a cold run was served from memory, and so says too little about the nodes")
@@ -52,8 +53,9 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
 
 
 def figures(history: Sequence[Entry]) -> Counter[str]:
-    """The warm runs, those with slips and the drills are counted apart, so that they cannot make up for the others."""
-    counts = check_slips.figures(Model(history))
+    """The warm runs, slips, drills and snapshots are counted apart, so that they cannot make up for the others."""
+    model = Model(history)
+    counts = check_slips.figures(model) + check_snapshots.figures(model)
     decided, overlapped, restored, in_force = set(), set(), Counter[tuple[int, int]](), 0
     launches = {each.number: each for each in history if isinstance(each, Launch)}
     being_written: set[str] = set()
@@ -67,6 +69,8 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
         sort = "warm: " if is_warm or (isinstance(event, record.Passed) and event.host.endswith(WARM)) else ""
         if isinstance(event, record.OfRank) and launches[event.launch].run.endswith(SLIPS):
             sort = "drills: " if launches[event.launch].run.endswith(DRILL) else "slips: "
+        if isinstance(event, record.OfRank) and launches[event.launch].run.endswith(SNAP):
+            sort = "snapshots: "
         if is_warm and isinstance(event, record.Decided) and _OVERRAN.format(event.rank) in event.reason:
             counts.update(f"{whose}: copies that overran" for whose in ("warm", launches[event.launch].run))
         match event:
@@ -129,13 +133,14 @@ class _Judge(Model):
     def _of_save(self, save: Save) -> Iterator[Violation]:
         if "committed" in save.statuses and save.possible > save.known:
             yield Violation("final", f"{save} was {sorted(save.statuses)}, and ranks {sorted(save.calls)} saved it")
-        if "skipped" in save.statuses and not any(call.busy for call in save.calls.values()):
+        if "skipped" in save.statuses and not save.is_snapshot and not any(call.busy for call in save.calls.values()):
             yield Violation("skip", f"{save} was skipped with no save in flight")
         if save.known < inf and save.had("overruns"):
             yield Violation("stall", f"{save} committed, though a copy went on past the limit")
         if save.known < inf and (began := save.possible) < inf:
             for change in self.changes_of(save.launch.run):
-                if change.known < began and self.fences(change, save.launch):
+                took_over = min(change.known, change.whole) if isinstance(change, Save) else change.known
+                if took_over < began and self.fences(change, save.launch):
                     yield Violation("fence", f"{save} committed, though it began after {change} was confirmed")
                     break
 

@@ -14,7 +14,7 @@ import msgspec
 from history import record
 from history.record import Entry, Launch
 from history.roles import Roles
-from history.workload import REWOUND, RUNS, draw_launch, draw_slip
+from history.workload import REWOUND, RUNS, draw_launch, draw_slip, draw_snapshots
 
 PATIENCE = 120.0
 _DECODER: msgspec.json.Decoder[Entry | record.Poll] = msgspec.json.Decoder(Entry | record.Poll)
@@ -68,6 +68,8 @@ class Conductor:
                     self._joined.add(event.launch)
                     self._working.add((event.launch, event.rank))
                 case record.Decided(status="committed"):
+                    self._commits[self._launches[event.launch].run].append(event.step)
+                case record.Committed():
                     self._commits[self._launches[event.launch].run].append(event.step)
                 case record.Restored():
                     self._answers[event.launch] += 1
@@ -143,16 +145,22 @@ class Conductor:
                 if run.endswith(record.SLIPS):
                     earlier = [self._launches[each] for each in mine]
                     self._begin(draw_slip(draw, number, run, writes, hosts, self._commits[run], earlier, self._rewound))
+                elif writes and run.endswith(record.SNAP):
+                    self._begin(draw_snapshots(draw, number, run, hosts, len(mine)))
                 else:
                     self._begin(draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:]))
                 mine.append(number)
             # The next launch often comes while this one is still at work, as after a false alarm.
             self._linger(number, 20, self._joined)
-            self._linger(number, draw.uniform(1, 10), set())
+            # A job with snapshots is given longer, since it is its end that puts their promise to the test.
+            is_spared = writes and run.endswith(record.SNAP) and draw.random() < 0.8
+            self._linger(number, 30 if is_spared else draw.uniform(1, 10), set())
             if writes and self._commits[run]:
                 self._stopping.wait(RUNS[run].rest_seconds)
             elif run.endswith(record.SLIPS):  # these launches are brief, and would crowd out the other runs
                 self._stopping.wait(1)
+            if not writes and run.endswith(record.SNAP):
+                self._stopping.wait(3)
 
     def _keep_rewinding(self) -> None:
         draw = random.Random(f"{self._seed} operator")
@@ -185,6 +193,8 @@ class Conductor:
                 peer.sendall(msgspec.json.encode(self._hear(event)) + b"\n")
         if isinstance(event, record.OfRank):
             with self._lock:
+                if self._launches[event.launch].run.endswith(record.SNAP):
+                    self.note(record.Gone(event.launch, event.rank))
                 self._ended.add(event.launch)
                 self._working.discard((event.launch, event.rank))
 

@@ -33,6 +33,7 @@ KINDS = [
 ]
 NEED_NAMESPACES = {"partition", "one-way partition", "full disk"}
 _AT_ONCE = 3
+_SORTS = record.WARM, record.SLIPS, record.SNAP
 _NOTICED_SECONDS = 3.0
 """`tolerates` is promised to be true 2 s after a node has come back."""
 
@@ -98,7 +99,7 @@ class Faults:
                 self._strike(kind, draw, seconds)
             case "kill all":
                 everyone = [*self._servers, *HOSTS]
-                with self._fault(kind, "all", everyone), self._supervisor.down(everyone):
+                with self._fault(kind, "all", everyone, everyone), self._supervisor.down(everyone):
                     pass
             case "partition" | "one-way partition":
                 self._partition(kind, draw, seconds)
@@ -132,9 +133,9 @@ class Faults:
             found = self._offspring(name, lambda argv: _is_agent(argv) == (role == "agent"))
             if not found:
                 raise NotNowError
-            with self._fault(kind, f"{role}-of-{name}", []):
+            with self._fault(kind, f"{role}-of-{name}", [], [name]):
                 # One of each sort, so that none is struck less for the others being there.
-                sorts = [[pid for pid in found if _sort_of(pid) == sort] for sort in ("", record.WARM, record.SLIPS)]
+                sorts = [[pid for pid in found if _sort_of(pid) == sort] for sort in ("", *_SORTS)]
                 victims = [draw.choice(pids) for pids in sorts if pids]
                 if kind == "kill":
                     send(victims, signal.SIGKILL)
@@ -161,7 +162,8 @@ class Faults:
             others = [each for each in others if role_of(each) == role]
         ways = [list(itertools.product(side, others)), list(itertools.product(others, side))]
         links = draw.choice(ways) if kind == "one-way partition" else ways[0] + ways[1]
-        with self._fault(kind, f"{name} {sorted(side)} | {others}", []), self._isolation.cut(links):
+        victims = {self._roles.domain(each)[0] for each in min(sorted(side), others, key=len)}
+        with self._fault(kind, f"{name} {sorted(side)} | {others}", [], victims), self._isolation.cut(links):
             time.sleep(seconds)
 
     def _replace_disks(self, names: Sequence[str], age: float | None) -> None:
@@ -248,13 +250,13 @@ class Faults:
         return not self._catalog_is_lost
 
     @contextlib.contextmanager
-    def _fault(self, kind: str, target: str, taking: Collection[str]) -> Iterator[None]:
+    def _fault(self, kind: str, target: str, taking: Collection[str], victims: Collection[str] = ()) -> Iterator[None]:
         with self._lock:
             if self._taken.intersection(taking):
                 raise NotNowError
             self._taken.update(taking)
             self.count += 1
-        self._conductor.note(record.Fault(kind, target))
+        self._conductor.note(record.Fault(kind, target, tuple(sorted(victims or [target]))))
         yield
         self._conductor.note(record.Lifted(kind, target))
         self._taken.difference_update(taking)
@@ -276,7 +278,7 @@ def _is_agent(argv: bytes) -> bool:
 def _sort_of(pid: int) -> str:
     with contextlib.suppress(OSError):
         names = "".join(Path(f"/proc/{pid}/{name}").read_text() for name in ("comm", "cmdline"))
-        return next((sort for sort in (record.WARM, record.SLIPS) if sort in names), "")
+        return next((sort for sort in _SORTS if sort in names), "")
     return ""
 
 

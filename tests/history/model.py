@@ -41,6 +41,14 @@ class Save:
     """When a rank last raised for it or heard its outcome."""
     known: float = inf
     """When a client first knew it to be committed, by being told so or by restoring it."""
+    whole: float = inf
+    """When a rank first heard that this snapshot is held or staged."""
+    promised: float = inf
+    """When a rank first heard that it is held, or staged in a launch that has no mirror."""
+
+    @property
+    def is_snapshot(self) -> bool:
+        return any(call.is_snapshot for call in self.calls.values())
 
     @property
     def over(self) -> float:
@@ -54,7 +62,7 @@ class Save:
     @property
     def possible(self) -> float:
         """The earliest that it can have committed."""
-        if self.lacks_a_rank or self.has_raised or self.statuses - {"committed"}:
+        if self.lacks_a_rank or self.has_raised or self.statuses - {"committed", *record.WHOLE}:
             return inf
         return inf if self.had("dies") else max(call.at for call in self.calls.values())
 
@@ -170,6 +178,14 @@ class Model:
                 save.answered = event.at
                 if event.status == "committed":
                     save.known = min(save.known, event.at)
+                if event.status in record.WHOLE:
+                    save.whole = min(save.whole, event.at)
+                if event.status == ("held" if save.launch.mirror else "staged"):
+                    save.promised = min(save.promised, event.at)
+            case record.Committed():
+                launch = self.launches[event.launch]
+                for stamp in self.saves.keys() & {launch.stamp(event.step, n) for n in range(len(launch.restores))}:
+                    self.saves[stamp].known = min(self.saves[stamp].known, event.at)
             case record.Restoring() if (event.launch, event.number) not in self.restores:
                 launch = self.launches[event.launch]
                 self.restores[event.launch, event.number] = Restore(launch, event.number, event.at)
@@ -218,12 +234,17 @@ class Model:
             return first.order < second.order
         return first.over < second.possible or bool(first.launch and self.fences(second, first.launch))
 
+    def _may_go_past(self, rewind: Rewind, save: Save) -> bool:
+        """A lower step that was committed before the rewind's own step led up to it, and is not abandoned."""
+        targets = (each for each in self.saves_of[rewind.run] if each.step == rewind.step and each.possible < inf)
+        return save.step > rewind.step or any(not self.precedes(save, each) for each in targets)
+
     def may_be_retired(self, save: Save, at: float) -> bool:
         """A step that a rewind went past may go at the next commit, if the run has more than it keeps."""
         run, keep_last = save.launch.run, save.launch.keep_last
         others = [each for each in self.changes_of(run) if each.step != save.step and each.possible < at]
         later = [each for each in others if not self.precedes(each, save)]
         commits = [each for each in later if isinstance(each, Save)]
-        rewinds = (each for each in later if isinstance(each, Rewind))
+        rewinds = (each for each in later if isinstance(each, Rewind) and self._may_go_past(each, save))
         is_abandoned = any(not self.precedes(commit, rewind) for rewind in rewinds for commit in commits)
         return len({each.step for each in (others if is_abandoned else commits)}) >= keep_last

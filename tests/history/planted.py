@@ -51,7 +51,7 @@ BUGS = {
     "skip-staged-early": Bug(
         "bytes",
         "worker/checkpointer.py",
-        {"if earlier and earlier.has_returned:": "if False:"},
+        {"if running := [each": "if running := [] and [each"},
     ),
     "no-overlap": Bug("stall", "worker/checkpointer.py", {"if not overlap:": "if True:"}),
     "no-stall-limit": Bug(
@@ -99,6 +99,28 @@ BUGS = {
         "told", "worker/checkpointer.py", {"error := self._close(waits=True):": "self._close(True) and False:"}
     ),
     "unread-failure": Bug("told", "worker/protocol.py", {"len(self._faults) == _FAULTS_MAX": "False"}),
+    "snapshot-overwrites-the-last": Bug(
+        "rescue",
+        "worker/flights.py",
+        {"        self._committed.pop(flight.slot": "        flight.slot = 0\n        self._committed.pop(flight.slot"},
+    ),
+    "restart-does-not-wait": Bug(
+        "rescue", "coordinator/launch/rescue.py", {"if not wanted or len(": "if True or len("}
+    ),
+    "held-without-a-mirror": Bug("rescue", "coordinator/launch/snapshots.py", {"min(2, len(barrier.parts))": "1"}),
+    "rollback-keeps-snapshots": Bug(
+        "rollback",
+        "coordinator/rules.py",
+        {"if attempt.is_snapshot and attempt.restores < launch.restores:": "if False:"},
+    ),
+    "save-skipped-for-a-snapshot": Bug(
+        "skip", "worker/flights.py", {"self._flights if not each.attempt.is_snapshot)": "self.undecided())"}
+    ),
+    "held-is-saved": Bug(
+        "latest",
+        "worker/protocol.py",
+        {"self._last_whole = flight if": "self.last_commit, self._last_whole = Commit(flight.save.step, 0), flight if"},
+    ),
     # Only a store with several nodes in a domain shows this one.
     "no-domains": Bug("survives", "node/server.py", {"self._domain = domain or name": "self._domain = name"}),
     # Only a real power cut shows this one.

@@ -59,6 +59,8 @@ class Rank:
                 read_only=launch.is_read_only,
                 overwrite=launch.overwrite and not launch.is_read_only,
                 keep_last=launch.keep_last if launch.names_retention else None,
+                commit_every=launch.commit_every,
+                mirror=launch.mirror,
                 stall_limit=STALL_LIMIT,
                 save_deadline=SAVE_DEADLINE,
                 timeout=launch.timeout,

@@ -19,6 +19,11 @@ SLIPS = "-slips"
 """Likewise for the runs whose programs and operators make mistakes."""
 DRILL = f"-drill{SLIPS}"
 """Ends the names of those among them that only repeat, in the fewest calls, a mistake that faults often cut short."""
+SNAP = "-snap"
+"""Ends the name of the run that takes a snapshot after every step, and those of its agents and workers."""
+SELDOM = 1200.0
+"""A `commit_every` that never comes due in a launch of ours."""
+WHOLE = ("held", "staged")
 
 Program = Literal[
     "",
@@ -32,8 +37,16 @@ Program = Literal[
     "resumes an old step",
     "rewinds",
     "rewinds itself",
+    "crashes",
+    "loses a host",
+    "is reclaimed",
+    "flushes",
+    "closes",
 ]
-"""What a launch of those runs does. `programs.py` has each. Other launches, and plain readers, have none."""
+"""What a launch of those runs does. Other launches, and plain readers, have none.
+
+`snapshots.py` has the last five, and `programs.py` the others.
+"""
 
 Copying = Literal["plain", "overlapped", "overruns", "dies"]
 """The last two are overlapped too. Half way through, the copy is held up past the stall limit, or the rank killed."""
@@ -41,7 +54,7 @@ Copying = Literal["plain", "overlapped", "overruns", "dies"]
 
 def sort_of(run: str) -> str:
     """Each sort of run has agents of its own, whose names end in this."""
-    return next((suffix for suffix in (WARM, SLIPS) if run.endswith(suffix)), "")
+    return next((suffix for suffix in (WARM, SLIPS, SNAP) if run.endswith(suffix)), "")
 
 
 class Event(msgspec.Struct, tag=True, kw_only=True):
@@ -69,6 +82,8 @@ class Launch(Event):
     """The number of the restore that passes `rewind=True`."""
     names_retention: bool = True
     """If not, `keep_last` is what earlier launches have given the run."""
+    commit_every: float = SELDOM
+    mirror: bool = True
 
     @property
     def is_read_only(self) -> bool:
@@ -106,6 +121,9 @@ class Saving(OfSave):
     """Whether this rank's copy of a tensor is unlike the others'."""
     unread: bool = False
     """Whether the program has not looked at the save before. It then cannot know `busy`, and says yes."""
+    is_snapshot: bool = False
+    is_behind_others: bool = False
+    """Whether any save or snapshot of the rank still had no outcome. For a save, `busy` leaves snapshots out."""
 
 
 class Refused(OfSave):
@@ -170,6 +188,45 @@ class Closed(OfRank):
     """Of that save, read afterwards."""
 
 
+class Committed(OfRank):
+    """`last_commit` has changed, on a rank that takes snapshots."""
+
+    step: int
+
+
+class Finished(OfRank):
+    """`close` has ended on a rank that takes snapshots."""
+
+    error: str = ""
+    """The text of its `NotSavedError`."""
+
+
+class Flushing(OfRank):
+    """The rank calls `shardline flush`."""
+
+
+class Flushed(OfRank):
+    exit_code: int = 0
+    step: int | None = None
+    text: str = ""
+
+
+class AgentStopped(OfRank):
+    """The rank is about to send its agent SIGTERM."""
+
+    host: str
+
+
+class HostLost(OfRank):
+    """The rank is about to kill its agent, and its launch's workers on that host."""
+
+    host: str
+
+
+class Gone(OfRank):
+    """The process of a rank that takes snapshots has ended. The conductor notes this itself."""
+
+
 class Restoring(OfRank):
     number: int
 
@@ -222,6 +279,8 @@ class Recalled(Passed):
 class Fault(Event):
     kind: str
     target: str
+    victims: tuple[str, ...] = ()
+    """The hosts, servers or domain that it strikes. For a partition, they are those of the smaller side."""
 
 
 class Lifted(Event):
@@ -243,7 +302,8 @@ class Poll(Event):
 
 
 _Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
-_Calls = Joined | _Saves | Restoring | Restored | Raised | Closed | Left
+_Snapshots = Committed | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone
+_Calls = Joined | _Saves | _Snapshots | Restoring | Restored | Raised | Closed | Left
 Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | Fault | Lifted | Stuck
 
 

@@ -4,7 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from history.record import DRILL, SLIPS, WARM, Launch, Program
+from history.record import DRILL, SLIPS, SNAP, WARM, Launch, Program
 
 
 class Run(NamedTuple):
@@ -38,6 +38,7 @@ RUNS = {
     REWOUND: Run(rows=8, keep_last=4, saves=range(3, 4), rest_seconds=1),
     **dict.fromkeys(_DRILLS, Run(rows=8, keep_last=2, saves=range(2, 3), rest_seconds=0.3)),
     f"unread{DRILL}": Run(rows=8, keep_last=2, saves=range(3, 4), rest_seconds=0.3),
+    f"steps{SNAP}": Run(rows=20, keep_last=2, saves=range(7, 12), rest_seconds=0),
 }
 RUNS[f"fresh{DRILL}"] = RUNS[f"fresh{DRILL}"]._replace(keep_last=4)  # so that it has a step from three commits ago
 
@@ -53,8 +54,14 @@ _VISITORS: dict[str, list[Program]] = {
     REWOUND: ["", "rewinds", "rewinds"],
 }
 """They come while a writer is at work, and must cost it nothing."""
+_ENDINGS: list[Program] = [
+    *("crashes", "loses a host", "closes", "loses a host", "is reclaimed"),
+    *("crashes", "loses a host", "flushes", "crashes"),
+]
 _RESUMED_STEP_MAX = 200
 """A launch that goes on from a step must stay below `STEPS`."""
+_RESCUE_SECONDS = 30
+"""A restore may wait 15 s for a snapshot that is lost, on top of what it waits for in the other runs."""
 
 
 def draw_launch(
@@ -65,6 +72,20 @@ def draw_launch(
     first, count = draw.randrange(1, 20), draw.choice(RUNS[run].saves) if writes else 0
     saves = list(range(first, first + count))
     return Launch(number, run, ranks, RUNS[run].keep_last, [None] if writes else restores, saves, draw.getrandbits(32))
+
+
+def draw_snapshots(draw: random.Random, number: int, run: str, hosts: Sequence[str], turn: int) -> Launch:
+    """The endings take turns, so that a short run has each. What comes before the end is drawn."""
+    launch = draw_launch(draw, number, run, True, hosts, [])
+    launch.program, launch.timeout = _ENDINGS[turn % len(_ENDINGS)], _RESCUE_SECONDS
+    launch.restores = [None] * draw.choice([1, 1, 2])
+    if launch.program == "loses a host":
+        launch.hosts = sorted([*draw.sample(hosts, min(len(hosts), 2)), *launch.hosts[2:4]])
+    elif launch.program != "is reclaimed":
+        launch.mirror = turn % len(_ENDINGS) != 0 and draw.random() < 0.85
+        if launch.program != "flushes" and turn % 3 == 2:
+            launch.commit_every = draw.choice([0.01, 0.3])
+    return launch
 
 
 def draw_slip(
