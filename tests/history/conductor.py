@@ -43,6 +43,8 @@ class Conductor:
         self._answers: Counter[int] = Counter()
         self._rewound: tuple[int, int] | None = None
         """The step of the last rewind by a launch, and how long its run's list of commits was then."""
+        self._endings: set[int] = set()
+        """Launches with snapshots that got as far as their ending. Each kind of ending is tried until one does."""
         self._joined: set[int] = set()
         self._ended: set[int] = set()
         """Launches of which a rank has gone, or will never come."""
@@ -69,6 +71,8 @@ class Conductor:
                     self._working.add((event.launch, event.rank))
                 case record.Decided(status="committed"):
                     self._commits[self._launches[event.launch].run].append(event.step)
+                case record.Ending():
+                    self._endings.add(event.launch)
                 case record.Committed():
                     self._commits[self._launches[event.launch].run].append(event.step)
                 case record.Restored():
@@ -146,14 +150,15 @@ class Conductor:
                     earlier = [self._launches[each] for each in mine]
                     self._begin(draw_slip(draw, number, run, writes, hosts, self._commits[run], earlier, self._rewound))
                 elif writes and run.endswith(record.SNAP):
-                    self._begin(draw_snapshots(draw, number, run, hosts, len(mine)))
+                    self._begin(draw_snapshots(draw, number, run, hosts, len(self._endings)))
                 else:
                     self._begin(draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:]))
                 mine.append(number)
             # The next launch often comes while this one is still at work, as after a false alarm.
-            self._linger(number, 20, self._joined)
+            takes_snapshots = writes and run.endswith(record.SNAP)
+            self._linger(number, 5 if takes_snapshots else 20, self._joined)
             # A job with snapshots is given longer, since it is its end that puts their promise to the test.
-            is_spared = writes and run.endswith(record.SNAP) and draw.random() < 0.8
+            is_spared = takes_snapshots and number in self._joined and draw.random() < 0.8
             self._linger(number, 30 if is_spared else draw.uniform(1, 10), set())
             if writes and self._commits[run]:
                 self._stopping.wait(RUNS[run].rest_seconds)

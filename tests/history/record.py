@@ -201,6 +201,10 @@ class Finished(OfRank):
     """The text of its `NotSavedError`."""
 
 
+class Ending(OfRank):
+    """The rank has made its last whole snapshot, and now ends as its program says."""
+
+
 class Flushing(OfRank):
     """The rank calls `shardline flush`."""
 
@@ -302,7 +306,7 @@ class Poll(Event):
 
 
 _Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
-_Snapshots = Committed | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone
+_Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone
 _Calls = Joined | _Saves | _Snapshots | Restoring | Restored | Raised | Closed | Left
 Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | Fault | Lifted | Stuck
 

@@ -62,6 +62,8 @@ class SnapshotRank(Rank):
         self._call(ckpt, last)
         if launch.program != "closes" or draw.random() < 0.5:
             self._hear(ckpt)
+        if not self._failures:
+            self._note(record.Ending(*self._me))
         self._end(ckpt, torn)
 
     def _end(self, ckpt: Checkpointer, torn: int) -> None:

@@ -56,7 +56,7 @@ _VISITORS: dict[str, list[Program]] = {
 """They come while a writer is at work, and must cost it nothing."""
 _ENDINGS: list[Program] = [
     *("crashes", "loses a host", "closes", "loses a host", "is reclaimed"),
-    *("crashes", "loses a host", "flushes", "crashes"),
+    *("crashes", "flushes", "loses a host", "crashes"),
 ]
 _RESUMED_STEP_MAX = 200
 """A launch that goes on from a step must stay below `STEPS`."""
