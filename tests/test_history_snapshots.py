@@ -42,6 +42,10 @@ class Snapshots(Story):
         return self.add(record.Restoring(1, 0, 1), record.Restored(1, 0, 1, 1, [self.launches[1].stamp(1)]))
 
 
+def pause(victim: str) -> record.Fault:
+    return record.Fault("pause", victim, (victim,))
+
+
 BOTH = "host-0", "host-1"
 STORIES = {
     "a rescue": ("", Snapshots().die().restart(2)),
@@ -52,7 +56,10 @@ STORIES = {
     "both hosts lost": ("", Snapshots().suffer("kill", *BOTH).die().restart(1)),
     "both hosts lost before it": ("rescue", Snapshots().suffer("kill", *BOTH).snapshot(1, 3).die().restart(1)),
     "both hosts paused before the restart": ("rescue", Snapshots().suffer("pause", *BOTH).die().restart(1)),
-    "both hosts paused during it": ("", Snapshots().die().restart(1, record.Fault("pause", "both", BOTH))),
+    "both hosts paused during it": ("", Snapshots().die().restart(1, *map(pause, [*BOTH, "x", "y"]))),
+    "both hosts paused for a second of it": ("rescue", Snapshots().die().restart(1, *map(pause, BOTH))),
+    "one node paused during it": ("rescue", Snapshots().die().restart(1, *map(pause, ["node-0", "x", "y", "z"]))),
+    "two nodes paused during it": ("", Snapshots().die().restart(1, *map(pause, ["node-0", "node-1", "x", "y"]))),
     "no mirror, and no rescue": ("rescue", Snapshots(mirror=False).die().restart(1)),
     "no mirror, and a host lost": ("", Snapshots(mirror=False).suffer("kill", "host-0").die().restart(1)),
     "held with no mirror": ("held", Snapshots(mirror=False).snapshot(1, 3)),

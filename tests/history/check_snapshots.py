@@ -16,7 +16,10 @@ from history.model import EXIT_CATALOG_LOST, Model, Restore, Save, Violation
 from history.record import SNAP, Launch
 
 _PREFIX = "snapshots: "
-_NOTICED_SECONDS = 3.0
+_TICK_SECONDS = 0.1
+_RETRIES_SECONDS = 2.5
+"""A restart goes on without a snapshot only after three failed commits, which are 3 s apart in all."""
+_RESTART_SECONDS = 3.0
 """A process that is started again needs a moment, and the leader another to hear from it."""
 
 
@@ -100,12 +103,12 @@ class _Snapshots:
         snapshot = claim.snapshot
         for restore, got, at in self.answers:
             if restore.began > claim.since and (got is None or self.model.precedes(got, snapshot)):
-                if not self._may_be_lost(claim, restore, min(at, claim.in_memory_until)):
+                if not self._may_be_lost(claim, min(at, claim.in_memory_until)):
                     what = f"{snapshot} was {'/'.join(sorted(snapshot.statuses))} and {claim.cause}"
                     yield Violation(claim.promise, f"{restore} got {got}, though {what}")
                 return
 
-    def _may_be_lost(self, claim: _Claim, restore: Restore, at: float) -> bool:
+    def _may_be_lost(self, claim: _Claim, at: float) -> bool:
         snapshot, allow = claim.snapshot, self.model.excuses.allow
         launch, hosts = snapshot.launch, set(snapshot.launch.hosts)
         if at < snapshot.began:
@@ -117,16 +120,22 @@ class _Snapshots:
         lost = hosts & self._victims(snapshot.began, at, "kill", "kill all")
         if len(lost) > bearable:
             return allow("snapshot of which every copy may have been lost", True)
-        # A pause or a partition ends, so it explains only what a restore gave up on while it lasted.
-        waits = [(each.began, end) for each, _, end in self.answers if each.began < at and snapshot.began < end]
-        waits = [(began, min(end, at)) for began, end in waits] + [(restore.began, at)]
+        # Other faults end, so they explain only what a restore gave up on while they lasted.
+        waits = [
+            (each.began, min(end, at)) for each, _, end in self.answers if each.began < at and snapshot.began < end
+        ]
         for began, end in waits:
-            if len(lost | hosts & self._victims(began, end, "pause", "partition", "one-way partition")) > bearable:
+            moments = [self._ailing_at(began + n * _TICK_SECONDS) for n in range(int((end - began) / _TICK_SECONDS))]
+            if sum(len(lost | hosts & each) > bearable for each in moments) * _TICK_SECONDS >= _RETRIES_SECONDS:
                 return allow("snapshot of which every copy was out of reach", True)
-        ailing = {each for each in self._victims(restore.began - _NOTICED_SECONDS, at) if not each.startswith("host")}
-        if sum(each.startswith(("node", "domain")) for each in ailing) > 1:
-            return allow("snapshot that met the loss of several storage nodes", True)
+            nodes = ([name for name in each if name.startswith(("node", "domain"))] for each in moments)
+            if sum(len(each) > 1 for each in nodes) * _TICK_SECONDS >= _RETRIES_SECONDS:
+                return allow("snapshot that met the loss of several storage nodes", True)
         return allow("snapshot that met a lost catalog", bool(self._victims(snapshot.began, at, *CATALOG_FAULTS)))
+
+    def _ailing_at(self, moment: float) -> set[str]:
+        restarting = self._victims(moment - _RESTART_SECONDS, moment, "kill", "kill all", "empty disk", "old disk")
+        return restarting | self._victims(moment, moment)
 
     def _victims(self, began: float, ended: float, *kinds: str) -> set[str]:
         overlapping = (each for each in self._outages if each.began < ended and began < each.ended)
