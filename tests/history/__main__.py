@@ -145,7 +145,7 @@ def judge(records: list[Path]) -> None:
     for promise, details in itertools.groupby(sorted(violations), lambda each: each.promise):
         for violation in itertools.islice(details, 10):
             print(f"VIOLATED {promise}: {violation.detail}")
-    commits = sum(totals[f"{sort}saves committed"] for sort in ("", "warm: ", "slips: ", "drills: "))
+    commits = sum(totals[f"{sort}saves committed"] for sort in ("", "warm: ", "slips: ", "drills: ", "snapshots: "))
     print(f"{totals['faults']} faults, {commits} commits, {len(violations)} violations")
     raise typer.Exit(bool(violations))
 

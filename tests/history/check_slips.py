@@ -203,7 +203,7 @@ class _Rank:
             return  # `check_first_save` asks whether it had cause
         heard = {self._model.save_of(each) for each in self._outcomes}
         unheard = {self._model.save_of(each) for each in self._calls[:-1]} - heard if self._calls[-1].busy else ()
-        has_cause = sum(each.differs for each in unheard) >= 2
+        has_cause = sum(each.differs or each.lacks_a_rank for each in unheard) >= 2
         if not (event.error == "InvalidInputError" and has_cause):
             yield "errors", f"step {event.step} raised {event.error}: {event.text}"
 

@@ -45,7 +45,7 @@ Program = Literal[
 ]
 """What a launch of those runs does. Other launches, and plain readers, have none.
 
-`snapshots.py` has the last five, and `programs.py` the others.
+`snapshots.py` has the last five and its own way to roll back. `programs.py` has the others.
 """
 
 Copying = Literal["plain", "overlapped", "overruns", "dies"]

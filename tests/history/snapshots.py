@@ -44,7 +44,7 @@ class SnapshotRank(Rank):
             return
         self._resume(ckpt, 0)
         *steps, last, torn = launch.saves
-        rollback = draw.choice(steps) if len(launch.restores) > 1 else None
+        rollback = draw.choice(steps) if len(launch.restores) > 1 and launch.program != "rolls back" else None
         burst = draw.randrange(len(steps) - _BURST) if draw.random() < 0.4 else len(steps)
         for at, step in enumerate(steps):
             if draw.random() < 0.1:
@@ -72,6 +72,9 @@ class SnapshotRank(Rank):
         match self._launch.program:
             case "closes":
                 self._close(ckpt)
+            case "rolls back":  # and ends at once, so that no newer snapshot hides one that should have been discarded
+                self._resume(ckpt, 1)
+                self._close(ckpt) if self._together.random() < 0.3 else die()
             case "crashes":  # in the next snapshot, which must leave the last whole one alone
                 if self._rank == 0 or self._alone.random() < 0.7:
                     self._call(ckpt, torn, copying="dies" if self._rank == 0 else None)

@@ -55,9 +55,10 @@ _VISITORS: dict[str, list[Program]] = {
 }
 """They come while a writer is at work, and must cost it nothing."""
 _ENDINGS: list[Program] = [
-    *("crashes", "loses a host", "closes", "loses a host", "is reclaimed"),
-    *("crashes", "flushes", "loses a host", "crashes"),
+    *("loses a host", "crashes", "loses a host", "closes", "rolls back"),
+    *("flushes", "loses a host", "is reclaimed", "crashes", "closes"),
 ]
+_UNMIRRORED_TURNS, _OFTEN_COMMITTED_TURNS = (1, 9), (3, 8)
 _RESUMED_STEP_MAX = 200
 """A launch that goes on from a step must stay below `STEPS`."""
 _RESCUE_SECONDS = 30
@@ -77,14 +78,13 @@ def draw_launch(
 def draw_snapshots(draw: random.Random, number: int, run: str, hosts: Sequence[str], turn: int) -> Launch:
     """The endings take turns, so that a short run has each. What comes before the end is drawn."""
     launch = draw_launch(draw, number, run, True, hosts, [])
-    launch.program, launch.timeout = _ENDINGS[turn % len(_ENDINGS)], _RESCUE_SECONDS
-    launch.restores = [None] * draw.choice([1, 1, 2])
+    turn %= len(_ENDINGS)
+    launch.program, launch.timeout, launch.mirror = _ENDINGS[turn], _RESCUE_SECONDS, turn not in _UNMIRRORED_TURNS
+    launch.restores = [None] * (2 if launch.program == "rolls back" or draw.random() < 0.25 else 1)
     if launch.program == "loses a host":
         launch.hosts = sorted([*draw.sample(hosts, min(len(hosts), 2)), *launch.hosts[2:4]])
-    elif launch.program != "is reclaimed":
-        launch.mirror = turn % len(_ENDINGS) != 0 and draw.random() < 0.85
-        if launch.program != "flushes" and turn % 3 == 2:
-            launch.commit_every = draw.choice([0.01, 0.3])
+    if turn in _OFTEN_COMMITTED_TURNS:
+        launch.commit_every = draw.choice([0.01, 0.3])
     return launch
 
 
