@@ -328,6 +328,14 @@ STORIES |= {
     "copies that differ and commit": ("copies", unlike(("committed",) * 2)),
     "copies that are alike and fail": ("copies", Story().save(0, 3, FAILED, reason=UNLIKE)),
     "two unread failures that raise": ("", unlike_twice().refuse(1, 5, "InvalidInputError", unread=True)),
+    "two unread saves that lack a rank and raise": (
+        "",
+        Story().save(0, 3, (), ranks=1).save(0, 4, (), ranks=1).refuse(0, 5, "InvalidInputError", unread=True),
+    ),
+    "two unread saves with no fault that raise": (
+        "errors",
+        Story().save(0, 3, ()).save(0, 4, ()).refuse(0, 5, "InvalidInputError", unread=True),
+    ),
     "two unread failures that pass": ("told", unread(None)),
     "one unread failure that raises": ("errors", unlike(()).refuse(1, 4, "InvalidInputError", unread=True)),
     "one unread failure that passes": ("", unread(None, failures=1)),
