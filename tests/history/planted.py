@@ -13,6 +13,8 @@ class Bug(NamedTuple):
     """The promise, as `check` names it."""
     file: str
     edits: dict[str, str]
+    elsewhere: Mapping[str, Mapping[str, str]] = {}
+    """Edits to other files, without which the bug would only make the store hang."""
 
 
 _STORED = "kept.segments[segment].checksums[list(blocks)].tobytes()"
@@ -112,6 +114,7 @@ BUGS = {
         "rollback",
         "coordinator/rules.py",
         {"if attempt.is_snapshot and attempt.restores < launch.restores:": "if False:"},
+        {"agent/calls.py": {"not launch.has_unaccepted_save(worker)": "True"}},
     ),
     "save-skipped-for-a-snapshot": Bug(
         "skip", "worker/flights.py", {"self._flights if not each.attempt.is_snapshot)": "self.undecided())"}
@@ -141,7 +144,7 @@ LOW_LIMITS = {
 
 def plant(name: str, folder: Path, bugs: dict[str, Bug] = BUGS) -> None:
     """Make `folder` an entry for PYTHONPATH that has the bug."""
-    copy_with({bugs[name].file: bugs[name].edits}, folder)
+    copy_with({bugs[name].file: bugs[name].edits, **bugs[name].elsewhere}, folder)
 
 
 def copy_with(edits_by_file: Mapping[str, Mapping[str, str]], folder: Path) -> None:
