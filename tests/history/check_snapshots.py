@@ -165,7 +165,13 @@ class _Snapshots:
         if earlier and snapshot.launch.mirror and "staged" in earlier[-1].statuses:
             return allow("skip beside a held snapshot and a staged one", True)
         stops = (each for each in self.events if isinstance(each, record.AgentStopped) and each.at < snapshot.answered)
-        return allow("skip by an agent that was told to stop", any(stops) and snapshot.failed_for("about to stop"))
+        stops = (each for each in stops if snapshot.failed_for(f"'{each.host}{SNAP}' is about to stop"))
+        return allow("skip by an agent that was told to stop", any(self._may_drain(each, snapshot) for each in stops))
+
+    def _may_drain(self, stop: record.AgentStopped, skipped: Save) -> bool:
+        """One snapshot may overtake the signal. A second that is whole shows that a new agent has the host."""
+        since = (each for each in self.saves if stop.at < each.began and each.whole < skipped.began)
+        return sum(stop.host in each.launch.hosts for each in since) < 2
 
     def _of_order(self, restore: Restore, got: Save | None) -> Iterator[Violation]:
         """A snapshot that the restore did not get was not committed then, and in these two cases never may be."""
