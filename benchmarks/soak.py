@@ -2,7 +2,8 @@
 
     python benchmarks/soak.py [--etcd 3] [--saves 1000] [--warm]
 
-Snapshots come before every third save, in all quarters alike, so that what they leak shows as growth.
+A second job on the same hosts takes snapshots between the saves. It is one launch from start to end, since the end of
+a launch frees whatever has piled up in it. The first job has a snapshot rescued now and then.
 
 A restart would hide a leak, so what is measured is never killed: the workers, the coordinators, and the first
 agent, node and etcd member. These are only paused, and their fellows take the kills.
@@ -42,7 +43,7 @@ RUN, RANKS, HOSTS = "soak", 4, ("host-0", "host-1")
 ROWS, COLUMNS = 512, 1024  # for each rank
 DEADLINE_SECONDS, PAUSE_SECONDS, PATIENCE = 10.0, 0.3, 120.0
 SAVES_PER_SAMPLE = 4
-SNAPSHOTS_IN_A_ROW, SAVES_PER_RESCUE = 12, 30
+SNAPSHOTS_IN_A_ROW, SAVES_PER_RESCUE, COMMIT_EVERY_SECONDS = 12, 30, 5.0
 RECORD_BYTES = 6400  # what the run's record grows to
 GROWTH_ALLOWED = 0.05
 NOISE = {"memory, MB": 1.0, "descriptors": 4.0, "disk, MB": 0.5, "records, kB": 0.5}
@@ -62,8 +63,9 @@ def state_of(step: int, rank: int) -> dict[str, Shard]:
 class Job:
     """One run, and the ways to disturb a save of it. Each returns the save's status."""
 
-    def __init__(self, local: LocalStore, chance: random.Random) -> None:
+    def __init__(self, local: LocalStore, chance: random.Random, run: str = RUN) -> None:
         self._local = local
+        self._run = run
         self._chance = chance
         self._ranks = self._launch()
 
@@ -79,6 +81,7 @@ class Job:
 
     def rescue(self, step: int) -> None:
         """The workers leave as they would with an exception, and the restart must find their last snapshot."""
+        self.snapshot(step)
         for ckpt in self._ranks:
             with contextlib.suppress(ZeroDivisionError), ckpt:
                 raise ZeroDivisionError
@@ -155,13 +158,14 @@ class Job:
         return on_every_rank(
             lambda rank: Checkpointer(
                 self._local.store,
-                RUN,
+                self._run,
                 rank=rank,
                 world_size=RANKS,
                 launch=token,
                 host=HOSTS[rank * len(HOSTS) // RANKS],
                 read_only=read_only,
                 overwrite=not read_only,  # no writer restores, and other launches of this process read older steps
+                commit_every=COMMIT_EVERY_SECONDS,
                 save_deadline=DEADLINE_SECONDS,
                 timeout=PATIENCE,
             )
@@ -232,12 +236,13 @@ def disk_bytes(root: Path) -> int:
 
 def soak(local: LocalStore, catalog: Catalog, saves: int, has_etcd: bool) -> list[dict[tuple[str, str], float]]:
     chance, samples, tally = random.Random(0), [], Counter[tuple[str, str]]()
-    with contextlib.closing(Job(local, chance)) as job:
+    with contextlib.closing(Job(local, chance)) as job, contextlib.closing(Job(local, chance, "snapshots")) as other:
+        snapshots = itertools.count(1)
         kinds = job.disturbances(has_etcd)
         disturbances = itertools.cycle(chance.sample(kinds, len(kinds)))
         for step in range(1, saves + 1):
             if step % 3 == 2:
-                tally.update(("snapshot", job.snapshot(step)) for _ in range(SNAPSHOTS_IN_A_ROW))
+                tally.update(("snapshot", other.snapshot(next(snapshots))) for _ in range(SNAPSHOTS_IN_A_ROW))
                 if step % SAVES_PER_RESCUE == 2:
                     job.rescue(step)
                     tally["rescue", "committed"] += 1
