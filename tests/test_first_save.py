@@ -68,6 +68,13 @@ def test_a_launch_that_takes_over_a_step_is_as_old_as_the_job_that_restored_it()
     assert [each.is_fenced for each in (first, third, successor)] == [True, True, False]
 
 
+def test_a_newer_job_s_first_save_closes_the_open_save_of_an_older_one() -> None:
+    old, new = Writer(run := Run("run")), Writer(run)
+    old.open(1)
+    serial = new.open(1)
+    assert old.is_fenced and rules.open_serials(run) == [serial]
+
+
 def test_an_import_must_be_above_the_highest_step_even_if_a_job_commits_after_the_command_has_looked() -> None:
     job, late = Writer(run := Run("run")), Writer(run, is_import=True)
     job.commit(5)
