@@ -148,6 +148,8 @@ def draw_slip(
             launch.overwrite = writes and place <= 1
             first = following if (cycle + place) % 2 and not launch.overwrite else 1
             launch.restores, launch.saves = [], list(range(first, first + launch.keep_last))
+            # The drill has no rewinds, and its next launch asks for the oldest step that the run must have kept.
+            launch.names_retention = run not in _DRILLS or not commits
         case "rewinds":
             # The first of three only rewinds, and then crashes. The others are one script, started twice.
             step = earlier[-1].restores[0] if place == 3 else draw.choice(recent[1:3] or recent)
