@@ -10,7 +10,7 @@ JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
 SEEDS ?= 10000
 FIRST ?= 0
 
-.PHONY: demo test simulate simulate-coverage faults wheel
+.PHONY: demo test simulate simulate-coverage faults slurm wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -36,6 +36,10 @@ simulate-coverage: .venv/installed
 faults: .venv/installed-dev
 	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
 	$(BIN)/python tests/long_checks.py --first $(FIRST) $(OPTIONS)
+
+# It needs root and a real Slurm, and says why it is skipped on a machine that lacks them.
+slurm: .venv/installed-dev
+	tests/slurm/with-slurm $(BIN)/pytest tests/slurm/preemption.py
 
 # The wheel is built from the sdist, and tried where the checkout cannot make up for a file that either lacks.
 wheel: | $(BIN)/pip
