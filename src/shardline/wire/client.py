@@ -176,6 +176,7 @@ class Leader:
         deadline, silence = runtime.now() + self._patience, self._silence_seconds + held_seconds
         while True:
             troubles: list[ShardlineError] = []
+            began = runtime.now()
             first = [(self._relay, True)] if self._relay else []
             routes = first + [(address, False) for address in self._addresses]
             for address, is_relayed in routes:  # standbys that offer to relay are added at the end
@@ -198,6 +199,9 @@ class Leader:
             if runtime.now() >= deadline:
                 said = "; ".join(dict.fromkeys(str(trouble).rstrip(".") for trouble in troubles))
                 raise UnavailableError(f"The store at {self._store} is unavailable: {said}.")
+            if runtime.now() - began >= silence:  # a leader that is always this slow would otherwise never be heard
+                left_for_each = (deadline - runtime.now()) / len(self._addresses)
+                silence = max(self._silence_seconds + held_seconds, min(2 * silence, left_for_each))
             await asyncio.sleep(RETRY_SECONDS)
 
     async def send_heartbeats(self, pause_seconds: Callable[[], float]) -> None:
