@@ -15,7 +15,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from history import isolation
+from history import check_snapshots, isolation
 from history.check import Violation, check, check_and_count_excuses, figures, idleness
 from history.conductor import Conductor
 from history.faults import KINDS, NEED_NAMESPACES, Faults
@@ -137,6 +137,9 @@ def judge(records: list[Path]) -> None:
         used.update(+excuses.used)
         seconds.update(excuses.seconds())
     totals = sum(map(figures, histories[1:]), figures(histories[0]))
+    if len(histories) > 1:
+        lacking = (name for name, least in check_snapshots.floors(totals).items() if totals[name] < least)
+        violations += [Violation("works", f"all stores together: only {totals[name]} {name}") for name in lacking]
     for name, count in sorted(totals.items()):
         print(f"{count:7} {name}")
     for name in sorted(used.keys() | seconds.keys() - {"run"}):
