@@ -147,3 +147,22 @@ By somebody who wrote none of these changes. It covers every test that existed o
 **One rule of the history checker was wrong, and is replaced.** It let `save` raise only after two unread saves whose copies differed. A run of 306 faults killed the rank with the
 odd copy first, so the other rank's two saves failed for lack of it, and the third raised. docs/api.md counts a rank that has ended among the program's faults, so the store was right. A save
 that the record shows to lack a rank now counts too. Two unread saves with neither fault must still not raise, and a history made by hand checks each direction. Nobody else has reviewed this change yet.
+## A host's refusal no longer reaches the catalog
+
+`test_a_long_reason_is_cut_before_it_reaches_the_catalog` sent its megabyte as a refusal, which the leader now keeps in memory only. It sends it as the failure
+of a host's part, which is what the leader still records. The assertions are the same.
+## The ailing peer that was never asked
+
+`test_an_ailing_peer_does_not_send_its_readers_to_storage[frozen-copies]` started the ailing host's restore, and only then allocated 448 MiB for the seven readers. The leader waits 2 s for
+further hosts. On a busy machine the allocation took longer, so the ailing host formed a cohort of its own, was nobody's home, and the assertion that it had been asked failed.
+
+The test now allocates the arrays first. Its ailments, layouts, sizes, limit of 1.3 times the checkpoint, and the assertion that the ailing peer was asked are all as they were.
+## The sharper simulator
+
+[Its journal](sharper-simulator.md) has the reasons. Every seed now tells another story, since the storm has more kinds of fault and there are more shapes and aftermaths. No bound was raised.
+
+| Test | Change | Verdict of its author |
+|---|---|---|
+| `test_history`: "a silent store", "a fresh start after a restore that raised", "an operator's rewind that nobody heard of" | Each story now has a fault. | Stricter: silence with no fault is now a violation, and new stories test that. |
+| The simulator's check of a commit | A lost fragment counts only if the leader had asked its machine since the manifest was written. It was enough that the manifest had been begun. | Stricter. |
+| The simulator's aftermaths | The old ones keep their weights, and the new ones take 27% of the seeds. | A run of the same length has fewer of each old one. |
