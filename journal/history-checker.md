@@ -9,7 +9,7 @@ cd tests && ../.venv/bin/python -m history run --out /tmp/history    # 1,000 fau
 ```
 
 `make faults` makes three such runs, beside the simulator and the soaks. [Another page](why-the-checker-missed.md) says why the checker
-once missed the losses that programs and operators cause, and how it looks for them now.
+once missed the losses that programs and operators cause, and how it looks for them now. [A third](checking-snapshots.md) is about snapshots.
 
 ## What is promised, and how the record shows a breach
 
