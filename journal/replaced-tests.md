@@ -122,31 +122,6 @@ These changed because [the rules](handling-failures.md) did.
 | The history checker's "saves copies that differ" | It leaves two failures unread, and waits for both. `save` must raise after two, and must not after one. |
 | The simulator's `close` | A step that the rank has committed since its last restore counts as saved. |
 
-## A review of the four sections above, and of the renames that came with snapshots
-
-By somebody who wrote none of these changes. It covers every test that existed on 02823e0 and was changed after it.
-
-| Test | Does it still protect what it did? |
-|---|---|
-| `test_jobs.py`: the job that has not restored, the restore that raised, the job that saves higher | Yes. `test_first_save.py` refuses more than they did, and still asks that a refusal changes nothing and fences nobody. |
-| `test_jobs.py`: a launch that follows another | **It had become weaker.** Its successor checks the order of the fences, but no longer that a fence closes the older job's open save. Mended: `test_a_newer_job_s_first_save_closes_the_open_save_of_an_older_one` fails without that line of `rules.py`. |
-| `test_silence.py` | Yes. It asks for two failures where the rule now does, and its refused job joins an empty run, so that the store and not the worker must refuse it. |
-| `test_overlap.py`, `test_copies.py` (batch norm), `test_memory.py`, `test_torch_sharded.py` | Yes. They only look at a status as well, and two of them now assert it. |
-| `test_copies.py` (pipeline stages), `test_torch_objects.py` | Yes. Each keeps its assertions on an optimizer stored by position, which can still be mixed up. |
-| `test_torch_dcp.py` | Yes, with one more case. The fenced job now hears at its save and not as it joins, and must still commit nothing. |
-| `test_races.py` | Yes, and it asks for more. The reason that it no longer expects is still asserted in `test_jobs.py`. |
-| `test_verbs.py`, `test_import_races.py`, `recorded_training.py`, `simulation/test_cases.py` | Yes. Only their set-up changed. |
-| `test_fuzz.py`, `test_links.py`, `test_planner.py`, `test_timeline.py`, `test_unexpected_errors.py`, `test_warm.py` | Yes. Names changed, and no assertion did. |
-| `test_fleet.py` | Yes. Its model follows the rule that a node counts for one fragment of a stripe. |
-| `simulation/test_upkeep.py` | Yes. A good copy must stay in every case. It no longer asks the node with the rotten copy, whose deletion would lose nothing. |
-| The simulator's probe and auditor | The probe is stricter. The auditor now takes the list of abandoned checkpoints from the store's own record, so only `test_retention.py` would notice a wrong list. This is not mended. |
-| The history checker's `may_be_retired` | **It had become weaker.** Any later rewind excused a missing step, also one that led up to the rewind's own. Mended: only a rewind that may have gone past the step does. |
-| The planted bug `skip-staged-early` | **It no longer applied** to the source. Mended, and caught again. |
-| The planted bug `retention-of-each-launch` | **It was not caught** in 170 s in the only run where it could lose a step, since that run's rewinds excuse most losses. A drill with no rewinds now follows its run's retention, and catches the bug in 26 s. |
-
-**One rule of the history checker was wrong, and is replaced.** It let `save` raise only after two unread saves whose copies differed. A run of 306 faults killed the rank with the
-odd copy first, so the other rank's two saves failed for lack of it, and the third raised. docs/api.md counts a rank that has ended among the program's faults, so the store was right. A save
-that the record shows to lack a rank now counts too. Two unread saves with neither fault must still not raise, and a history made by hand checks each direction. Nobody else has reviewed this change yet.
 ## A host's refusal no longer reaches the catalog
 
 `test_a_long_reason_is_cut_before_it_reaches_the_catalog` sent its megabyte as a refusal, which the leader now keeps in memory only. It sends it as the failure
@@ -166,3 +141,31 @@ The test now allocates the arrays first. Its ailments, layouts, sizes, limit of 
 | `test_history`: "a silent store", "a fresh start after a restore that raised", "an operator's rewind that nobody heard of" | Each story now has a fault. | Stricter: silence with no fault is now a violation, and new stories test that. |
 | The simulator's check of a commit | A lost fragment counts only if the leader had asked its machine since the manifest was written. It was enough that the manifest had been begun. | Stricter. |
 | The simulator's aftermaths | The old ones keep their weights, and the new ones take 27% of the seeds. | A run of the same length has fewer of each old one. |
+
+## A review of the changes since "A first save must continue the run"
+
+By somebody who wrote none of these changes. It covers the tests that existed on 02823e0, up to the sharper simulator.
+
+| Test | Does it still protect what it did? |
+|---|---|
+| `test_jobs.py`: the job that has not restored, the restore that raised, the job that saves higher | Yes. `test_first_save.py` refuses more than they did, and still asks that a refusal changes nothing and fences nobody. |
+| `test_jobs.py`: a launch that follows another | **It had become weaker.** Its successor checks the order of the fences, but no longer that a fence closes the older job's open save. Mended: `test_a_newer_job_s_first_save_closes_the_open_save_of_an_older_one` fails without that line of `rules.py`. |
+| `test_silence.py` | Yes. It asks for two failures where the rule now does, and its refused job joins an empty run, so that the store and not the worker must refuse it. |
+| `test_overlap.py`, `test_copies.py` (batch norm), `test_memory.py`, `test_torch_sharded.py` | Yes. They only look at a status as well, and two of them now assert it. |
+| `test_copies.py` (pipeline stages), `test_torch_objects.py` | Yes. Each keeps its assertions on an optimizer stored by position, which can still be mixed up. |
+| `test_torch_dcp.py` | Yes, with one more case. The fenced job now hears at its save and not as it joins, and must still commit nothing. |
+| `test_races.py` | Yes, and it asks for more. The reason that it no longer expects is still asserted in `test_jobs.py`. |
+| `test_verbs.py`, `test_import_races.py`, `recorded_training.py`, `simulation/test_cases.py` | Yes. Only their set-up changed. |
+| `test_fuzz.py`, `test_links.py`, `test_planner.py`, `test_timeline.py`, `test_unexpected_errors.py`, `test_warm.py` | Yes. Names changed, and no assertion did. |
+| `test_fleet.py` | Yes. Its model follows the rule that a node counts for one fragment of a stripe. |
+| `simulation/test_upkeep.py` | Yes. A good copy must stay in every case. It no longer asks the node with the rotten copy, whose deletion would lose nothing. |
+| `test_fuzz.py` (the long reason), `test_sharing.py`, `test_security.py` | Yes. The first two keep their assertions and limits. The third lists three more requests that a job's token may make, which the mirror and restores need. |
+| The excuses of the history checker | Stricter: silence and a lost catalog now need a fault. The changes to the simulator's own checks in that section were not reviewed. |
+| The simulator's probe and auditor | The probe is stricter. The auditor now takes the list of abandoned checkpoints from the store's own record, so only `test_retention.py` would notice a wrong list. This is not mended. |
+| The history checker's `may_be_retired` | **It had become weaker.** Any later rewind excused a missing step, also one that led up to the rewind's own. Mended: only a rewind that may have gone past the step does. |
+| The planted bug `skip-staged-early` | **It no longer applied** to the source. Mended, and caught again. |
+| The planted bug `retention-of-each-launch` | **It was not caught** in 170 s in the only run where it could lose a step, since that run's rewinds excuse most losses. A drill with no rewinds now follows its run's retention, and catches the bug in 26 s. |
+
+**One rule of the history checker was wrong, and is replaced.** It let `save` raise only after two unread saves whose copies differed. A run of 306 faults killed the rank with the
+odd copy first, so the other rank's two saves failed for lack of it, and the third raised. docs/api.md counts a rank that has ended among the program's faults, so the store was right. A save
+that the record shows to lack a rank now counts too. Two unread saves with neither fault must still not raise, and a history made by hand checks each direction. Nobody else has reviewed this change yet.
