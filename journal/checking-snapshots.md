@@ -32,7 +32,7 @@ that a rescue retires no ordinary commit; and a first snapshot without `overwrit
 
 ## Results
 
-The machine had 32 cores and a load of 50 to 130 from other work.
+The machine had 32 cores and a load of 40 to 130 from other work.
 
 | Run | Faults | Held | Rescues (by a partner, while a coordinator failed) | Lost snapshots excused | Violations |
 |---|--:|--:|--:|--:|---|
@@ -40,7 +40,9 @@ The machine had 32 cores and a load of 50 to 130 from other work.
 | etcd, seed 2 | 306 | 195 | 17 (9, 5) | 5 | 2, see below |
 | SQLite, seed 4 | 207 | 80 | 5 (4, 2) | 4 | 0 |
 | Only the run with snapshots, on both catalogs, with no damage to disks | 810 | 741 | 78 (43, 30) | 9 | see below |
-@@MORE@@
+| The same on seed 6, with the fixes that the simulator led to | 450 | 556 | 53 (30, 18) | 5 | 0 |
+| etcd, seed 2, after the fix below and at a load of about 40 | 108 | 100 | 9 (5, 5) | 1 | 0 |
+
 No promise about snapshots was broken. Runs that had only some of the jobs used a copy of the checker, and miss the floors of the others by design.
 
 **A command gave up on a leader that was only slow.** Twice, at a load of 130 and with no fault in force, `shardline rewind --timeout 5` said that the store was unavailable. The leader's log shows that it made the first of these rewinds three times.
