@@ -2,6 +2,9 @@
 
 import os
 import secrets
+import signal
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -279,3 +282,40 @@ def test_a_fresh_optimizer_is_refused_where_it_would_get_no_moments(healthy: Clu
     job_of(healthy.store, run).leave_all()
     with pytest.raises(dcp.CheckpointException, match=r"'optimizer\.state' is empty"):
         dcp.load({"optimizer": new}, storage_reader=StorageReader(healthy.store, run, host=host))
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+@pytest.mark.parametrize("is_partial", [False, True])
+def test_a_load_of_an_optimizer_that_is_stored_by_name_says_what_to_do(healthy: Cluster, is_partial: bool) -> None:
+    run, host, model = secrets.token_hex(8), healthy.host("host-0"), torch.nn.Linear(2, 2)
+    state = {"model": model, "optimizer": (optimizer := torch.optim.AdamW(model.parameters()))}
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    with Checkpointer(healthy.store, run, host=host) as ckpt:
+        ckpt.commit(1, state)
+    planner = dcp.DefaultLoadPlanner(allow_partial_load=is_partial)
+    with pytest.raises(dcp.CheckpointException, match=r"'optimizer' was saved .*`shardline\.torch\.Checkpointer`"):
+        dcp.load(state, storage_reader=StorageReader(healthy.store, run, host=host), planner=planner)
+    dcp.load({"model": model}, storage_reader=StorageReader(healthy.store, run, host=host))
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_a_load_waits_for_the_rescue_of_a_run_that_has_only_snapshots(healthy: Cluster) -> None:
+    run, host, state = secrets.token_hex(8), healthy.host("host-0"), {"w": torch.zeros(3)}
+    program = (
+        "import sys, numpy, shardline\n"
+        "ckpt = shardline.Checkpointer(*sys.argv[1:3], rank=0, world_size=1, launch='a', host=sys.argv[3])\n"
+        "print(ckpt.snapshot(7, {'w': numpy.ones(3, 'float32')}).wait().status, flush=True); input()"
+    )
+    argv = [sys.executable, "-c", program, healthy.store, run, host]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        try:
+            assert job.stdout and job.stdout.readline() == "held\n"
+            with pytest.raises(dcp.CheckpointException, match="no checkpoint"):  # a job that lives is left alone
+                dcp.load(state, storage_reader=StorageReader(healthy.store, run, host=host))
+            job.send_signal(signal.SIGSTOP)
+            os.waitpid(job.pid, os.WUNTRACED)
+            dcp.load(state, storage_reader=(reader := StorageReader(healthy.store, run, host=host)))
+        finally:
+            job.kill()
+    assert reader.step == 7 and state["w"].tolist() == [1, 1, 1]

@@ -12,7 +12,7 @@ from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.drain import set_draining
-from shardline.coordinator.launch.rescue import flush
+from shardline.coordinator.launch.rescue import await_rescue, flush
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.ledger import copy_of
 from shardline.coordinator.overview import Overview
@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 
 _OfLaunch = api.Tell | api.Watch | api.GetShare | api.Want | api.Progress | api.Recount
 _OfManifest = api.GetOutline | api.GetPages | api.GetListings | api.Locate | api.Describe
-_Listing = api.ListSteps | api.Find | api.Recall | api.ListCheckpoints
+_Listing = api.ListSteps | api.Find | api.Recall | api.ListCheckpoints | operator_api.AwaitRescue
 _OfOperator = (
     operator_api.GetStatus
     | operator_api.LocateAll
@@ -116,6 +116,9 @@ class Desk:
 
     async def _list(self, request: _Listing) -> Message:
         match request:
+            case operator_api.AwaitRescue(run, step):
+                launches = [each.saves for name, each in self._sessions.items() if name.run == run]
+                return await await_rescue(launches, step)
             case api.ListSteps(run):
                 return api.Steps([checkpoint.step for checkpoint in self._ledger.run(run).checkpoints])
             case api.Recall(run, kind):

@@ -11,6 +11,7 @@ import copy
 import hashlib
 import json
 import operator
+import re
 from collections import defaultdict
 from collections.abc import Callable, Container, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -107,6 +108,12 @@ def saved_group_keys(name: str, saved: Sequence[Tensor]) -> list[str]:
     prefix = f"{name}.param_groups."
     keys = {each.name.removeprefix(prefix).partition(".")[0] for each in saved if each.name.startswith(prefix)}
     return sorted(key for key in keys if "-" in key and key.partition("-")[0].isdigit())
+
+
+def optimizer_of_group(entry: str) -> str:
+    """Return the optimizer's name if this entry of a checkpoint lists the parameters of a group by name, or else ""."""
+    found = re.fullmatch(r"(.+)\.param_groups\.\d+-[0-9a-f]+\.params", entry)
+    return found[1] if found else ""
 
 
 class NamedTarget:

@@ -3,9 +3,11 @@
 import io
 import os
 import secrets
+import time
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
+from functools import cached_property
 from typing import Any, TypeVar
 
 import torch
@@ -16,9 +18,10 @@ from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
-from shardline.errors import InvalidInputError, LaunchError, NotFoundError
+from shardline.errors import InvalidInputError, LaunchError, NotFoundError, UnavailableError
 from shardline.format.records import check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
+from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.group import identity
 from shardline.torch.launches import Seat, job_of
 from shardline.torch.optimizers import refuse_reordered_groups
@@ -29,6 +32,7 @@ from shardline.wire import operator
 from shardline.wire.client import Leader
 from shardline.wire.config import parse_store, token_from_environment
 from shardline.wire.manifests import list_tensors, look_at
+from shardline.wire.operator_api import AwaitRescue, Flushed
 from shardline.worker import Checkpointer, Shard
 from shardline.worker.state import gains_keys, require_saved_keys
 
@@ -126,10 +130,13 @@ class StorageReader(dcp.StorageReader):
     def read_metadata(self) -> dcp.Metadata:
         """Each rank asks alone, so this serves only for planning. `read_data` chooses the step, once for all."""
         seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
-        tensors = operator.converse(self._store, token_from_environment(), self._list, seconds)
+        try:
+            tensors = operator.converse(self._store, token_from_environment(), self._list, seconds)
+        except NotFoundError:  # A job that has just failed may have left the step in its hosts' memory.
+            tensors = operator.converse(self._store, token_from_environment(), self._list_rescued, _LISTING_SECONDS)
         self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
-        described = {name: _describe(tensor) for name, tensor in self._saved.items()}
-        return dcp.Metadata(described, planner_data={name: _path_of(name, described) for name in described})
+        described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
+        return dcp.Metadata(described, planner_data={name: _path_of(name, self._saved) for name in described})
 
     def set_up_storage_reader(self, metadata: dcp.Metadata, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         pass
@@ -178,6 +185,13 @@ class StorageReader(dcp.StorageReader):
     async def _list(self, leader: Leader) -> list[Tensor]:
         return await look_at(leader, self._run, self._asked_step, lambda _, save: list_tensors(leader, save))
 
+    async def _list_rescued(self, leader: Leader) -> list[Tensor]:
+        deadline = time.monotonic() + self._options.get("timeout", 600)
+        while not (await leader.call(AwaitRescue(self._run, self._asked_step), Flushed)).is_done:
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"The store is still committing the last step of run {self._run!r}. Try again.")
+        return await self._list(leader)
+
     def _aim(
         self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
     ) -> tuple[dcp.ReadItem, torch.Tensor, torch.Tensor]:
@@ -187,6 +201,26 @@ class StorageReader(dcp.StorageReader):
         filled = target if target.dtype == dtype else torch.empty_like(target, dtype=dtype)
         state[saved.name].append(Shard(data_of(saved.name, filled), saved.shape, tuple(item.storage_offsets)))
         return item, target, filled
+
+
+class _Entries(dict[str, Any]):
+    """DCP's planner looks each name up here before the reader sees the state, so only here can a miss be explained."""
+
+    def __contains__(self, name: object) -> bool:
+        if super().__contains__(name):
+            return True
+        for optimizer in self._optimizers_by_name:
+            if str(name).startswith((f"{optimizer}.state.", f"{optimizer}.param_groups.")):
+                raise InvalidInputError(
+                    f"{optimizer!r} was saved under its parameters' names, so `dcp.load` cannot find {name!r}. Restore "
+                    "it beside its model with `shardline.torch.Checkpointer`, which a `StorageWriter` may then follow, "
+                    "or leave it out of this load."
+                )
+        return False
+
+    @cached_property
+    def _optimizers_by_name(self) -> set[str]:
+        return set(filter(None, map(optimizer_of_group, self)))
 
 
 def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:

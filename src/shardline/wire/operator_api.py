@@ -192,6 +192,13 @@ class Flush(Message):
     """From the last answer: the launch and the sequence of the snapshot that was newest when the operator asked."""
 
 
+class AwaitRescue(Message):
+    """Wait as a read-only restore does for what a failed job had staged. Answered by `Flushed`, and sent until done."""
+
+    run: str
+    step: int | None
+
+
 class Flushed(Message):
     is_done: bool
     target: tuple[str, int] | None = None

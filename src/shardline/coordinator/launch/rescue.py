@@ -4,9 +4,11 @@ At the real size an upload takes most of a minute, and restoring before it commi
 checkpoint before. The wait costs only the launch that restores: a launch that is still running goes on undisturbed.
 """
 
+import asyncio
 import logging
 from collections.abc import Iterable, Mapping
 
+from shardline import runtime
 from shardline.coordinator import rules
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
 from shardline.coordinator.launch.save import LeaderSave, State
@@ -14,6 +16,7 @@ from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_lost
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run
+from shardline.limits import RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.wire.operator_api import Flush, Flushed
 
@@ -21,6 +24,8 @@ log = logging.getLogger(__name__)
 
 _LAST_WORD_SECONDS = 0.5
 """Agents batch their news, so a save that seems to lack ranks gets this long to show that it is whole."""
+_HOLD_SECONDS = 5.0
+"""Long enough to hear from every worker that lives, and shorter than a reader waits for one answer."""
 _FAILURES_MAX = 3
 """A restart goes on from the last commit once the store has failed this often to commit a snapshot."""
 
@@ -96,6 +101,14 @@ class _Wait:
             log.warning("A restore did not wait for the snapshot of step %d: %s.", snapshot.attempt.step, why)
             snapshot.is_given_up |= is_gone and not self._is_read_only  # the restart needs that memory
         return False
+
+
+async def await_rescue(launches: Iterable[Saves], step: int | None) -> Flushed:
+    """For a reader that must know a checkpoint's names before it joins a launch, as `dcp.load` must."""
+    rescue, until = Rescue(launches, step, True, runtime.now()), runtime.now() + _HOLD_SECONDS
+    while not (is_over := rescue.is_over(runtime.now())) and runtime.now() < until:
+        await asyncio.sleep(RETRY_SECONDS)
+    return Flushed(is_over)
 
 
 def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -> Flushed:
