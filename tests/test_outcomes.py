@@ -1,6 +1,7 @@
 """What handles a failure, and how a program ends: `Outcome`, `commit` and `close`."""
 
 import contextlib
+import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -161,6 +162,25 @@ def test_a_program_that_crashes_neither_waits_nor_hides_its_exception(healthy: C
     with contextlib.closing(job.ranks[1]):
         ending = in_background(lambda: program(job.ranks[0], lambda: job.begin(1, ranks=[0])))
         assert isinstance(ending.exception(PATIENCE / 4), SystemExit | KeyboardInterrupt)
+
+
+_CRASH_WITH_ATEXIT = """
+import atexit, sys, numpy, shardline
+ckpt = shardline.Checkpointer(sys.argv[1], sys.argv[2], rank=0, world_size=1, launch="a", host=sys.argv[3])
+atexit.register(ckpt.close)
+save = lambda: ckpt.save(1, {"w": shardline.Shard(numpy.ones(2), (9,), (0,))})
+atexit.register(save) if sys.argv[2] == "saves-at-exit" else save()
+raise ZeroDivisionError
+"""
+
+
+@pytest.mark.parametrize(("run", "waits"), [("crashes-at-exit", False), ("saves-at-exit", True)])
+def test_close_under_atexit_knows_of_the_exception_that_ended_the_program(
+    healthy: Cluster, run: str, waits: bool
+) -> None:
+    argv = [sys.executable, "-c", _CRASH_WITH_ATEXIT, healthy.store, run, healthy.host("host-0")]
+    said = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE, check=False).stderr
+    assert "ZeroDivisionError" in said and ("NotSavedError" in said) == waits
 
 
 @pytest.mark.parametrize("restores", [False, True])

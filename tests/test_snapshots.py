@@ -185,3 +185,51 @@ def test_a_snapshot_whose_shards_do_not_fit_fails_at_once(healthy: Cluster) -> N
     with healthy.launch("gap", 2) as job:
         saves = [ckpt.snapshot(1, {"w": Shard(np.ones(2), (9,), (2 * ckpt.rank,))}) for ckpt in job.ranks]
         assert outcome_of(saves).status == "failed"
+
+
+def test_ranks_need_not_stop_at_the_same_snapshot(healthy: Cluster) -> None:
+    job = healthy.launch("stopping", 2)
+    assert snapshot(job, 1) == {"held"}
+    early, late = job.ranks
+    late.snapshot(2, {"w": split(tensor_of(2), late.rank, job.size)})
+    early.close()
+    late.close()
+    healthy.assert_restores("stopping", 1)
+
+
+def test_close_raises_if_a_rank_has_stopped_and_no_snapshot_was_whole(healthy: Cluster) -> None:
+    early, late = healthy.launch("alone", 2).ranks
+    late.snapshot(1, {"w": split(tensor_of(1), late.rank, 2)})
+    early.close()
+    with pytest.raises(NotSavedError, match="lacks rank 0"):
+        late.close()
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_step_that_some_ranks_save_and_others_snapshot_fails_at_once(healthy: Cluster, hosts: int) -> None:
+    with crashing(healthy.launch(f"two-verbs-{hosts}", 2, hosts)) as job:
+        first, second = job.ranks
+        saves = [first.save(1, {"x": 1}), second.snapshot(1, {"x": 1})]
+        for outcome in [save.wait(PATIENCE) for save in saves]:
+            assert outcome.status == "failed" and "called `snapshot`" in outcome.reason
+        assert snapshot(job, 2) == {"held"}
+
+
+def test_close_says_which_step_is_saved_if_the_last_snapshot_was_skipped(
+    cluster: Cluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    with cluster.launch("run", 1) as job, cluster.frozen(cluster.processes("coordinator")[0].name):
+        for step in range(1, 6):
+            begin(job, step)
+    assert cluster.steps("run") == [3]
+    assert "without its last snapshot, of step 5. Its last commit is step 3" in caplog.text
+
+
+def test_snapshots_after_different_numbers_of_restores_stop_the_job(healthy: Cluster) -> None:
+    with crashing(healthy.launch("restored-twice", 2)) as job:
+        job.ranks[1].restore({})
+        for save in begin(job, 1):
+            assert "different numbers of restores" in save.wait(PATIENCE).reason
+        for ckpt in job.ranks:
+            with pytest.raises(InvalidInputError, match="0 on rank 0; 1 on rank 1"):
+                ckpt.snapshot(2, {})

@@ -143,3 +143,31 @@ def test_always_merge_with_the_torch_checkpointer(healthy: Cluster) -> None:
         assert value.value == [torch.int8]
         with refused("'x' .* needs a `merge`"):
             ckpt.restore({"x": PerRank(None, always_merge=True)})
+
+
+def test_one_array_does_not_take_two_saved_values(way: Way) -> None:
+    make: Any = np.array if way.name == "numpy" else torch.tensor
+    way.save({"best": make([1, 2]), "latest": make([3, 4]), "tied": make([3, 4])})
+    array = make([0, 0])
+    assert way.restore({"latest": array, "tied": array})["tied"].tolist() == [3, 4]
+    with refused("'best' and 'latest' are one object"):
+        way.restore({"best": array, "latest": array})
+
+
+@pytest.mark.parametrize("way", ["numpy", "torch"], indirect=True)
+def test_one_dict_does_not_take_two_saved_values(way: Way) -> None:
+    way.save({"best": {"loss": 1}, "last": {"loss": 2}, "same": {"loss": 2}})
+    both = {"loss": 0}
+    assert way.restore({"last": both, "same": both})["same"] == {"loss": 2}
+    with refused(r"'best\.loss' and 'last\.loss' are one object"):
+        way.restore({"best": both, "last": both})
+
+
+@pytest.mark.parametrize("way", ["numpy", "torch"], indirect=True)
+def test_a_shorter_list_or_an_empty_dict_is_filled_with_a_warning(way: Way, caplog: pytest.LogCaptureFixture) -> None:
+    make: Any = np.array if way.name == "numpy" else torch.tensor
+    way.save({"pool": [{"w": make([1])}, {"w": make([2])}], "named": {"a": make([3]), "b": make([4])}})
+    way.restore({"pool": [{"w": make([0])}, {"w": make([0])}], "named": {"a": make([0])}})
+    assert "no place" not in caplog.text
+    assert way.restore({"pool": [{"w": make([0])}], "named": {}})["pool"][0]["w"].tolist() == [1]
+    assert "'named.a' and 2 more were saved" in caplog.text

@@ -17,7 +17,7 @@ from torch.nn.parameter import is_lazy
 
 from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Tensor
-from shardline.torch.aliases import Aliases
+from shardline.torch.aliases import refuse_different_values, tied_names
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
@@ -155,9 +155,8 @@ class Template(Tree):
         self._named: dict[str, NamedTarget] = {}
         self._values: set[str] = set()
         super().__init__(state, sharder)
-        self._aliases = Aliases(self.tensors, self.flat)
-        for name in self._aliases.first_rows:
-            self.dtensors.pop(name, None)  # A restore with `broadcast` would replace their boxes.
+        for name in tied_names(self.tensors):
+            self.dtensors.pop(name, None)  # With `broadcast` each name would get other rows, which cannot be compared.
         unasked = {name for name in self._saved_of_objects - self.flat.keys() if not name.endswith(PARAMETER_ORDER)}
         for name in sorted(unasked):
             self._require_optional(name)
@@ -165,7 +164,7 @@ class Template(Tree):
         """What objects, lists and empty dicts do not ask for now. Other ranks may, as the stages of a pipeline do."""
 
     def settle(self) -> None:
-        self._aliases.refuse_different(self._branches, self._values)
+        refuse_different_values(self._branches, self._values, self.flat)
         for name, branch in self._branches.items():
             refuse_reordered_groups(name, branch, self.flat)
         for name, order in self._orders.items():

@@ -7,7 +7,6 @@ import numbers
 import os
 import secrets
 import socket
-import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -32,7 +31,7 @@ from shardline.wire.messages import Done
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
 from shardline.worker.continuity import InvalidSaveError
-from shardline.worker.exits import is_crash, note_exceptions_in_progress
+from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress
 from shardline.worker.filling import Filling
 from shardline.worker.flights import Flight
 from shardline.worker.link import AgentLink
@@ -221,7 +220,9 @@ class Checkpointer:
         """
         with self._pinning(step, rewind) as pinned:
             if pinned:
-                self._fill(pinned, state)
+                filling = self._fill(pinned, state)
+                if self.rank == 0:
+                    self._warn_of_passed_over(pinned.passed_over(filling))
         self._prepare_if_possible(state)
         return pinned.checkpoint.step if pinned else None
 
@@ -254,12 +255,13 @@ class Checkpointer:
         """Wait, within its deadline, for a save in flight. Commit the newest snapshot if the last commit is older.
 
         Raise `NotSavedError` if that fails. Also raise it if the last save's step is not committed, and the program
-        has not looked at its `status`.
+        has not looked at its `status`. A last snapshot that was skipped, or that some ranks had stopped before, only
+        gets a warning, since the one before it is committed in its place.
 
         While an exception other than `sys.exit(0)` is on its way, do none of this, unless the last save was made after
         it was raised. A rank that has failed must exit at once, so that the job can restart. The agent goes on.
         """
-        self._finish(sys.exception())
+        self._finish(exception_on_its_way())
 
     def __enter__(self) -> Self:
         return self
@@ -272,7 +274,7 @@ class Checkpointer:
         else:
             self._finish(error)
 
-    # The next four are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
+    # The next five are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
 
     def _prepare_if_possible(self, state: State) -> None:
         try:
@@ -304,12 +306,23 @@ class Checkpointer:
             with self._link.lock:
                 self._protocol.end_restore(point)
 
-    def _fill(self, pinned: Pinned, state: State) -> None:
+    def _fill(self, pinned: Pinned, state: State) -> Filling:
         filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
         if self._may_touch_arena():
             with contextlib.suppress(StagingError):  # `prepare` will say so
                 self._stager.begin_preparing(filling.layout)
         pinned.fill(filling)
+        return filling
+
+    def _warn_of_passed_over(self, names: list[str]) -> None:
+        """This is no error, since a restore may ask for any subset, as the first stage of a pipeline does."""
+        if names:
+            log.warning(
+                "%r and %d more were saved, but their object, list or dict has no place for them on rank 0. "
+                "Unless another rank holds them, they have not been restored.",
+                names[0],
+                len(names) - 1,
+            )
 
     def _decline(self, step: int, is_snapshot: bool, error: BaseException) -> None:
         """For a caller that fails before it gets to `save`. The other ranks must not wait for this one."""
@@ -448,6 +461,12 @@ class Checkpointer:
                 log.warning("Closed before the outcome of step %d was known.", flight.save.step)
             with self._link.lock:
                 error = self._protocol.close()
+        if waits and not error and (step := self._protocol.unsaved_snapshot) is not None:
+            log.warning(
+                "The job ends without its last snapshot, of step %d. %s. Use `commit` for the last step.",
+                step,
+                f"Its last commit is step {self.last_commit.step}" if self.last_commit else "It has committed nothing",
+            )
         return error
 
     def _require_open(self) -> None:

@@ -13,6 +13,7 @@ from shardline.plan.boxes import PER_RANK, dot
 from shardline.plan.restore import PieceFinder, Pieces, boxes_within
 from shardline.wire.agent_api import Fill, Plan
 from shardline.wire.local import SharedMemory
+from shardline.worker.aliases import Aliases, one_object_error
 from shardline.worker.foreign import DeviceArray
 from shardline.worker.state import Box, Flat, Slot, State, layout_of, locate
 
@@ -23,7 +24,8 @@ class Filling:
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             if isinstance(array, np.ndarray) and not array.flags.writeable:
                 raise InvalidInputError(f"{box.name!r} on rank {rank} is a read-only array, and cannot be filled.")
-        self.growing = flat.growing
+        self.growing, self.short = flat.growing, flat.short
+        self._aliases = Aliases(flat)
         self._rank, self._is_resized = rank, world_size != saved_world_size
         self._arrays: list[Any] = flat.arrays
         self._value_boxes: list[tuple[Slot, range]] = []
@@ -77,11 +79,17 @@ class Filling:
         self.copied += fill.runs
 
     def finish(self) -> None:
+        self._aliases.refuse_different()
+        places: dict[tuple[int, Any], tuple[str, bytes]] = {}
         for slot, boxes in self._value_boxes:
             values = [unpack_value(self._arrays[box].tobytes()) for box in boxes if self._arrays[box].itemsize]
             if slot.kind == PER_RANK:
                 slot.value.value = self._choose(slot, values)
             elif values:  # none for an empty list that stood for no boxes of a tensor
+                packed = self._arrays[boxes[0]].tobytes()
+                first, first_packed = places.setdefault((id(slot.parent), slot.key), (slot.name, packed))
+                if packed != first_packed:
+                    raise one_object_error(first, slot.name)
                 slot.parent[slot.key] = values[0]
 
     def _choose(self, slot: Slot, values: list[Any]) -> Any:

@@ -50,6 +50,7 @@ class Flight:
     is_sent: bool = False
     status: SnapshotStatus | None = None
     stall_seconds: float = 0
+    lacks_stopped_ranks: bool = False
 
     @property
     def is_copying(self) -> bool:

@@ -1,5 +1,6 @@
 """A checkpoint that a launch has chosen, and that retention spares while it is read."""
 
+import os
 from functools import partial
 from typing import Any
 
@@ -28,6 +29,13 @@ class Pinned:
         """Read these plain values, in a read of their own."""
         self.fill(Filling(values := dict.fromkeys(names), 0, 1, self.checkpoint.world_size))
         return values
+
+    def passed_over(self, filling: Filling) -> list[str]:
+        """Return what was saved in the state's lists and empty dicts, and has no place in them now."""
+        prefixes = tuple(f"{name}." for name in filling.short)
+        saved = self.tensors(os.path.commonprefix(prefixes)) if prefixes else []  # noqa: RUF071 (names, not paths)
+        asked = {each.name for each in filling.layout.tensors}
+        return [each.name for each in saved if each.name.startswith(prefixes) and each.name not in asked]
 
     def fill(self, filling: Filling) -> None:
         for name, mapping in filling.growing.items():

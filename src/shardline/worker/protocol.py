@@ -50,6 +50,7 @@ class WorkerProtocol:
         self._sequence = self._committed_sequence = 0
         self._is_restoring = False
         self._last_save: Flight | None = None
+        self._last_snapshot: Flight | None = None
         self._last_not_skipped: Flight | None = None
         """Of the saves and snapshots that have an outcome."""
         self._last_whole: Flight | None = None
@@ -67,6 +68,14 @@ class WorkerProtocol:
     @property
     def last_not_skipped(self) -> Save | None:
         return flight.save if (flight := self._last_not_skipped) else None
+
+    @property
+    def unsaved_snapshot(self) -> int | None:
+        """The step of the last call to `snapshot`, unless a commit or a restore has come after it."""
+        flight = self._last_snapshot
+        if flight is None or flight.attempt.restores < self.member.restores_done:
+            return None
+        return flight.attempt.step if flight.sequence > self._committed_sequence else None
 
     def admit(self, admitted: api.Admitted) -> None:
         self.member.epoch = admitted.epoch
@@ -200,7 +209,10 @@ class WorkerProtocol:
             save, kind = flight.save, "snapshot" if flight.attempt.is_snapshot else "save"
             is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
             is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self.member.restores_done
-            if not (save._is_handled or is_covered or is_rolled_back) and (why := save._why_not_committed()):
+            # Ranks need not agree on when to stop. The last snapshot that they all took has been committed.
+            is_beyond_the_end = flight.attempt.is_snapshot and flight.lacks_stopped_ranks and self._last_whole
+            is_excused = save._is_handled or is_covered or is_rolled_back or is_beyond_the_end
+            if not is_excused and (why := save._why_not_committed()):
                 return self.continuity.not_saved(
                     f"The last {kind}, of step {save.step}, {why} Use `commit` for a save that must not be missed."
                 )
@@ -227,7 +239,9 @@ class WorkerProtocol:
     def _new_flight(self, save: Save, is_snapshot: bool) -> Flight:
         self._sequence += 1
         flight = Flight(save, *self._attempts.begin(save.step, is_snapshot), self._sequence)
-        if not is_snapshot:
+        if is_snapshot:
+            self._last_snapshot = flight
+        else:
             self._last_save = flight
         return flight
 
@@ -280,6 +294,7 @@ class WorkerProtocol:
         if verdict.status != "skipped" and flight.is_after(self._last_not_skipped):
             self._last_not_skipped = flight
         self._count(flight, verdict)
+        flight.lacks_stopped_ranks = verdict.lacks_stopped_ranks
         self.flights.move(flight, state)
         flight.save._settle(verdict)
 

@@ -88,6 +88,8 @@ class Flat:
         self.slots: list[Slot] = []
         self.growing: dict[str, Mapping[Any, Any]] = {}
         """The mappings for which `gains_keys` holds, by name."""
+        self.short: list[str] = []
+        """The names of the lists and the empty dicts. They may have had more entries when they were saved."""
         self._names: set[str] = set()
         if not isinstance(state, Mapping):
             raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
@@ -106,6 +108,8 @@ class Flat:
             elif isinstance(value, Mapping) or (isinstance(value, list | tuple) and _holds_leaves(value)):
                 if gains_keys(value):
                     self.growing[name] = value  # type: ignore[assignment]
+                elif not (isinstance(value, Mapping) and value):
+                    self.short.append(name)
                 self._descend(f"{name}.", value)
                 continue
             else:

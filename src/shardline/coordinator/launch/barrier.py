@@ -2,9 +2,11 @@
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+import msgspec
 
 from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.launch.membership import Membership
@@ -129,7 +131,7 @@ class SaveBarrier:
         return None
 
     def why_never_whole(
-        self, now: float, restores: int, others: Iterable["SaveBarrier"], verdicts: Iterable[Verdict]
+        self, now: float, restores: int, others: Sequence["SaveBarrier"], verdicts: Sequence[Verdict]
     ) -> Verdict | None:
         """Say why the ranks that are missing will never stage this save. The launch has begun that many `restores`."""
         step = self.attempt.step
@@ -137,6 +139,11 @@ class SaveBarrier:
             return unequal
         if gone := self._membership.departed - self._staged:
             reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
+            return Verdict(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
+        # A rank numbers its tries at a step whichever call it makes, so no rank is in both of these.
+        twin = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
+        if any(each.attempt == twin for each in (*others, *verdicts)):
+            reason = f"At step {step} some ranks called `snapshot`, and others `save` or `commit`. All must call alike."
             return Verdict(self.attempt, "failed", reason, is_invalid=True)
         if restores > self.attempt.restores and len(self._staged) < self._world_size:
             self._restored_until = self._restored_until or now + _RESTORED_SECONDS

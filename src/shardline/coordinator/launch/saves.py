@@ -173,7 +173,9 @@ class Saves:
                 return failure
         if (save.state is State.RECORDING and save.committing) or save.attempt not in self.live:
             return None
-        if reason := fenced or rules.why_undone(self.record, save.attempt):
+        # If only some ranks have restored, every snapshot of the rest looks rolled back. The barrier tells which it is.
+        lacks_ranks = save.is_snapshot and save.state is State.COLLECTING and not save.barrier.is_complete
+        if reason := fenced or ("" if lacks_ranks else rules.why_undone(self.record, save.attempt)):
             if not (fenced or save.is_snapshot):
                 return Verdict(save.attempt, "failed", reason)
             self._end(save, Verdict(save.attempt, "failed", reason))  # the record that says so has also closed it
