@@ -194,3 +194,29 @@ def test_a_program_may_end_at_any_moment(healthy: Cluster, when: str) -> None:
     """
     said = subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE, text=True).strip()
     assert said == ("not saved" if when == "in-a-signal-handler" else "committed")
+
+
+_COMMIT_IN_A_HANDLER = """
+import faulthandler, os, signal, sys, time, shardline
+from shardline.worker.flights import Flights
+ckpt = shardline.Checkpointer(*sys.argv[1:3], rank=0, world_size=1, launch="a", host=sys.argv[3])
+signal.signal(signal.SIGTERM, lambda *_: (ckpt.commit(2, {"step": 2}), sys.exit(0)))
+add = Flights.add
+
+def add_after_a_signal(*args):
+    Flights.add = add
+    os.kill(os.getpid(), signal.SIGTERM)
+    time.sleep(0.2)
+    return add(*args)
+
+Flights.add = add_after_a_signal
+faulthandler.dump_traceback_later(float(sys.argv[4]), exit=True)
+with ckpt:
+    ckpt.snapshot(1, {"step": 1})
+"""
+
+
+def test_a_signal_handler_may_commit_while_a_snapshot_is_choosing_its_arena(healthy: Cluster) -> None:
+    arguments = healthy.store, "handler-in-the-lock", healthy.host("host-0"), str(PATIENCE / 4)
+    subprocess.run([sys.executable, "-c", _COMMIT_IN_A_HANDLER, *arguments], check=True)
+    assert healthy.steps("handler-in-the-lock") == [2]

@@ -194,8 +194,7 @@ class Checkpointer:
         """
         self._require_writer("commit")
         self._wait_within_deadline(snapshots=False)
-        with self._link.lock:
-            self._protocol.forget_failures()  # this save may succeed where they failed, and it raises for itself
+        self._link.locked(self._protocol.forget_failures)  # this save may succeed where they failed, and raises itself
         try:
             save = self.save(step, state)
         except ShardlineError as error:
@@ -203,9 +202,8 @@ class Checkpointer:
             raise kind(f"Step {step} did not commit (failed). {error}") from error
         if save._outcome is None:
             self._wait_within_deadline(snapshots=False)
-        with self._link.lock:  # another thread takes the save out of flight, and only then gives it its outcome
-            why = save._why_not_committed()
-        if why:
+        # Another thread takes the save out of flight, and only then gives it its outcome.
+        if why := self._link.locked(save._why_not_committed):
             save._has_raised = True
             raise self._protocol.continuity.not_saved(f"Step {step} {why}")
 
@@ -237,8 +235,9 @@ class Checkpointer:
             seconds = None if deadline is None else max(deadline - time.monotonic(), 0)
             if not (copying.can_be_waited_for and copying.save._until_over(seconds)):
                 raise TimeoutError(f"The outcome of step {copying.save.step} is not known yet.")
-        with self._link.lock:  # the thread that has taken a save out of flight may not have given it its outcome yet
-            return save.wait(0) if (save := self._protocol.last_not_skipped) else None
+        # The thread that has taken a save out of flight may not have given it its outcome yet.
+        save = self._link.locked(lambda: self._protocol.last_not_skipped)
+        return save.wait(0) if save else None
 
     def wait_staged(self) -> None:
         """Return when no save or snapshot is copying the state any more."""
@@ -303,8 +302,7 @@ class Checkpointer:
             yield Pinned(checkpoint, number, self._link, self._timeout) if checkpoint else None
             point = pin.point
         finally:
-            with self._link.lock:
-                self._protocol.end_restore(point)
+            self._link.locked(partial(self._protocol.end_restore, point))
 
     def _fill(self, pinned: Pinned, state: State) -> Filling:
         filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
@@ -327,9 +325,8 @@ class Checkpointer:
     def _decline(self, step: int, is_snapshot: bool, error: BaseException) -> None:
         """For a caller that fails before it gets to `save`. The other ranks must not wait for this one."""
         self._require_writer("save")
-        with self._link.lock:
-            save = Save(_integer("step", step, _INT64))
-            self._protocol.decline(save, is_snapshot, error, isinstance(error, InvalidInputError))
+        save, is_invalid = Save(_integer("step", step, _INT64)), isinstance(error, InvalidInputError)
+        self._link.locked(partial(self._protocol.decline, save, is_snapshot, error, is_invalid))
 
     def _prepare(self, state: State) -> None:
         self._require_open()
@@ -350,10 +347,7 @@ class Checkpointer:
         self._require_writer("save")
         copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
         try:
-            with self._link.lock:
-                earlier = self._copyings_in_flight()
-                self._copyings = [*earlier, copying]
-                flight = self._protocol.begin_save(save, is_snapshot)
+            earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot))
             if isinstance(flight, Verdict):
                 log_trouble(flight)
                 save._copy_is_over.set()
@@ -370,6 +364,11 @@ class Checkpointer:
             self._abandon(copying, error)
             raise
         return save
+
+    def _begin_save(self, copying: _Copying, is_snapshot: bool) -> tuple[list[_Copying], Flight | Verdict]:
+        earlier = self._copyings_in_flight()
+        self._copyings = [*earlier, copying]
+        return earlier, self._protocol.begin_save(copying.save, is_snapshot)
 
     def _plan(self, state: State, flight: Flight, deadline: float) -> Copy:
         try:
@@ -409,9 +408,9 @@ class Checkpointer:
     def _abandon(self, copying: _Copying, error: BaseException) -> None:
         """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
         if isinstance(error, StagingError):
-            self._link.send(api.LetGo(call=0))
+            self._link.locked(partial(self._link.send, api.LetGo(call=0)))
         copying.save._note_raising(error)
-        for flight in self._protocol.flights.undecided():
+        for flight in self._link.locked(self._protocol.flights.undecided):  # it waits for a `_begin_save` under way
             if flight.save is copying.save:
                 if copying.copier.acquire(blocking=False):
                     copying.save._copy_is_over.set()
@@ -423,8 +422,7 @@ class Checkpointer:
         """Once it is staged, a save is no longer this rank's to fail."""
         if flight.is_copying:
             log_trouble(verdict := Verdict(flight.attempt, "failed", reason, is_invalid=is_invalid))
-            with self._link.lock:
-                self._protocol.give_up(verdict)
+            self._link.locked(partial(self._protocol.give_up, verdict))
 
     def _wait_within_deadline(self, snapshots: bool) -> None:
         """Wait for the save in flight, and for snapshots if asked. Their outcomes may still be unknown afterwards."""
@@ -436,9 +434,7 @@ class Checkpointer:
 
     def _finish_saves(self) -> None:
         self._wait_within_deadline(snapshots=True)
-        with self._link.lock:
-            closing = self._protocol.begin_closing()
-        if closing:
+        if closing := self._link.locked(self._protocol.begin_closing):
             closing._until_over(self._save_deadline + _VERDICT_SECONDS)
 
     def _finish(self, leaving: BaseException | None) -> None:

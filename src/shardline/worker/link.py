@@ -27,6 +27,7 @@ from shardline.worker.continuity import memory_of
 from shardline.worker.flights import Arenas
 from shardline.worker.outcome import log_trouble
 from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.sideline import Sideline
 from shardline.worker.spawn import AgentFinder
 
 C = TypeVar("C")
@@ -48,6 +49,7 @@ class AgentLink:
         self.protocol = WorkerProtocol(launch, member, self.send, arenas, memory_of(store, launch.run))
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
+        self._sideline = Sideline("shardline-calls")
         self._finder = AgentFinder(store, host, token)
         self._closed = threading.Event()
         self._channel: Channel[api.FromAgent] | None = None
@@ -57,6 +59,19 @@ class AgentLink:
         self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
         self._thread.start()
         _links.add(self)
+
+    def locked(self, job: Callable[[], C]) -> C:
+        """Run the job under the lock, and never on the main thread.
+
+        A signal handler that saved while its own thread had the lock would wait for ever for the copy and the outcome,
+        since the threads that bring those need the lock too.
+        """
+
+        def run() -> C:
+            with self.lock:
+                return job()
+
+        return self._sideline.call(run)
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
         """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters.
@@ -73,10 +88,7 @@ class AgentLink:
 
     def ask(self, make: Callable[[int], api.Ask], timeout: float) -> Iterator[tuple[api.Content, SharedMemory | None]]:
         """Yield the answers to a question. Raise a failure, or if there is no progress for `timeout` seconds."""
-        with self.lock:
-            self._calls += 1
-            self._ask = ask = make(self._calls)
-            self.send(ask)
+        ask = self.locked(lambda: self._begin_asking(make))
         silence = UnavailableError(f"The store did not answer in {timeout:g} s. {self._finder.where_to_look()}")
         why: ShardlineError = silence
         deadline = time.monotonic() + timeout
@@ -108,15 +120,20 @@ class AgentLink:
 
     def close(self) -> None:
         self._closed.set()
+        self._sideline.close()
         with self.lock:
             self._hang_up()
         self._thread.join(CONTROL_SECONDS)  # it cannot end if this is a signal handler, inside a call that has the lock
 
+    def _begin_asking(self, make: Callable[[int], api.Ask]) -> api.Ask:
+        self._calls += 1
+        self._ask = ask = make(self._calls)
+        self.send(ask)
+        return ask
+
     def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
         """Only to the agent that sent the fill. Its successor would take it as leave to overwrite one of its own."""
-        with self.lock:
-            if channel is self._channel:
-                self.send(api.Copied(call))
+        self.locked(lambda: channel is self._channel and self.send(api.Copied(call)))
 
     def _hang_up(self) -> None:
         if self._channel:

@@ -7,6 +7,9 @@ They can still land in whoever hands the work over or waits for it. So both are 
 import queue
 import threading
 from collections.abc import Callable
+from typing import TypeVar
+
+T = TypeVar("T")
 
 
 class Latch:
@@ -27,15 +30,37 @@ class Latch:
 class Sideline:
     """Jobs run in order. They must not raise, and must be safe to run twice."""
 
-    def __init__(self) -> None:
+    def __init__(self, name: str = "shardline-copy") -> None:
         self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._is_closed = False
-        threading.Thread(target=self._work, name="shardline-copy", daemon=True).start()
+        threading.Thread(target=self._work, name=name, daemon=True).start()
 
     def run(self, job: Callable[[], None]) -> None:
         self._jobs.put(job)
         if self._is_closed:  # by a handler, in the middle of the caller
             job()
+
+    def call(self, job: Callable[[], T]) -> T:
+        """Run the job once, where no signal handler can land in it, and return or raise as it does."""
+        if threading.current_thread() is not threading.main_thread():
+            return job()
+        runner, finished, results, errors = threading.Lock(), Latch(), list[T](), list[BaseException]()
+
+        def run() -> None:
+            if runner.acquire(blocking=False):
+                try:
+                    results.append(job())
+                except BaseException as error:
+                    errors.append(error)
+                finished.set()
+
+        self._jobs.put(run)
+        if self._is_closed:
+            run()
+        finished.wait()
+        if errors:
+            raise errors.pop()
+        return results[0]
 
     def finish(self) -> None:
         """Wait for the jobs so far."""
