@@ -212,11 +212,12 @@ def add_after_a_signal(*args):
 Flights.add = add_after_a_signal
 faulthandler.dump_traceback_later(float(sys.argv[4]), exit=True)
 with ckpt:
-    ckpt.snapshot(1, {"step": 1})
+    getattr(ckpt, sys.argv[5])(1, {"step": 1})
 """
 
 
-def test_a_signal_handler_may_commit_while_a_snapshot_is_choosing_its_arena(healthy: Cluster) -> None:
-    arguments = healthy.store, "handler-in-the-lock", healthy.host("host-0"), str(PATIENCE / 4)
+@pytest.mark.parametrize("verb", ["snapshot", "save"])
+def test_a_signal_handler_may_commit_while_another_call_is_choosing_its_arena(healthy: Cluster, verb: str) -> None:
+    arguments = healthy.store, f"handler-in-a-{verb}", healthy.host("host-0"), str(PATIENCE / 4), verb
     subprocess.run([sys.executable, "-c", _COMMIT_IN_A_HANDLER, *arguments], check=True)
-    assert healthy.steps("handler-in-the-lock") == [2]
+    assert healthy.steps(f"handler-in-a-{verb}") == [2]

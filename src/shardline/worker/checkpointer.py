@@ -193,6 +193,7 @@ class Checkpointer:
         Wait for a save in flight, save, and return when the step is committed. Otherwise raise `NotSavedError`.
         """
         self._require_writer("commit")
+        self._call_off_interrupted_save()
         self._wait_within_deadline(snapshots=False)
         self._link.locked(self._protocol.forget_failures)  # this save may succeed where they failed, and raises itself
         try:
@@ -417,6 +418,15 @@ class Checkpointer:
                     self._give_up(flight, self._protocol.blame(error), isinstance(error, InvalidInputError))
                 copying.has_returned = True
                 copying.save._copy_is_over.wait()
+
+    def _call_off_interrupted_save(self) -> None:
+        """A signal handler cannot wait for the save that it has interrupted, and its commit must not be skipped."""
+        for copying in self._link.locked(self._copyings_in_flight):
+            flight = next((each for each in self._protocol.flights.undecided() if each.save is copying.save), None)
+            if flight and not (flight.attempt.is_snapshot or copying.has_returned) and copying.copier.acquire(False):
+                copying.save._copy_is_over.set()
+                verdict = Verdict(flight.attempt, "skipped", f"On rank {self.rank}, a commit took its place.")
+                self._link.locked(partial(self._protocol.give_up, verdict))
 
     def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
         """Once it is staged, a save is no longer this rank's to fail."""
