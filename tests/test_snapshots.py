@@ -233,3 +233,10 @@ def test_snapshots_after_different_numbers_of_restores_stop_the_job(healthy: Clu
         for ckpt in job.ranks:
             with pytest.raises(InvalidInputError, match="0 on rank 0; 1 on rank 1"):
                 ckpt.snapshot(2, {})
+
+
+def test_a_save_fails_at_once_if_the_other_ranks_go_on_with_snapshots(healthy: Cluster) -> None:
+    with crashing(healthy.launch("gone-on", 2)) as job:
+        save = job.ranks[0].save(1, {"x": 1})
+        job.ranks[1].snapshot(2, {"x": 2})
+        assert "lacks rank 1, which went on to step 2" in save.wait(PATIENCE / 8).reason

@@ -231,9 +231,12 @@ class SaveBarrier:
         mine, theirs = self.attempt, other.attempt
         if theirs.restores != mine.restores or other is self:
             return set()
-        if theirs.step > mine.step and theirs.is_snapshot == mine.is_snapshot and not self._staged <= other._staged:
-            # Each of the two waits for ranks that are in the other, and those have no arena for both.
-            return set() if other.is_complete else other._staged - self._staged
+        if theirs.step > mine.step and not self._staged <= other._staged:
+            # Each of the two waits for ranks that are in the other, so the ranks have not made the same calls. But a
+            # mirror speaks for ranks whose own host may have yet to tell a new leader of its save.
+            is_mirrored = any(each.is_mirror for part in other.parts.values() for each in part.holders)
+            is_unproven = other.is_complete or (is_mirrored and not mine.is_snapshot)
+            return set() if is_unproven else other._staged - self._staged
         # An agent tells of all its saves at once. So if a later one is complete, this one has been told of too.
         is_later = other.is_complete and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
         is_told = is_later and all(any(not each.is_mirror for each in part.holders) for part in other.parts.values())
