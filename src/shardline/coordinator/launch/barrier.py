@@ -142,7 +142,7 @@ class SaveBarrier:
             return Verdict(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
         # A rank numbers its tries at a step whichever call it makes, so no rank is in both of these.
         twin = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
-        if any(each.attempt == twin for each in (*others, *verdicts)):
+        if twin in [each.attempt for each in others] + [each.attempt for each in verdicts]:
             reason = f"At step {step} some ranks called `snapshot`, and others `save` or `commit`. All must call alike."
             return Verdict(self.attempt, "failed", reason, is_invalid=True)
         if restores > self.attempt.restores and len(self._staged) < self._world_size:
