@@ -141,3 +141,8 @@ The test now allocates the arrays first. Its ailments, layouts, sizes, limit of 
 | `test_history`: "a silent store", "a fresh start after a restore that raised", "an operator's rewind that nobody heard of" | Each story now has a fault. | Stricter: silence with no fault is now a violation, and new stories test that. |
 | The simulator's check of a commit | A lost fragment counts only if the leader had asked its machine since the manifest was written. It was enough that the manifest had been begun. | Stricter. |
 | The simulator's aftermaths | The old ones keep their weights, and the new ones take 27% of the seeds. | A run of the same length has fewer of each old one. |
+
+## A job may wait for a rescue
+
+`test_a_job_may_ask_only_what_is_listed` now lists `AwaitRescue`, which `dcp.load` sends with a job's token. It does only what a read-only
+restore could already do. The test still demands that every request outside the list is refused.

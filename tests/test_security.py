@@ -46,6 +46,7 @@ FOR_JOBS = {
     "coordinator": {
         "Tell", "Watch", "GetShare", "Want", "GetPages", "Locate", "ListSteps", "Find", "ListCheckpoints", "WhichStore",
         "Recount", "Recall", "Describe", "GetOutline", "GetListings", "Heartbeat", "Relay", "Progress",
+        "AwaitRescue",
     },
     "node": {"PutFragment", "GetRecords", "Inspect"},
     "agent": {"GetBlocks", "IsKept", "BeginMirror", "PutMirror"},
