@@ -169,3 +169,7 @@ By somebody who wrote none of these changes. It covers the tests that existed on
 **One rule of the history checker was wrong, and is replaced.** It let `save` raise only after two unread saves whose copies differed. A run of 306 faults killed the rank with the
 odd copy first, so the other rank's two saves failed for lack of it, and the third raised. docs/api.md counts a rank that has ended among the program's faults, so the store was right. A save
 that the record shows to lack a rank now counts too. Two unread saves with neither fault must still not raise, and a history made by hand checks each direction. Nobody else has reviewed this change yet.
+## A job may wait for a rescue
+
+`test_a_job_may_ask_only_what_is_listed` now lists `AwaitRescue`, which `dcp.load` sends with a job's token. It does only what a read-only
+restore could already do. The test still demands that every request outside the list is refused.

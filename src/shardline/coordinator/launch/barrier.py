@@ -2,9 +2,11 @@
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+import msgspec
 
 from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.launch.membership import Membership
@@ -129,7 +131,7 @@ class SaveBarrier:
         return None
 
     def why_never_whole(
-        self, now: float, restores: int, others: Iterable["SaveBarrier"], verdicts: Iterable[Verdict]
+        self, now: float, restores: int, others: Sequence["SaveBarrier"], verdicts: Sequence[Verdict]
     ) -> Verdict | None:
         """Say why the ranks that are missing will never stage this save. The launch has begun that many `restores`."""
         step = self.attempt.step
@@ -137,6 +139,11 @@ class SaveBarrier:
             return unequal
         if gone := self._membership.departed - self._staged:
             reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
+            return Verdict(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
+        # A rank numbers its tries at a step whichever call it makes, so no rank is in both of these.
+        twin = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
+        if twin in [each.attempt for each in others] + [each.attempt for each in verdicts]:
+            reason = f"At step {step} some ranks called `snapshot`, and others `save` or `commit`. All must call alike."
             return Verdict(self.attempt, "failed", reason, is_invalid=True)
         if restores > self.attempt.restores and len(self._staged) < self._world_size:
             self._restored_until = self._restored_until or now + _RESTORED_SECONDS
@@ -224,9 +231,12 @@ class SaveBarrier:
         mine, theirs = self.attempt, other.attempt
         if theirs.restores != mine.restores or other is self:
             return set()
-        if theirs.step > mine.step and theirs.is_snapshot == mine.is_snapshot and not self._staged <= other._staged:
-            # Each of the two waits for ranks that are in the other, and those have no arena for both.
-            return set() if other.is_complete else other._staged - self._staged
+        if theirs.step > mine.step and not self._staged <= other._staged:
+            # Each of the two waits for ranks that are in the other, so the ranks have not made the same calls. But a
+            # mirror speaks for ranks whose own host may have yet to tell a new leader of its save.
+            is_mirrored = any(each.is_mirror for part in other.parts.values() for each in part.holders)
+            is_unproven = other.is_complete or (is_mirrored and not mine.is_snapshot)
+            return set() if is_unproven else other._staged - self._staged
         # An agent tells of all its saves at once. So if a later one is complete, this one has been told of too.
         is_later = other.is_complete and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
         is_told = is_later and all(any(not each.is_mirror for each in part.holders) for part in other.parts.values())
