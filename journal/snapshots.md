@@ -112,3 +112,6 @@ Eleven bugs were planted. Ten were found, after 1 to 52 seeds, and the one that 
 It was not found in the few minutes that its search had, and is not in the list of planted bugs.
 
 Known and left as it is: `close` raises at the first failed commit of the last snapshot. The leader tries again, so that step may still be committed after the error.
+
+Not mended: in one storm the leader changed again and again, a rescue failed 44 s into the run, and the restart then found no host that answered. The job had a short
+`save_deadline`. The likely cause is that agents drop a dead job's snapshots 30 s after that deadline, even while a restart waits for them. That has not been confirmed.

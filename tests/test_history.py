@@ -328,6 +328,14 @@ STORIES |= {
     "copies that differ and commit": ("copies", unlike(("committed",) * 2)),
     "copies that are alike and fail": ("copies", Story().save(0, 3, FAILED, reason=UNLIKE)),
     "two unread failures that raise": ("", unlike_twice().refuse(1, 5, "InvalidInputError", unread=True)),
+    "two unread saves that lack a rank and raise": (
+        "",
+        Story().save(0, 3, (), ranks=1).save(0, 4, (), ranks=1).refuse(0, 5, "InvalidInputError", unread=True),
+    ),
+    "two unread saves with no fault that raise": (
+        "errors",
+        Story().save(0, 3, ()).save(0, 4, ()).refuse(0, 5, "InvalidInputError", unread=True),
+    ),
     "two unread failures that pass": ("told", unread(None)),
     "one unread failure that raises": ("errors", unlike(()).refuse(1, 4, "InvalidInputError", unread=True)),
     "one unread failure that passes": ("", unread(None, failures=1)),
@@ -436,6 +444,7 @@ def test_the_promises_hold_when_whole_domains_fail(tmp_path: Path) -> None:
     [
         *("no-fencing", "no-pin", "no-checksum", "latest-alone", "staged-early", "overwritten-memory"),
         *("blend-after-rollback", "fence-at-joining", "no-fresh-start-guard", "rewind-not-durable"),
+        "snapshot-overwrites-the-last",
     ],
 )
 def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
@@ -452,6 +461,8 @@ def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
         *("rewind-at-every-start", "silent-close", "unread-failure", "no-domains"),
         *("restore-leaves-partial-save", "copies-only-warn"),
         *("any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"),
+        *("restart-does-not-wait", "held-without-a-mirror", "rollback-keeps-snapshots"),
+        *("save-skipped-for-a-snapshot", "held-is-saved"),
     ],
 )
 def test_a_bug_that_takes_long_to_catch_can_still_be_planted(tmp_path: Path, bug: str) -> None:

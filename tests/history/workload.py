@@ -4,7 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from history.record import DRILL, SLIPS, WARM, Launch, Program
+from history.record import DRILL, SLIPS, SNAP, WARM, Launch, Program
 
 
 class Run(NamedTuple):
@@ -38,6 +38,7 @@ RUNS = {
     REWOUND: Run(rows=8, keep_last=4, saves=range(3, 4), rest_seconds=1),
     **dict.fromkeys(_DRILLS, Run(rows=8, keep_last=2, saves=range(2, 3), rest_seconds=0.3)),
     f"unread{DRILL}": Run(rows=8, keep_last=2, saves=range(3, 4), rest_seconds=0.3),
+    f"steps{SNAP}": Run(rows=20, keep_last=2, saves=range(7, 12), rest_seconds=0),
 }
 RUNS[f"fresh{DRILL}"] = RUNS[f"fresh{DRILL}"]._replace(keep_last=4)  # so that it has a step from three commits ago
 
@@ -53,8 +54,15 @@ _VISITORS: dict[str, list[Program]] = {
     REWOUND: ["", "rewinds", "rewinds"],
 }
 """They come while a writer is at work, and must cost it nothing."""
+_ENDINGS: list[Program] = [
+    *("loses a host", "crashes", "loses a host", "closes", "rolls back"),
+    *("flushes", "loses a host", "is reclaimed", "crashes", "closes"),
+]
+_UNMIRRORED_TURNS, _OFTEN_COMMITTED_TURNS = (1, 9), (3, 8)
 _RESUMED_STEP_MAX = 200
 """A launch that goes on from a step must stay below `STEPS`."""
+_RESCUE_SECONDS = 30
+"""A restore may wait 15 s for a snapshot that is lost, on top of what it waits for in the other runs."""
 
 
 def draw_launch(
@@ -65,6 +73,19 @@ def draw_launch(
     first, count = draw.randrange(1, 20), draw.choice(RUNS[run].saves) if writes else 0
     saves = list(range(first, first + count))
     return Launch(number, run, ranks, RUNS[run].keep_last, [None] if writes else restores, saves, draw.getrandbits(32))
+
+
+def draw_snapshots(draw: random.Random, number: int, run: str, hosts: Sequence[str], turn: int) -> Launch:
+    """The endings take turns, so that a short run has each. What comes before the end is drawn."""
+    launch = draw_launch(draw, number, run, True, hosts, [])
+    turn %= len(_ENDINGS)
+    launch.program, launch.timeout, launch.mirror = _ENDINGS[turn], _RESCUE_SECONDS, turn not in _UNMIRRORED_TURNS
+    launch.restores = [None] * (2 if launch.program == "rolls back" or draw.random() < 0.25 else 1)
+    if launch.program == "loses a host":
+        launch.hosts = sorted([*draw.sample(hosts, min(len(hosts), 2)), *launch.hosts[2:4]])
+    if turn in _OFTEN_COMMITTED_TURNS:
+        launch.commit_every = draw.choice([0.01, 0.3])
+    return launch
 
 
 def draw_slip(
@@ -127,6 +148,8 @@ def draw_slip(
             launch.overwrite = writes and place <= 1
             first = following if (cycle + place) % 2 and not launch.overwrite else 1
             launch.restores, launch.saves = [], list(range(first, first + launch.keep_last))
+            # The drill has no rewinds, and its next launch asks for the oldest step that the run must have kept.
+            launch.names_retention = run not in _DRILLS or not commits
         case "rewinds":
             # The first of three only rewinds, and then crashes. The others are one script, started twice.
             step = earlier[-1].restores[0] if place == 3 else draw.choice(recent[1:3] or recent)

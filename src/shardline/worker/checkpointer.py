@@ -7,7 +7,6 @@ import numbers
 import os
 import secrets
 import socket
-import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -32,7 +31,7 @@ from shardline.wire.messages import Done
 from shardline.wire.tls import tls_from_environment
 from shardline.wire.tokens import job_token
 from shardline.worker.continuity import InvalidSaveError
-from shardline.worker.exits import is_crash, note_exceptions_in_progress
+from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress
 from shardline.worker.filling import Filling
 from shardline.worker.flights import Flight
 from shardline.worker.link import AgentLink
@@ -194,9 +193,9 @@ class Checkpointer:
         Wait for a save in flight, save, and return when the step is committed. Otherwise raise `NotSavedError`.
         """
         self._require_writer("commit")
+        self._call_off_interrupted_save()
         self._wait_within_deadline(snapshots=False)
-        with self._link.lock:
-            self._protocol.forget_failures()  # this save may succeed where they failed, and it raises for itself
+        self._link.locked(self._protocol.forget_failures)  # this save may succeed where they failed, and raises itself
         try:
             save = self.save(step, state)
         except ShardlineError as error:
@@ -204,9 +203,8 @@ class Checkpointer:
             raise kind(f"Step {step} did not commit (failed). {error}") from error
         if save._outcome is None:
             self._wait_within_deadline(snapshots=False)
-        with self._link.lock:  # another thread takes the save out of flight, and only then gives it its outcome
-            why = save._why_not_committed()
-        if why:
+        # Another thread takes the save out of flight, and only then gives it its outcome.
+        if why := self._link.locked(save._why_not_committed):
             save._has_raised = True
             raise self._protocol.continuity.not_saved(f"Step {step} {why}")
 
@@ -221,7 +219,9 @@ class Checkpointer:
         """
         with self._pinning(step, rewind) as pinned:
             if pinned:
-                self._fill(pinned, state)
+                filling = self._fill(pinned, state)
+                if self.rank == 0:
+                    self._warn_of_passed_over(pinned.passed_over(filling))
         self._prepare_if_possible(state)
         return pinned.checkpoint.step if pinned else None
 
@@ -236,8 +236,9 @@ class Checkpointer:
             seconds = None if deadline is None else max(deadline - time.monotonic(), 0)
             if not (copying.can_be_waited_for and copying.save._until_over(seconds)):
                 raise TimeoutError(f"The outcome of step {copying.save.step} is not known yet.")
-        with self._link.lock:  # the thread that has taken a save out of flight may not have given it its outcome yet
-            return save.wait(0) if (save := self._protocol.last_not_skipped) else None
+        # The thread that has taken a save out of flight may not have given it its outcome yet.
+        save = self._link.locked(lambda: self._protocol.last_not_skipped)
+        return save.wait(0) if save else None
 
     def wait_staged(self) -> None:
         """Return when no save or snapshot is copying the state any more."""
@@ -254,12 +255,13 @@ class Checkpointer:
         """Wait, within its deadline, for a save in flight. Commit the newest snapshot if the last commit is older.
 
         Raise `NotSavedError` if that fails. Also raise it if the last save's step is not committed, and the program
-        has not looked at its `status`.
+        has not looked at its `status`. A last snapshot that was skipped, or that some ranks had stopped before, only
+        gets a warning, since the one before it is committed in its place.
 
         While an exception other than `sys.exit(0)` is on its way, do none of this, unless the last save was made after
         it was raised. A rank that has failed must exit at once, so that the job can restart. The agent goes on.
         """
-        self._finish(sys.exception())
+        self._finish(exception_on_its_way())
 
     def __enter__(self) -> Self:
         return self
@@ -272,7 +274,7 @@ class Checkpointer:
         else:
             self._finish(error)
 
-    # The next four are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
+    # The next five are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
 
     def _prepare_if_possible(self, state: State) -> None:
         try:
@@ -301,22 +303,31 @@ class Checkpointer:
             yield Pinned(checkpoint, number, self._link, self._timeout) if checkpoint else None
             point = pin.point
         finally:
-            with self._link.lock:
-                self._protocol.end_restore(point)
+            self._link.locked(partial(self._protocol.end_restore, point))
 
-    def _fill(self, pinned: Pinned, state: State) -> None:
+    def _fill(self, pinned: Pinned, state: State) -> Filling:
         filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
         if self._may_touch_arena():
             with contextlib.suppress(StagingError):  # `prepare` will say so
                 self._stager.begin_preparing(filling.layout)
         pinned.fill(filling)
+        return filling
+
+    def _warn_of_passed_over(self, names: list[str]) -> None:
+        """This is no error, since a restore may ask for any subset, as the first stage of a pipeline does."""
+        if names:
+            log.warning(
+                "%r and %d more were saved, but their object, list or dict has no place for them on rank 0. "
+                "Unless another rank holds them, they have not been restored.",
+                names[0],
+                len(names) - 1,
+            )
 
     def _decline(self, step: int, is_snapshot: bool, error: BaseException) -> None:
         """For a caller that fails before it gets to `save`. The other ranks must not wait for this one."""
         self._require_writer("save")
-        with self._link.lock:
-            save = Save(_integer("step", step, _INT64))
-            self._protocol.decline(save, is_snapshot, error, isinstance(error, InvalidInputError))
+        save, is_invalid = Save(_integer("step", step, _INT64)), isinstance(error, InvalidInputError)
+        self._link.locked(partial(self._protocol.decline, save, is_snapshot, error, is_invalid))
 
     def _prepare(self, state: State) -> None:
         self._require_open()
@@ -337,10 +348,7 @@ class Checkpointer:
         self._require_writer("save")
         copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
         try:
-            with self._link.lock:
-                earlier = self._copyings_in_flight()
-                self._copyings = [*earlier, copying]
-                flight = self._protocol.begin_save(save, is_snapshot)
+            earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot))
             if isinstance(flight, Verdict):
                 log_trouble(flight)
                 save._copy_is_over.set()
@@ -357,6 +365,11 @@ class Checkpointer:
             self._abandon(copying, error)
             raise
         return save
+
+    def _begin_save(self, copying: _Copying, is_snapshot: bool) -> tuple[list[_Copying], Flight | Verdict]:
+        earlier = self._copyings_in_flight()
+        self._copyings = [*earlier, copying]
+        return earlier, self._protocol.begin_save(copying.save, is_snapshot)
 
     def _plan(self, state: State, flight: Flight, deadline: float) -> Copy:
         try:
@@ -396,9 +409,9 @@ class Checkpointer:
     def _abandon(self, copying: _Copying, error: BaseException) -> None:
         """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
         if isinstance(error, StagingError):
-            self._link.send(api.LetGo(call=0))
+            self._link.locked(partial(self._link.send, api.LetGo(call=0)))
         copying.save._note_raising(error)
-        for flight in self._protocol.flights.undecided():
+        for flight in self._link.locked(self._protocol.flights.undecided):  # it waits for a `_begin_save` under way
             if flight.save is copying.save:
                 if copying.copier.acquire(blocking=False):
                     copying.save._copy_is_over.set()
@@ -406,12 +419,20 @@ class Checkpointer:
                 copying.has_returned = True
                 copying.save._copy_is_over.wait()
 
+    def _call_off_interrupted_save(self) -> None:
+        """A signal handler cannot wait for the save that it has interrupted, and its commit must not be skipped."""
+        for copying in self._link.locked(self._copyings_in_flight):
+            flight = next((each for each in self._protocol.flights.undecided() if each.save is copying.save), None)
+            if flight and not (flight.attempt.is_snapshot or copying.has_returned) and copying.copier.acquire(False):
+                copying.save._copy_is_over.set()
+                verdict = Verdict(flight.attempt, "skipped", f"On rank {self.rank}, a commit took its place.")
+                self._link.locked(partial(self._protocol.give_up, verdict))
+
     def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
         """Once it is staged, a save is no longer this rank's to fail."""
         if flight.is_copying:
             log_trouble(verdict := Verdict(flight.attempt, "failed", reason, is_invalid=is_invalid))
-            with self._link.lock:
-                self._protocol.give_up(verdict)
+            self._link.locked(partial(self._protocol.give_up, verdict))
 
     def _wait_within_deadline(self, snapshots: bool) -> None:
         """Wait for the save in flight, and for snapshots if asked. Their outcomes may still be unknown afterwards."""
@@ -423,9 +444,7 @@ class Checkpointer:
 
     def _finish_saves(self) -> None:
         self._wait_within_deadline(snapshots=True)
-        with self._link.lock:
-            closing = self._protocol.begin_closing()
-        if closing:
+        if closing := self._link.locked(self._protocol.begin_closing):
             closing._until_over(self._save_deadline + _VERDICT_SECONDS)
 
     def _finish(self, leaving: BaseException | None) -> None:
@@ -448,6 +467,12 @@ class Checkpointer:
                 log.warning("Closed before the outcome of step %d was known.", flight.save.step)
             with self._link.lock:
                 error = self._protocol.close()
+        if waits and not error and (step := self._protocol.unsaved_snapshot) is not None:
+            log.warning(
+                "The job ends without its last snapshot, of step %d. %s. Use `commit` for the last step.",
+                step,
+                f"Its last commit is step {self.last_commit.step}" if self.last_commit else "It has committed nothing",
+            )
         return error
 
     def _require_open(self) -> None:
