@@ -115,3 +115,9 @@ Known and left as it is: `close` raises at the first failed commit of the last s
 
 Not mended: in one storm the leader changed again and again, a rescue failed 44 s into the run, and the restart then found no host that answered. The job had a short
 `save_deadline`. The likely cause is that agents drop a dead job's snapshots 30 s after that deadline, even while a restart waits for them. That has not been confirmed.
+
+### A short deadline cost a held snapshot
+
+Seed 634 on 954e697 broke the fifth promise. The agents dropped a dead job's snapshot 30 s after its `save_deadline`, which was 3 s there, while leaders came
+and went. The deadline is meant to bound one upload, and a user who shortens it does not expect to lose a step for that. The agents now wait ten minutes at least.
+The simulator's excuse for memory that is kept for a lost host follows the same figure, which is what it already allowed a job with the default deadline.

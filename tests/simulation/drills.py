@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from random import Random
 
+from shardline.agent.launch import SNAPSHOT_KEPT_SECONDS
 from shardline.agent.save.state import State
 from shardline.cli.flush import until_committed
 from shardline.errors import ShardlineError
@@ -326,7 +327,8 @@ class Drill:
                 }
                 member = next(iter(launch.workers.values())).member
                 idle_seconds = cluster.processes[f"agent@{host}"].now() - launch._last_worker_left
-                may_return = len(ranks) < member.world_size and idle_seconds < member.save_deadline + _ABANDON_SECONDS
+                kept_seconds = max(member.save_deadline, SNAPSHOT_KEPT_SECONDS) + _ABANDON_SECONDS
+                may_return = len(ranks) < member.world_size and idle_seconds < kept_seconds
                 if not cluster.excuses("snapshot kept while a lost host may return", may_return):
                     holders.append(host)
                     cluster.note(f"{host} still has {part.attempt} of {launch.id}", "drill")

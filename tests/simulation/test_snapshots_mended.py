@@ -171,3 +171,16 @@ def test_a_rescue_stays_one_when_the_leader_changes_during_its_upload() -> None:
         assert [each.is_rescue for each in history.commits] == [False, True]
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_short_save_deadline_does_not_make_the_hosts_drop_a_dead_job_s_snapshot() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("snapshot"), FOR_GOOD], 2, save_deadline=3, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 1)
+        cluster.kill("coordinator0")
+        job.kill()
+        await asyncio.sleep(60)
+        cluster.start("coordinator0")
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3, hosts=2))

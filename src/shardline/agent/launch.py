@@ -22,6 +22,8 @@ _LINGER_SECONDS = 0.25
 _HOLD_SECONDS = 1.5
 _ALIVE_SECONDS = 3.0
 _REFUSALS_KEPT = 4096
+SNAPSHOT_KEPT_SECONDS = 600.0
+"""The least that a dead job's snapshots wait for the store. A short `save_deadline` must not cost the job its step."""
 _ABANDON_SECONDS = 30.0
 _VIEWS_MISSED_MAX = 8
 """A view lists only recent verdicts. A host that has missed more views than this asks for its own again."""
@@ -268,7 +270,7 @@ class HostLaunch:
             return False
         parts, left = self.saves.parts(), self._last_worker_left
         # A snapshot's commit begins only when the workers have gone, so its deadline runs from then.
-        patience = max((each.member.save_deadline for each in self.workers.values()), default=0)
+        patience = max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
         last_hope = max([left, *(left + patience if part.attempt.is_snapshot else part.deadline for part in parts)])
         is_settled = not parts and not self._has_news.is_set() and not self._is_telling
         return is_settled or runtime.now() > last_hope + _ABANDON_SECONDS
