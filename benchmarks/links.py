@@ -1,6 +1,7 @@
 """Caps the storage nodes' links on one machine, so that the limit is known. Needs `unshare` and `tc`."""
 
 import os
+import re
 import subprocess
 import sys
 from collections.abc import Mapping
@@ -28,3 +29,10 @@ def cap(mbit_by_port: Mapping[int, float]) -> None:
             f"filter add dev lo parent 1: protocol ip u32 match ip {side} {port} 0xffff flowid 1:{number:x}",
         ]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def bytes_received() -> list[int]:
+    """What each capped port has taken in since `cap`, headers included, in the order in which `cap` was given them."""
+    listing = subprocess.check_output(["tc", "-s", "class", "show", "dev", "lo"], text=True)
+    sent = {int(number, 16): int(size) for number, size in re.findall(r"htb 1:(\w+) .*\n Sent (\d+)", listing)}
+    return [sent[number] for number in sorted(sent) if number % 2 == 0]
