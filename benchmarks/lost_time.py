@@ -57,7 +57,8 @@ def deal(failures: list[Failure], seed: int) -> list[list[Failure]]:
 
 
 def run_jobs(systems: dict[str, System], results: Results, folder: Path) -> None:
-    traffic, losses = defaultdict(list), defaultdict(list)
+    traffic: defaultdict[str, list[Traffic]] = defaultdict(list)
+    losses: defaultdict[str, list[Loss]] = defaultdict(list)
     with ExitStack() as stack:
         running = []
         for name, system in sorted(systems.items(), key=lambda named: -named[1].interval):
@@ -65,7 +66,7 @@ def run_jobs(systems: dict[str, System], results: Results, folder: Path) -> None
                 deal(draw_failures(system, results.failures, results.seed), results.seed)
             ):
                 (home := folder / f"{name}-{number}").mkdir()
-                orders = {"system": asdict(system), "failures": failures, "folder": str(home)}
+                orders: dict[str, object] = {"system": asdict(system), "failures": failures, "folder": str(home)}
                 orders |= {"speedup": results.speedup, "seed": results.seed + number}
                 log = stack.enter_context((home / "log").open("w"))
                 command = [sys.executable, str(HERE / "lost_time_job.py"), json.dumps(orders)]
@@ -77,7 +78,9 @@ def run_jobs(systems: dict[str, System], results: Results, folder: Path) -> None
         for name, job, log_path in running:
             output, _ = job.communicate()
             if job.returncode:
-                raise SystemExit(f"A job of {name!r} has failed:\n{log_path.read_text()[-1500:]}")
+                print(f"A job of {name!r} has broken down:\n{log_path.read_text()[-3000:]}", file=sys.stderr)
+                results.broken_jobs += 1
+                continue
             its_traffic, its_losses = json.loads(output)
             traffic[name].append(its_traffic)
             losses[name] += map(Loss._make, its_losses)

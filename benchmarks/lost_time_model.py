@@ -129,4 +129,5 @@ def day_of(system: System, stall: Stall, losses: dict[str, Losses], traffic: Tra
     commits = DAY / system.interval + (FAILURES_A_DAY if system.takes_snapshots else 0)
     disk_tb = commits * traffic.commit_bytes * STATE_TB
     network_tb = disk_tb + calls * traffic.mirror_bytes * STATE_TB
-    return Day(calls * stall.mean, *map(in_failures, ("redone", "wait", "transfer")), disk_tb, network_tb)
+    redone, waits, transfers = map(in_failures, ("redone", "wait", "transfer"))
+    return Day(calls * stall.mean, redone, waits, transfers, disk_tb, network_tb)

@@ -18,6 +18,7 @@ class Results:
     speedup: float
     worker_gb: float
     seed: int
+    broken_jobs: int = 0
     stalls: dict[str, Stall] = field(default_factory=dict)
     traffic: dict[str, Traffic] = field(default_factory=dict)
     losses: dict[str, dict[str, Losses]] = field(default_factory=dict)
@@ -59,7 +60,7 @@ def report(results: Results) -> tuple[str, bool]:
 
 
 def _limits(results: Results) -> list[tuple[str, str, bool]]:
-    days, losses = results.days(), results.losses["mirror"]
+    days, losses, broken = results.days(), results.losses["mirror"], results.broken_jobs
     ours, best = days["mirror"], days["dcp_best"]
 
     def ratio(what: str, theirs: Day, limit: int) -> tuple[str, str, bool]:
@@ -72,6 +73,7 @@ def _limits(results: Results) -> list[tuple[str, str, bool]]:
         return f"Steps redone when {what}: {limit} at most", f"{steps:.2f} (worst {worst:.2f})", worst <= limit
 
     return [
+        ("Jobs of any system that broke down or restored a wrong byte: 0", str(broken), not broken),
         ratio("DCP every 20 minutes", days["dcp"], 8),
         ratio("DCP at its best interval", best, 4),
         (
