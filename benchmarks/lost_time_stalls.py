@@ -124,6 +124,8 @@ def _time_calls(_: State, way: str, rows: int, folder: Path, store: str) -> Stal
     state = State(MESH, rows, replicated=())  # so that each rank copies all that it holds
     for shard in state.shards.values():
         shard.data[:] = 1
+    # As in a real trainer, a module owns the tensors. Of tensors with no owner, each overlapped call clones 16 MiB.
+    _model = torch.nn.ParameterList(torch.nn.Parameter(each, requires_grad=False) for each in state.dtensors.values())
     seconds: Seconds = {}
     start_together()
     noise, memory_before, (warm_ups, counted) = _noise(), _shared_bytes(), CALLS[way]
