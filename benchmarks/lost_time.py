@@ -1,6 +1,6 @@
 """The seconds that each accelerator loses in a day, with PyTorch DCP and with each way of using Shardline.
 
-    python benchmarks/lost_time.py                                    # 12 minutes, 32 cores, 100 GB, 40 GB of disk
+    python benchmarks/lost_time.py                                    # 15 minutes, 32 cores, 100 GB, 40 GB of disk
     python benchmarks/lost_time.py --failures 1 --worker-gb 0.1 --out /tmp/lost_time.json    # a small trial
     python benchmarks/lost_time.py --show benchmarks/results/lost_time.json
 

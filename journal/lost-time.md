@@ -1,0 +1,61 @@
+# Committing more often, snapshots with no mirror, or the mirror
+
+## The problem
+
+Until now the seconds lost a day were arithmetic, which assumed that a failure costs half an interval. Snapshots claim to cost one step, and only killing real jobs can show
+that. There are also two simpler rivals to the mirror. `python benchmarks/lost_time.py` measures all three against PyTorch DCP. To print all its tables again, add
+`--show benchmarks/results/lost_time.json`. `python benchmarks/plot_lost_time.py` draws them.
+
+## The result
+
+| | Redone, mean in seconds: workers / a host / many hosts | Lost a day | Memory over the state | TB a day: disk / network |
+|---|---|--:|--:|---|
+| DCP every 20 minutes | 641 / 660 / 650 | 1,343 | 1 | 541 / 541 |
+| DCP every 260 s, its best | 168 / 172 / 170 | 580 | 1 | 2,497 / 2,497 |
+| Saves every 20 minutes | 641 / 660 / 650 | 1,292 | 1 | 541 / 541 |
+| Saves every 4 minutes | 110 / 162 / 160 | 250 | 1 | 2,707 / 2,707 |
+| No mirror, and a commit every 4 minutes | 12 / 172 / 146 | 132 | 3 | 2,722 / 2,722 |
+| The mirror, and a commit every 20 minutes | 11 / 16 / 534 | 88 | 5 | 556 / 22,178 |
+
+The mirror stays the default. It loses the least time, with a fifth of the disk writes of either rival. It pays with memory, and with eight times their bytes on the network.
+The benchmark's trainers do not use the network, so it does not show what those bytes would cost a job whose collectives share the link.
+
+None of the 180 restores had a wrong byte. A mean of ten failures is rough: we would expect about 20 and 650 s where the last row has 16 and 534, which would add 4 s to its day.
+
+## Where the figures come from
+
+Both runs were on a 32-core virtual machine that ran nothing else. Commits are named by their subjects, since a rebase changes their hashes.
+
+- The failures, the links and DCP's stalls are from "Go on measuring when one job breaks down, and count it as a miss", with the cheaper overlapped call merged in. That run took 787 s.
+- Shardline's three stalls are from "Measure the stalls on tensors that a module owns". That second run was stopped at 880 s while its jobs were still running, so it gave no failures. Its host was
+  busier, and DCP's stall was 1.03 s in it. We did not find out whether it was only slow or a job hung. We kept DCP's lower figure, and put the results file together by hand.
+
+## How it is scaled
+
+The jobs run five times faster than the real one, with 100 MB on 3 hosts and 6 nodes. They take turns between 3 ranks that split the rows and 6 that split the columns. On the capped links a commit measured
+37.5 to 38.0 s and a mirror 10.3 s, in the real job's time. A lost host's agent is frozen, since a killed one would close its connections. All workers are killed at the moment of the failure.
+The hosts' links are capped only for the traffic between hosts.
+
+The store's timers do not scale. In a trial at a speed-up of 10, the 10 s until a host is given up outlasted the restart by 40 to 50 s. At 5 they fit, with one exception.
+
+**A host that is lost during its mirror makes the rescue long.** The leader first tries the newest snapshot, which only that host has. It gives that up after 10 s, and then commits the one before. In the
+benchmark such a rescue took up to 93 s, and those waits are the 4 s in the mirror's day. We ran the same failure at a speed-up of 1, on a loaded machine, and the rescue took 58 s, within the restart's 60.
+So we left the leader alone, but that is little slack. It could begin the older upload after 2 s of silence, at the price of redoing a step when a host was only slow.
+
+## Being fair to DCP
+
+- It gets a background process, plan caching and shared memory that is used again. We measure both its blocking stager (741 ms a call, 474 of them in the call) and its background stager (729 and 232), and take the cheaper.
+- Its store is a local folder, and as many bytes cross the same capped links, perfectly spread. It is charged 1.5 times its bytes, as we are for parity. With no redundancy it would lose about 25 s a day less.
+  Its commits took 40 to 42 s and not 37, probably because its planning does not scale. That costs it up to 10 s a day.
+- The trainer is bound by Python, so it feels all of DCP's background thread. If only the time in the call counted for both, arithmetic gives DCP about 360 s at its best and the mirror 69 s, which is 5.2 times fewer.
+
+## The wrong guess
+
+The first run missed both ratios, at 5.3 and 2.3, because a mirrored snapshot cost 50 ms and one with no mirror 16 ms. We suspected the agents' work on the mirror. But the slow calls had about 500 page faults on the
+trainer's own thread. No module owned the benchmark's tensors, so each call cloned up to 16 MiB of them into new memory. With a module as their owner, as in a real trainer, the faults went, and the costs were 11.4 and 9.6 ms.
+We changed the benchmark and not the library. A trainer that passes bare tensors or Shards with `overlap` still pays for the clones, and using their memory again would probably save most of that.
+
+## The cost of a call on 16 ranks
+
+`python benchmarks/snapshot_cost.py` gave 13.7 and 13.6 ms in two runs, of which 7 ms are in the call, and no full collection. That misses the limit of 10 ms. At 13.6 ms the mirror's day would be 98 s,
+and the ratios 13.8 and 5.9.
