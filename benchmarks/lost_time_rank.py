@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, Protocol
 from shardline import Checkpointer, Shard
 from shardline.bench import content
 from shardline.bench.workload import Piece
+from shardline.worker.filling import Filling
 from shardline.worker.pinned import Pinned
 from shardline.worker.state import State
 
@@ -58,9 +59,9 @@ class _TimedCheckpointer(Checkpointer):
 
     moments = 0.0, 0.0
 
-    def _fill(self, pinned: Pinned, state: State) -> None:
+    def _fill(self, pinned: Pinned, state: State) -> Filling:
         self.moments = time.monotonic(), pinned.checkpoint.committed_at
-        super()._fill(pinned, state)
+        return super()._fill(pinned, state)
 
 
 class Shardline:
