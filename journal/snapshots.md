@@ -121,3 +121,8 @@ Not mended: in one storm the leader changed again and again, a rescue failed 44 
 Seed 634 on 954e697 broke the fifth promise. The agents dropped a dead job's snapshot 30 s after its `save_deadline`, which was 3 s there, while leaders came
 and went. The deadline is meant to bound one upload, and a user who shortens it does not expect to lose a step for that. The agents now wait ten minutes at least.
 The simulator's excuse for memory that is kept for a lost host follows the same figure, which is what it already allowed a job with the default deadline.
+
+### A host that was lost during its mirror slowed the rescue
+
+The benchmark of lost time showed it. The leader began to upload the newest snapshot, since the lost host had not been silent for long yet, and gave that up only after
+10 s. With the commit's 37 s, that used up nearly all of a restart's minute. It now turns to the held snapshot after 2 s, and back again if the host returns.

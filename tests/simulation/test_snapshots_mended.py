@@ -184,3 +184,21 @@ def test_a_short_save_deadline_does_not_make_the_hosts_drop_a_dead_job_s_snapsho
         assert await restored_step(cluster, history) == 1
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_rescue_turns_to_the_held_snapshot_as_soon_as_the_newest_lacks_a_host() -> None:
+    """It used to wait the ten seconds that a host may be silent, which left little of a restart's minute."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD])
+        await outcomes(job, 1)
+        cluster.network.cuts.append(({"host0"}, {"host1", "host2"}))
+        await next_message(cluster, "BeginMirror", 5)
+        cluster.power_off("host0")
+        job.kill()
+        await asyncio.sleep(6)
+        assert any("committed step 1" in text for _, _, text in cluster.trace)
+        cluster.hosts = ["host1", "host2"]
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3, hosts=3))

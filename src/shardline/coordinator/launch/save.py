@@ -117,10 +117,10 @@ class LeaderSave:
                 self.committing.cancel()
                 self.committing = None
 
-    def lost_ranks(self, now: float) -> set[int]:
+    def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
         """Those that have yet to be uploaded, and whose hosts are silent. A host whose upload failed can try again."""
-        silent = self.barrier.silent_ranks(now, LOST_HOST_SECONDS)
-        return silent and silent & self.barrier.silent_ranks(now, LOST_HOST_SECONDS, self.upload)
+        silent = self.barrier.silent_ranks(now, seconds)
+        return silent and silent & self.barrier.silent_ranks(now, seconds, self.upload)
 
     def why_not_to_wait(self, membership: Membership, now: float) -> Verdict | None:
         """A dead job's lost host may return with its part, but that is not worth holding up an agent that must stop.

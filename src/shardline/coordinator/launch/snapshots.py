@@ -123,6 +123,10 @@ class Schedule:
     def choose(self, uncommitted: Sequence[LeaderSave], opened: LeaderSave | None, now: float) -> LeaderSave | None:
         """Return the snapshot whose upload should begin now. `opened` is the one that is open in the catalog."""
         self._notice_trouble(uncommitted, now)
+        if opened and opened.state is State.UPLOADING and self._requested and opened.lost_ranks(now, FALLBACK_SECONDS):
+            # Its host was lost before the mirror was done. An older snapshot need not wait until that is certain.
+            others = [each for each in uncommitted if each is not opened and _is_at_hand(each, now)]
+            return others[-1] if others else None
         if opened and (opened.sequence >= self._requested or opened.state in (State.COMMITTING, State.RECORDING)):
             return None
         if now < self._retry_at or not (self._requested or now >= self.last_commit + self._membership.commit_every):
