@@ -40,7 +40,7 @@ The store's timers do not scale. In a trial at a speed-up of 10, the 10 s until 
 
 **A host that is lost during its mirror makes the rescue long.** The leader first tries the newest snapshot, which only that host has. It gives that up after 10 s, and then commits the one before. In the
 benchmark such a rescue took up to 93 s, and those waits are the 4 s in the mirror's day. We ran the same failure at a speed-up of 1, on a loaded machine, and the rescue took 58 s, within the restart's 60.
-So we left the leader alone, but that is little slack. It could begin the older upload after 2 s of silence, at the price of redoing a step when a host was only slow.
+That was too little slack, so the leader now [begins the older upload after 2 s](snapshots.md#a-host-that-was-lost-during-its-mirror-slowed-the-rescue).
 
 ## Being fair to DCP
 
