@@ -64,3 +64,15 @@ If they do list one, `recover` still refuses, and now says that they answer with
 In seed 57, `recover --force` heard one real node and a copy's node named `spare`. The real store had had no new leader since the copy was made, so the copy looked like its continuation. The plan
 followed the copy, and with the operator's consent gave up two real steps. The simulator noticed only because its auditor knew no disk of that name. The store was wrong: a node that its own notes do not list is no
 witness, so its history is no longer a candidate. A copy's node under a real name still looks like a rollback in that case, and consent remains the only guard.
+
+## A term that committed nothing can still carry a commit
+
+A node drops the notes of an outvoted term if that term committed nothing. Reading the code again raised a doubt: such a term rewrites a run's note at every join, and the new note is then the only
+record of what earlier terms committed. A scripted case confirmed it. Two of six nodes witnessed step 11, the next term could write only to those two, and the catalog was rolled back to before step 11.
+The other four outvoted the two, the two dropped their notes, and the store served step 1 as the latest without a word.
+
+Now a leader that has yet to begin reads the node's notes first, and has them dropped only if they list no checkpoint or kept step that the catalog lacks. `recover` already had that test. Otherwise the node stays refused and counts as
+silent, so the leader cannot begin without another witness. A leader that has begun has heard a witness of every commit, and drops the notes as before.
+
+Two simpler rules fail by reasoning, and were not built. Dropping only after the leader has begun would stop the store whenever two nodes had heard of a harmless term. Always comparing would refuse a node for good
+once the catalog had retired a step that it lists. The store does not bring the commit back by itself, since a copy's disks can look the same. It waits and says why, and the operator recovers from the refused nodes.

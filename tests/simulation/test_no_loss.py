@@ -7,18 +7,21 @@ from pathlib import Path
 import pytest
 
 from shardline.coordinator import collector
-from shardline.errors import CatalogLostError
+from shardline.coordinator.ledger import RECORDS_PREFIX
+from shardline.errors import CatalogLostError, UnavailableError
 from shardline.limits import RESERVED_BYTES
 from shardline.node.filesystem import Usage
 from shardline.plan import save as save_plan
+from shardline.wire.coordinator_api import Checkpoints, ListCheckpoints
 from shardline.wire.messages import Continue, Message
 from shardline.wire.node_api import PutFragment
-from shardline.wire.operator_api import GetStatus, Status
+from shardline.wire.operator_api import GetStatus, Recover, Recovered, Status
+from simulation.auditor import Auditor
 from simulation.cluster import Cluster, Shape
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder, Mount
 from simulation.history import History
-from simulation.loop import Process
+from simulation.loop import Loop, Process
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 from simulation.test_cases import MODEL, finish, start
@@ -78,6 +81,59 @@ def test_a_few_witnesses_still_show_a_rollback_to_many_nodes_that_were_away() ->
         cluster.violations.clear()  # the auditor was not told of the rollback
 
     play(script, Shape(domains=7))
+
+
+@pytest.mark.parametrize("has_committed", [True, False])
+def test_nodes_that_alone_heard_of_a_term_keep_their_notes_if_they_alone_witnessed_an_earlier_commit(
+    has_committed: bool,
+) -> None:
+    """Two of six nodes witness a commit, the next term can write only to them, and the catalog then loses both."""
+
+    async def steps(cluster: Cluster) -> list[int]:
+        return [each.step for each in (await call(cluster, ListCheckpoints(), Checkpoints)).checkpoints]
+
+    async def script(cluster: Cluster, history: History) -> None:
+        auditor = Auditor(cluster, history)
+        cluster.start_servers()
+        await finish(start(cluster, history, Action("save")))
+        await asyncio.sleep(2)
+        before = {key: entry for key, entry in cluster.etcd.keys.items() if RECORDS_PREFIX.encode() in key}
+        others = list(cluster.nodes)[2:]
+        for node in others:
+            cluster.kill(node)
+            cluster.drives[node].is_full = True
+        if has_committed:
+            program = Program([Action("save")], 1, overwrite=True, first_step=10)
+            assert await finish(Job(cluster, history, MODEL, program), 60) == ["committed"]
+        acknowledged = await steps(cluster)
+        cluster.kill("coordinator0")
+        cluster.start_servers()
+        await finish(start(cluster, history, Action("restore")), 60)
+        cluster.kill("coordinator0")
+        cluster.etcd.keys |= before
+        auditor.reread_catalog()
+        for node in others:
+            cluster.drives[node].is_full = False
+        cluster.start_servers()
+        await asyncio.sleep(20)
+        if has_committed:
+            with pytest.raises(UnavailableError, match="only notes of a commit"):
+                pytest.fail(f"The store lists {await steps(cluster)}, and had acknowledged {acknowledged}.")
+            for node in others:  # as docs/operations.md says
+                cluster.kill(node)
+            await asyncio.sleep(2)
+            auditor.witnesses.recoveries[True] += 1
+            assert (await call(cluster, Recover(force=True), Recovered)).is_done
+            auditor.witnesses.recoveries[True] -= 1
+            cluster.start_servers()
+            await asyncio.sleep(10)
+        assert await steps(cluster) == acknowledged
+        assert await finish(start(cluster, history, Action("restore"), Action("save")), 60) == ["committed"] * 2
+        assert all(node.up for node in (await call(cluster, GetStatus(), Status)).nodes)
+        assert [*cluster.violations, *history.check()] == []
+
+    cluster = Cluster(Loop(0), Shape(domains=6))
+    cluster.loop.run(script(cluster, History()))
 
 
 def test_a_node_that_restarts_in_a_save_is_used_again_by_a_host_that_cannot_do_without_it() -> None:

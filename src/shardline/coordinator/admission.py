@@ -4,14 +4,14 @@ A refused node counts as silent: the leader sends it neither notes nor fragments
 """
 
 import logging
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from shardline import runtime
-from shardline.coordinator import lineage
+from shardline.coordinator import lineage, recovery
 from shardline.errors import RefusedError
-from shardline.format.records import Term
+from shardline.format.records import Note, Term
 from shardline.wire.node_api import Origin
 from shardline.wire.operator_api import RefusedInfo
 
@@ -46,6 +46,8 @@ class Admission:
         """The names of the nodes that vote: the witnesses, as the catalog lists them."""
         self.nodes: Collection[str] = ()
         """The names of all nodes that the catalog lists, witnesses or not."""
+        self.inherited: recovery.Notes | None = {}
+        """The catalog's notes, until the leader has heard a witness of every commit and begun its term."""
         self._votes: dict[str, _Vote] = {}
         self._refusals: dict[tuple[str, str], _Refusal] = {}
 
@@ -81,6 +83,10 @@ class Admission:
                 "its disk has a history that most nodes do not share, so it comes from a copy of this store. "
                 "Check its --store, or start it on an empty folder."
             )
+            if self.inherited is not None:
+                reason += (
+                    " But if the catalog was rolled back, keep the folder: it may have the only notes of a commit."
+                )
             raise self.refuse(name, address, reason, is_outvoted=True)
         # Witnesses that have lost their notes are no evidence against the catalog, and there may be only three
         # witnesses. So unless half of them know more than the catalog, the other nodes may also vouch for it. The
@@ -91,12 +97,23 @@ class Admission:
             raise self.refuse(name, address, reason)
 
     def may_start_over(self, name: str, address: str, origin: Origin) -> bool:
-        """Whether a refused node has only heard from a leader that committed nothing and left no other trace.
+        """Whether a refused node has only heard from a leader that committed nothing. See also `can_spare`.
 
         A catalog that is rolled back just after a change of leader can leave one of its own nodes like that.
         """
         refusal = self._refusals.get((name, address))
         return bool(refusal and refusal.is_outvoted) and not lineage.outside(self.lineage, origin.commit_terms)
+
+    def can_spare(self, notes: Iterable[Note]) -> bool:
+        """Whether a node that may start over can lose these notes, and the store lose no acknowledged commit by it.
+
+        A term that committed nothing still rewrites the notes of runs, and so passes on the commits of earlier terms.
+        The catalog may have lost those too. A leader that has begun without the node knows that it has not.
+        """
+        if self.inherited is None:
+            return True
+        doomed = (note for note in notes if not lineage.includes(self.lineage, note.term))
+        return all(recovery.lists_nothing_new(note, self.inherited) for note in doomed)
 
     def refuse(
         self, name: str, address: str, reason: str, *, is_outvoted: bool = False, has_notes: bool = True

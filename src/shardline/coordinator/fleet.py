@@ -34,7 +34,7 @@ from shardline.limits import TRANSFER_SECONDS
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Announce, NodeSet, Placement
 from shardline.wire.messages import Done
-from shardline.wire.node_api import DiskFault, DropNotes, Inventory, KeepNotes, Page, Survey
+from shardline.wire.node_api import DiskFault, DropNotes, GetNotes, Inventory, KeepNotes, Notes, Page, Survey
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
 
 T = TypeVar("T")
@@ -293,7 +293,8 @@ class Fleet:
         except RefusedError:
             if admission.may_start_over(node.name, node.address, origin):
                 with contextlib.suppress(DiskError):  # it stays refused, and the next survey tries again
-                    await self._client.call(node.address, DropNotes(admission.unknown_terms(origin)), Done)
+                    if admission.can_spare((await self._client.call(node.address, GetNotes(), Notes)).notes):
+                        await self._client.call(node.address, DropNotes(admission.unknown_terms(origin)), Done)
             raise
         admission.accept(node.name, node.address)
 

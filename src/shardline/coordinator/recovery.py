@@ -69,6 +69,15 @@ def plan(catalog: Notes, holders: Sequence[Holder], is_catalog_foreign: bool, fo
     return Plan(store, changes, sorted(deletions), believed, left_out, heard)
 
 
+def lists_nothing_new(note: Note, known: Notes) -> bool:
+    """Whether the known notes have each checkpoint and kept step of this one, and the same latest checkpoint."""
+    if note.key == STORE_KEY or note.key not in known:
+        return note.key == STORE_KEY or not _run_of(note).checkpoints
+    theirs, ours = _run_of(note), _run_of(known[note.key])
+    is_within = set(theirs.checkpoints) <= set(ours.checkpoints) and set(theirs.kept_steps) <= set(ours.kept_steps)
+    return is_within and theirs.checkpoints[-1:] == ours.checkpoints[-1:]
+
+
 def _adds_nothing(holder: Holder, store: Store, newest: Notes) -> bool:
     """Whether one of the store's own nodes knows of no checkpoint that the plan lacks, whatever terms it has heard of.
 
@@ -77,13 +86,9 @@ def _adds_nothing(holder: Holder, store: Store, newest: Notes) -> bool:
     """
 
     def is_covered(note: Note) -> bool:
-        if note.key == STORE_KEY or note.key not in newest:
-            return note.key == STORE_KEY or not _run_of(note).checkpoints
-        if _is_of(newest[STORE_KEY], note):
+        if note.key != STORE_KEY and note.key in newest and _is_of(newest[STORE_KEY], note):
             return note.version <= newest[note.key].version and not _have_diverged(note, newest[note.key])
-        theirs, ours = _run_of(note), _run_of(newest[note.key])
-        is_within = set(theirs.checkpoints) <= set(ours.checkpoints) and set(theirs.kept_steps) <= set(ours.kept_steps)
-        return is_within and theirs.checkpoints[-1:] == ours.checkpoints[-1:]
+        return lists_nothing_new(note, newest)
 
     is_ours = store.nodes.get(holder.name) == holder.address and _are_all_of(newest[STORE_KEY].store_id, holder.notes)
     return is_ours and all(map(is_covered, holder.notes.values()))
