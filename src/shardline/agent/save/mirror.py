@@ -4,6 +4,8 @@ A block's stored checksum depends on an id that is drawn at the upload, so the m
 source makes them, and the partner checks them when the bytes arrive and again after it has uploaded them.
 """
 
+from collections import Counter
+
 import msgspec
 
 from shardline import runtime
@@ -69,6 +71,8 @@ class Mirrors:
         self.parts: list[HostSaveState] = []
         self._missing: dict[HostSaveState, dict[tuple[int, int], Piece]] = {}
         """By rank and offset, the pieces that nobody has begun to send."""
+        self._landing = Counter[HostSaveState]()
+        """How many pieces are being received into each part, which may have been dropped meanwhile."""
         self._spare: list[list[Arena]] = []
         self._layout: HostLayout | None = None
         self._dropped = Pulse()
@@ -112,21 +116,34 @@ class Mirrors:
         if (piece := self._missing[part].pop((request.rank, request.offset), None)) is None:
             raise NotFoundError("The partner expects no such piece.")
         data = _bytes_of(part.arenas[piece.rank], piece)
-        async with reassuring(connection):
-            await connection.fetch_payload(data)
-        if await maybe_in_thread(piece.size, crc64, data) != request.checksum:
+        self._landing[part] += 1
+        try:
+            async with reassuring(connection):
+                await connection.fetch_payload(data)
+            checksum = await maybe_in_thread(piece.size, crc64, data)
+        finally:
+            self._landing -= Counter([part])
+            self._recycle_if_idle(part)
+        if checksum != request.checksum:
             raise DataLossError("A piece of the snapshot was damaged on its way to the partner.")
         part.checksums[piece] = request.checksum
         return self._finish_if_complete(part)
 
     def drop(self, part: HostSaveState) -> None:
-        """The arenas of one that is incomplete are not used again, since a late piece may still be landing in them."""
-        if part.state is not State.STAGING and not part.is_unusable:
-            self._spare.append(list(part.arenas.values()))
         part.move(State.DONE)
         self.parts.remove(part)
         del self._missing[part]
+        self._recycle_if_idle(part)
         self._dropped.fire()
+
+    def _recycle_if_idle(self, part: HostSaveState) -> None:
+        """Keep a dropped part's arenas once no piece is landing in them, even if the part was never complete.
+
+        A first mirror can run out of time because of its page faults. In new arenas, each retry would do so too.
+        """
+        is_idle = part.state is State.DONE and part not in self._landing
+        if is_idle and not part.is_unusable and len(self.parts) + len(self._spare) < ARENAS:
+            self._spare.append(list(part.arenas.values()))
 
     def _finish_if_complete(self, part: HostSaveState) -> bool:
         if part.state is not State.STAGING or part.layout is None or self._missing[part]:
