@@ -1,4 +1,4 @@
-"""What the PyTorch layer adds to a stall, and a restore over the process group against one shared between agents.
+"""What the PyTorch layer adds to a stall, and how long a restore that agents share takes.
 
     python benchmarks/pytorch.py [--gib 4]
 
@@ -66,7 +66,7 @@ def time_restores(store: str, files: Path, rows: int, restores: int) -> Seconds:
     state = State(MESH, rows, replicated=DTYPES)
     with join(store, "dtensors", read_only=True) as ckpt:
         (step,) = ckpt.steps()
-    for way in ("agents", "broadcast") * restores:
+    for _ in range(restores):
         state.spoil(step)
         dist.barrier()
         if dist.get_rank() == 0:
@@ -75,8 +75,8 @@ def time_restores(store: str, files: Path, rows: int, restores: int) -> Seconds:
         dist.barrier()
         with join(store, "dtensors", read_only=True) as ckpt:
             start = start_together()
-            ckpt.restore(state.dtensors, broadcast=way == "broadcast")
-            record(seconds, **{f"restore, {way}": perf_counter() - start})
+            ckpt.restore(state.dtensors)
+            record(seconds, **{"restore, agents": perf_counter() - start})
         state.check(step)
     return seconds
 

@@ -15,7 +15,10 @@ is within the target at 4 GiB and not at 0.24. The benchmark still measures the 
 ## Restoring by broadcast
 
 Each replica reads a part, and the process group completes the copies. With gloo on one machine that lost every time: 3.2 s against 2.1 s for
-sharing between agents, which also reads each byte from storage once. So it is an option, for fabrics that we could not try, and not the default.
+sharing between agents, which also reads each byte from storage once. A later run gave 3.1 s against 2.6 s.
+
+It stayed for a while as `restore(broadcast=True)`, for fabrics that we could not try, and has now been removed. It never won a measurement, it was the only restore whose bytes were not
+checked on the host that used them, and it needed collectives so that all ranks failed together. Commit 02823e0 is the last that has it, in `torch/relay.py`, with its tests and its benchmark.
 
 ## Design
 

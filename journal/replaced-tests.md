@@ -179,3 +179,7 @@ that the record shows to lack a rank now counts too. Two unread saves with neith
 
 `test_a_job_may_ask_only_what_is_listed` now lists `AwaitRescue`, which `dcp.load` sends with a job's token. It does only what a read-only
 restore could already do. The test still demands that every request outside the list is refused.
+## Restoring by broadcast
+
+`test_with_broadcast_each_byte_is_read_once_and_all_ranks_fail_together` and the case `ours-broadcast` of `test_every_layout_restores_every_other` went with `restore(broadcast=True)`.
+They tested only that option. The case `ours-ours` restores the same layouts.

@@ -3,7 +3,6 @@
 import secrets
 from collections.abc import Callable
 from typing import Any
-from unittest import mock
 
 import pytest
 import torch
@@ -22,7 +21,7 @@ from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, 
 from torch.distributed.tensor.placement_types import _StridedShard
 from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
-from shardline import InvalidInputError, Outcome, ShardlineError
+from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer, PerRank, StorageReader, StorageWriter
 
 WHOLES = {
@@ -100,13 +99,11 @@ def wrongly_restored(store: str, run: str, way: str) -> list[str]:
         dcp.load(state, storage_reader=StorageReader(store, run))
     else:
         with Checkpointer(store, run) as ckpt:
-            assert ckpt.restore(state, broadcast=way == "broadcast") == 5
+            assert ckpt.restore(state) == 5
     return [name for name in state if not all(map(is_identical, local_parts(state[name]), local_parts(expected[name])))]
 
 
-@pytest.mark.parametrize(
-    ("saving", "restoring"), [("ours", "ours"), ("ours", "broadcast"), ("dcp", "dcp"), ("ours", "dcp")]
-)
+@pytest.mark.parametrize(("saving", "restoring"), [("ours", "ours"), ("dcp", "dcp"), ("ours", "dcp")])
 def test_every_layout_restores_every_other(healthy: Cluster, saving: str, restoring: str) -> None:
     run = secrets.token_hex(8)
     on_ranks(healthy, 4, save_every_pair, run, saving)
@@ -205,25 +202,3 @@ def save_what_cannot_be(store: str, run: str) -> str:
 def test_a_partial_placement_is_refused_by_name_and_the_other_ranks_hear_why(healthy: Cluster) -> None:
     for message in on_ranks(healthy, 2, save_what_cannot_be, secrets.token_hex(8)):
         assert "'sum' cannot be in a checkpoint: its placement is Partial" in message
-
-
-def restore_by_broadcast(store: str, run: str) -> None:
-    whole, mesh = random_tensor(1, (64, 1 << 16)), mesh_of(4)
-    state = {f"w{row}": spread(whole[row : row + 8], mesh, [Replicate()]) for row in range(0, 64, 8)}
-    # With a host each and no sharing between agents, all that a rank reads comes from the nodes.
-    with mock.patch.dict("os.environ", SHARDLINE_PEER_PORTS="off"):
-        ckpt = Checkpointer(store, run, host=f"alone-{dist.get_rank()}")
-        with ckpt:
-            assert ckpt.save(1, state).wait(PATIENCE) == Outcome("committed")
-            ckpt.restore({name: tensor.zero_() for name, tensor in state.items()}, broadcast=True)
-            assert is_identical(torch.cat([tensor.to_local() for tensor in state.values()]), whole)
-            with pytest.raises(ShardlineError, match="'unknown'" if ckpt.rank == 2 else "failed on another rank"):
-                ckpt.restore({"unknown": torch.ones(1)} if ckpt.rank == 2 else {}, broadcast=True)
-
-
-def test_with_broadcast_each_byte_is_read_once_and_all_ranks_fail_together(cluster: Cluster) -> None:
-    for rank in range(4):
-        cluster.host(f"alone-{rank}")
-    on_ranks(cluster, 4, restore_by_broadcast, "run")
-    (size,) = [each.bytes for each in cluster.listing("run")]
-    assert size <= cluster.bytes_out_of_nodes() < 1.2 * size

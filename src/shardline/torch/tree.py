@@ -12,12 +12,11 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.distributed.tensor import DTensor
 from torch.nn.parameter import is_lazy
 
 from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Tensor
-from shardline.torch.aliases import refuse_different_values, tied_names
+from shardline.torch.aliases import refuse_different_values
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
@@ -52,7 +51,6 @@ class Tree:
         if not isinstance(state, Mapping):
             raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
         self.flat: dict[str, Any] = {}
-        self.dtensors: dict[str, DTensor] = {}
         self.tensors: dict[str, torch.Tensor] = {}
         self.shards: dict[str, list[Shard]] = {}
         """The entries that the program gave as Shards."""
@@ -68,8 +66,6 @@ class Tree:
     def _visit(self, name: str, value: Any) -> None:
         if isinstance(value, torch.Tensor):
             self.tensors[name] = value
-            if isinstance(value, DTensor):
-                self.dtensors[name] = value
             self._add(name, self._sharder.shards(name, value) if self._sharder else value)
         elif type(value) is dict:  # An optimizer has one for each parameter, and the tests below are slow.
             self._enter(name, value)
@@ -155,8 +151,6 @@ class Template(Tree):
         self._named: dict[str, NamedTarget] = {}
         self._values: set[str] = set()
         super().__init__(state, sharder)
-        for name in tied_names(self.tensors):
-            self.dtensors.pop(name, None)  # With `broadcast` each name would get other rows, which cannot be compared.
         unasked = {name for name in self._saved_of_objects - self.flat.keys() if not name.endswith(PARAMETER_ORDER)}
         for name in sorted(unasked):
             self._require_optional(name)
