@@ -23,6 +23,7 @@ from random import Random
 
 import msgspec
 
+from shardline.admin.client import Admin
 from shardline.catalog import SqliteCatalog
 from shardline.cli.serving import run_server
 from shardline.coordinator import rules
@@ -35,7 +36,6 @@ from shardline.limits import SECTION_BYTES
 from shardline.local.ports import HOST, Ports
 from shardline.node.filesystem import FileSystem
 from shardline.node.server import Node
-from shardline.wire import operator
 from shardline.wire.config import token_from_environment
 from shardline.wire.operator_api import Status
 from shardline.wire.server import listen
@@ -157,7 +157,7 @@ class CrowdedStore:
         return self.processes["leader"].pid or 0
 
     def status(self) -> Status:
-        return operator.status(self.store, token_from_environment(), PATIENCE)
+        return Admin(self.store, timeout=PATIENCE).status()
 
     def start_leader(self, adds_kept: bool = False) -> None:
         self._start("leader", CrowdedStore._lead, adds_kept)

@@ -15,17 +15,17 @@ from pathlib import Path
 import numpy as np
 
 from shardline import Checkpointer
+from shardline.admin.client import Admin
 from shardline.catalog.gateway import Gateway
 from shardline.local import LocalStore
 from shardline.local.etcd_member import is_serving
-from shardline.wire import operator
 from shardline.wire.local import stop_agent
 
 REPEATS, REST_SECONDS, PATIENCE = 5, 3.0, 60.0
 
 
 def leader(local: LocalStore) -> str:
-    address = operator.status(local.store, local.env["SHARDLINE_TOKEN"], PATIENCE).leader
+    address = Admin(local.store, local.env["SHARDLINE_TOKEN"], PATIENCE).status().leader
     return next(each.name for each in local.processes if address.endswith(f":{each.port}"))
 
 

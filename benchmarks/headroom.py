@@ -22,6 +22,7 @@ from typing import Annotated, Any, cast
 import numpy as np
 import typer
 
+from shardline.admin.client import Admin
 from shardline.agent import calls
 from shardline.agent.launch import HostLaunch
 from shardline.agent.link import Call, Link
@@ -38,7 +39,6 @@ from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
 from shardline.plan.sharing import Wants
 from shardline.wire import agent_api as api
-from shardline.wire import operator
 from shardline.wire.client import Client
 from shardline.wire.config import parse_address, token_from_environment
 from shardline.wire.coordinator_api import IsLeading, LaunchId, Member, RestoreId
@@ -196,7 +196,7 @@ def order(pipes: list[Connection], *words: object) -> float:
 def heartbeats(store: LocalStore, figures: Figures) -> Iterator[None]:
     """Ask the leader ten times a second if it leads: on a kept connection as its standby does, and on new ones."""
     token, stop = token_from_environment(), threading.Event()
-    leader = operator.status(store.store, token, PATIENCE).leader
+    leader = Admin(store.store, token, PATIENCE).status().leader
 
     async def ask(figure: str, reconnects: bool) -> None:
         client = Client(token)
@@ -227,7 +227,7 @@ def measure(writers: int) -> Figures:
     figures: Figures = {"writers": writers, "readers": writers * 3 // 2, "chunks": writers * TENSORS}
     with own_store(etcd=3) as store, heartbeats(store, figures):
         # Hosts call the standby too if it is listed first, which is the luck of the election. So it counts apart.
-        port = parse_address(operator.status(store.store, token_from_environment(), PATIENCE).leader)[1]
+        port = parse_address(Admin(store.store, timeout=PATIENCE).status().leader)[1]
         coordinators = (each for each in store.processes if each.role == "coordinator")
         standby, leader = sorted(coordinators, key=lambda each: each.port == port)
         figures["leader_is_listed_first"] = leader.name < standby.name

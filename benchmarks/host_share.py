@@ -20,9 +20,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline import Checkpointer, Shard
+from shardline.admin.client import Admin
 from shardline.limits import MIB
 from shardline.local import LocalStore
-from shardline.wire import operator
 from shardline.wire.local import agent_pid, stop_agent
 
 T = TypeVar("T")
@@ -86,7 +86,7 @@ def measure(local: LocalStore, items: int, kill_node_after: float | None) -> dic
     commit_seconds = time.monotonic() - started
     assert outcome.status == "committed", outcome
     files = sum(len(names) for each in local.dir.glob("node-*/saves") for _, _, names in os.walk(each))
-    requests = sum(node.data_requests for node in operator.status(local.store, token, 60).nodes)
+    requests = sum(node.data_requests for node in Admin(local.store, token, 60).status().nodes)
 
     on_every_rank(lambda rank: shards[rank].data.fill(0))
     started = time.monotonic()

@@ -30,6 +30,7 @@ import typer
 from crowded_store import PATIENCE, CrowdedStore, Original, crowded_store, kept_run
 from headroom import order
 
+from shardline.admin.client import Admin
 from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import unwind_on_signals
@@ -38,9 +39,7 @@ from shardline.format.records import Checkpoint, SaveId
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.storage.reader import SegmentReader
 from shardline.wire import coordinator_api as api
-from shardline.wire import operator
 from shardline.wire.client import Leader
-from shardline.wire.config import token_from_environment
 from shardline.wire.operator_api import LocateAll, Status
 
 REAL_BYTES, WRITERS, READERS, RUNS = 5 * 10**12, 2048, 3072, 20
@@ -225,7 +224,7 @@ class Measurement:
         return time.monotonic() - started, cpu["leader_cpu_seconds"]
 
     def _count_safe(self) -> int:
-        listed = operator.checkpoints(self._store.store, token_from_environment(), PATIENCE)
+        listed = Admin(self._store.store, timeout=PATIENCE).checkpoints()
         return sum(each.tolerates == 2 for each in listed)
 
     def _count_downs(self) -> int:
@@ -240,7 +239,7 @@ class Measurement:
                 data += part
             return checkpoint, unpack_manifest(data)
 
-        return operator.converse(self._store.store, token_from_environment(), read, PATIENCE)
+        return Admin(self._store.store, timeout=PATIENCE).converse(read)
 
     def _say(self, done: str) -> None:
         rounded = {name: round(value, 2) for name, value in self.figures.items()}

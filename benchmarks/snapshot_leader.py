@@ -19,6 +19,7 @@ import headroom
 import typer
 from headroom import PATIENCE, TENSORS, launched, order
 
+from shardline.admin.client import Admin
 from shardline.agent.save.state import Staging
 from shardline.bench import meters
 from shardline.bench.figures import Figures
@@ -28,7 +29,6 @@ from shardline.format.tables import pack_layout, unpack_layout
 from shardline.plan.boxes import PER_RANK
 from shardline.plan.layout import combine
 from shardline.wire import agent_api as api
-from shardline.wire import operator
 from shardline.wire.config import parse_address, token_from_environment
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import LaunchId
@@ -103,7 +103,7 @@ def report(name: str, values: Sequence[float], limit: float | None = None) -> bo
 def main(writers: int = 2048, snapshots: int = 10, steps: int = 3, processes: int = headroom.PROCESSES) -> None:
     unwind_on_signals()
     with own_store(etcd=3) as store:
-        port = parse_address(operator.status(store.store, token_from_environment(), PATIENCE).leader)[1]
+        port = parse_address(Admin(store.store, timeout=PATIENCE).status().leader)[1]
         leader = next(each.pid for each in store.processes if each.role == "coordinator" and each.port == port)
         with launched(store.store, LaunchId("run", "writers"), writers, writers, processes, Host) as pipes:
             order(pipes, "join")

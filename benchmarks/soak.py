@@ -31,10 +31,10 @@ from typing import TypeVar
 import numpy as np
 
 from shardline import Checkpointer, Shard
+from shardline.admin.client import Admin
 from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
 from shardline.catalog.gateway import Gateway, encode
 from shardline.local import LocalStore
-from shardline.wire import operator
 from shardline.wire.local import agent_pid, stop_agent
 
 T = TypeVar("T")
@@ -122,7 +122,7 @@ class Job:
             return self.save(step)
 
     def depose_leader(self, step: int) -> str:
-        leader = operator.status(self._local.store, self._local.env["SHARDLINE_TOKEN"], PATIENCE).leader
+        leader = Admin(self._local.store, self._local.env["SHARDLINE_TOKEN"], PATIENCE).status().leader
         with frozen(next(each.pid for each in self._local.processes if leader.endswith(f":{each.port}"))):
             return self.save(step)
 

@@ -18,9 +18,9 @@ import pytest
 from numpy.typing import NDArray
 
 from shardline import Checkpointer, LaunchError, Outcome, Save, Shard
+from shardline.admin.client import Admin
 from shardline.local import LocalStore
 from shardline.local.processes import Process
-from shardline.wire import operator
 from shardline.wire.coordinator_api import CheckpointInfo
 from shardline.wire.local import agent_pid, stop_agent
 from shardline.wire.operator_api import Status
@@ -178,13 +178,13 @@ class Cluster:
         assert np.array_equal(restored, expected)
 
     def status(self) -> Status:
-        return operator.status(self.store, self.token, PATIENCE)
+        return Admin(self.store, self.token, PATIENCE).status()
 
     def bytes_out_of_nodes(self) -> int:
         return sum(node.bytes_out for node in self.status().nodes)
 
     def listing(self, run: str) -> list[CheckpointInfo]:
-        return [each for each in operator.checkpoints(self.store, self.token, PATIENCE) if each.run == run]
+        return [each for each in Admin(self.store, self.token, PATIENCE).checkpoints() if each.run == run]
 
     def steps(self, run: str) -> list[int]:
         return [each.step for each in self.listing(run)]

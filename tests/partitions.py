@@ -28,7 +28,7 @@ from history.isolation import UNSHARE, Isolation
 from history.roles import HOSTS, NODES, Roles, Supervisor
 
 from shardline import Checkpointer, ShardlineError
-from shardline.wire import operator
+from shardline.admin.client import Admin
 
 T = TypeVar("T")
 Links = list[tuple[str, str]]
@@ -145,7 +145,7 @@ def _store(folder: Path) -> Iterator[tuple[Isolation, Roles]]:
     commands = {name: [*network.enter(name), *roles.argv(name, folder / "disks" / name)] for name in servers}
     standby = Supervisor({STANDBY: commands.pop(STANDBY)}, folder / "logs")
     with Supervisor(commands, folder / "logs").running():
-        eventually(lambda: sum(node.up for node in operator.status(roles.store, token, PATIENCE).nodes) == len(NODES))
+        eventually(lambda: sum(node.up for node in Admin(roles.store, token, PATIENCE).status().nodes) == len(NODES))
         with standby.running():
             eventually(lambda: '"standby"' in (roles.command("status", "--json") or ""))
             yield network, roles

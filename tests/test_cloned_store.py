@@ -16,13 +16,13 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 from proxy import before_nodes, holding
 
+from shardline.admin.client import Admin
 from shardline.coordinator import lineage, recovery
 from shardline.errors import RefusedError
 from shardline.format.records import TERM_SHIFT, Checkpoint, Note, Quorum, Run, Store, Term
 from shardline.format.segments import Segment
 from shardline.local.ports import Ports
-from shardline.wire import operator
-from shardline.wire.operator_api import Deletion, Recover, Recovered
+from shardline.wire.operator_api import Deletion
 
 NODES = 5
 
@@ -191,8 +191,8 @@ def test_a_recovery_that_would_delete_checkpoints_shows_them_and_needs_consent(o
     said = shardline(overrun, "recover", exits=6)
     assert "Would delete step 3 of run.\nWould delete step 4 of run." in said and "--yes" in said
     assert answer_on_a_terminal(overrun, b"n\n") == 6
-    for_another_plan = Recover(force=False, consent=[Deletion("run", 3)])
-    assert not operator.ask(overrun.store, overrun.token, for_another_plan, Recovered, PATIENCE).is_done
+    for_another_plan = [Deletion("run", 3)]
+    assert not Admin(overrun.store, overrun.token, PATIENCE).recover(consent=for_another_plan).is_done
     shardline(overrun, "status", exits=8)
 
     if consent == "prompt":

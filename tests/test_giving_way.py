@@ -16,8 +16,8 @@ from history import isolation
 from proxy import Proxy, holding
 
 from shardline import AuthenticationError, UnavailableError, runtime
+from shardline.admin.client import Admin
 from shardline.coordinator.succession import Connections, Succession, why_give_way
-from shardline.wire import operator
 from shardline.wire.client import Client
 from shardline.wire.coordinator_api import Candidacy, Relay, Relayed
 from shardline.wire.operator_api import GetStatus
@@ -127,7 +127,7 @@ def test_a_busy_leader_does_not_give_way_for_hosts_while_its_standbys_calls_arri
 
 def test_a_standby_relays_no_more_than_the_clients_token_allows(replicated: Cluster) -> None:
     store, token = f"shardline://{standby_address(replicated)}", job_token(replicated.token)
-    assert operator.checkpoints(store, token, 120) == []
+    assert Admin(store, token, 120).checkpoints() == []
 
     async def relay_status(token: str, is_passed_on: bool = False) -> None:
         with contextlib.closing(Client(token)) as client:

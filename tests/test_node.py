@@ -11,6 +11,7 @@ import pytest
 from harness import PATIENCE, Cluster
 
 from shardline import DataLossError, NotFoundError, VersionError
+from shardline.admin.client import Admin
 from shardline.errors import DiskError
 from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
@@ -19,7 +20,7 @@ from shardline.node.disk import Disk, Draft
 from shardline.storage.buffers import Buffers
 from shardline.storage.holding import DAMAGED, unpack_holdings
 from shardline.storage.reader import SegmentReader
-from shardline.wire import handshake, operator
+from shardline.wire import handshake
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
 from shardline.wire.coordinator_api import Placement
@@ -153,7 +154,7 @@ def test_only_saves_that_a_note_declares_dead_are_deleted(tmp_path: Path) -> Non
 def test_another_protocol_version_is_named(healthy: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(handshake, "PROTOCOL_VERSION", 99)
     with pytest.raises(VersionError, match="speaks 99"):
-        operator.status(healthy.store, healthy.token, 60)
+        Admin(healthy.store, healthy.token, 60).status()
 
 
 def test_reserved_blocks_do_not_make_a_disk_look_full(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -23,10 +23,8 @@ from harness import PATIENCE, Cluster, eventually, in_background, split, tensor_
 from safetensors.numpy import load_file, save_file
 
 from shardline import Checkpointer, LaunchError, NotFoundError
+from shardline.admin.client import Admin
 from shardline.local.ports import Ports
-from shardline.wire import operator
-from shardline.wire.messages import Done
-from shardline.wire.operator_api import Drain
 
 SEED = int(os.environ.get("SHARDLINE_TEST_SEED", "1"))
 KEEP_LAST, KEEP_EVERY = 8, 10
@@ -179,7 +177,7 @@ def replace_node(cluster: Cluster, clients: Clients, old: str, victims: list[str
     draw, is_drained = random.Random(f"{SEED} {old}"), threading.Event()
     for fault in faults[:2]:
         inflict(cluster, fault, draw.choice([old, *victims]), is_drained)
-    operator.ask(cluster.store, cluster.token, Drain(old, True), Done, PATIENCE)
+    Admin(cluster.store, cluster.token, PATIENCE).drain(old, wait=False)
     inflict(cluster, faults[2], draw.choice([old, *victims]), is_drained)
     steps, ports, was = clients.committed(), cluster.closing(Ports()), cluster.local.process(old)
     new = replace(was, name=f"after-{old}", dir=was.dir.with_name(f"after-{old}"), port=ports.claim_any())

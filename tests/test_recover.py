@@ -12,7 +12,7 @@ from intruder import authenticated, frame
 from msgspec.msgpack import encode
 
 from shardline import CatalogLostError, UnavailableError
-from shardline.wire import operator
+from shardline.admin.client import Admin
 from shardline.wire.operator_api import Recover
 
 
@@ -109,7 +109,7 @@ def test_a_commit_that_only_two_nodes_witnessed_is_not_forgotten(cluster: Cluste
         cluster.local.start(name)
 
     with pytest.raises(UnavailableError):  # five nodes agree with the catalog, but one of them knows nothing
-        operator.checkpoints(cluster.store, cluster.token, timeout=8)
+        Admin(cluster.store, cluster.token, timeout=8).checkpoints()
     assert "no word from node-0" in shardline(cluster, "recover", "--timeout", 12, exits=3)
 
     cluster.local.start("node-0")

@@ -15,11 +15,11 @@ from hypothesis import given, settings
 from layouts import Case, cases
 
 from shardline import Checkpointer, InvalidInputError, Outcome, PerRank, Shard
+from shardline.admin.client import Admin
 from shardline.bench.meters import peak_memory_bytes
 from shardline.format.records import SaveId
 from shardline.limits import JOB_REQUEST_BYTES_MAX, MIB
 from shardline.wire.manifests import KEYS_AT_ONCE, get_listings
-from shardline.wire.operator import converse
 from shardline.wire.tokens import job_token
 
 
@@ -164,7 +164,7 @@ def test_a_host_may_want_more_buckets_than_one_request_can_name(healthy: Cluster
         job.save(1, lambda _: {"a": np.zeros(9), "b": np.zeros(9)})
     keys = np.arange(JOB_REQUEST_BYTES_MAX // 8) + (1 << 32) + 1 - KEYS_AT_ONCE
     token, save = job_token(healthy.token), SaveId("many-buckets", 1)
-    assert len(converse(healthy.store, token, lambda leader: get_listings(leader, save, keys), PATIENCE)) == 1
+    assert len(Admin(healthy.store, token, PATIENCE).converse(lambda leader: get_listings(leader, save, keys))) == 1
 
 
 def test_ls_lists_what_is_committed(healthy: Cluster) -> None:

@@ -18,12 +18,12 @@ from commands import shardline
 from harness import PATIENCE, Cluster, eventually, in_background
 
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
+from shardline.admin.client import Admin
 from shardline.catalog import SqliteCatalog
 from shardline.coordinator import precedence
 from shardline.coordinator.election import campaign
 from shardline.local.etcd_member import find_etcd
 from shardline.local.ports import Ports
-from shardline.wire import operator
 from shardline.wire.client import Client, Leader
 from shardline.wire.coordinator_api import Checkpoints, ListCheckpoints, Profile, Standing
 from shardline.wire.local import stop_agent
@@ -194,7 +194,7 @@ def test_a_standby_with_another_token_stops_no_client(pair: Cluster) -> None:
             assert saves[0].wait(PATIENCE).status == "committed"
             assert 1 in steps.result(PATIENCE)
         with pytest.raises(AuthenticationError):
-            operator.checkpoints(pair.store, "a third", PATIENCE)
+            Admin(pair.store, "a third", PATIENCE).checkpoints()
 
 
 @contextlib.contextmanager
@@ -233,7 +233,7 @@ def test_another_store_on_the_same_etcd_never_takes_the_lead(tmp_path: Path, sha
         cluster.local.kill("coordinator-0")
         if shared != "the address":  # or it takes the key for its own, and our coordinator takes it back
             with pytest.raises(UnavailableError, match=f"{theirs} is refused"):
-                operator.checkpoints(f"shardline://{theirs}", token, 6)
+                Admin(f"shardline://{theirs}", token, 6).checkpoints()
         cluster.local.start("coordinator-0")
         commit(cluster, 2)
         assert [node.address for node in cluster.status().nodes] == [

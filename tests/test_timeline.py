@@ -14,6 +14,7 @@ from commands import argv, shardline, shardline_json
 from harness import PATIENCE, Cluster, State, eventually, in_background, outcome_of, split, tensor_of
 from proxy import GET, PUT, before_nodes, holding
 
+from shardline.admin.client import Admin
 from shardline.coordinator.chronicle import Chronicle, Diary
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
@@ -28,7 +29,6 @@ from shardline.report.stragglers import Straggler, headline
 from shardline.wire.client import Leader
 from shardline.wire.coordinator_api import HostSave, LaunchId, Occasion, Report, SlowHost, Upload
 from shardline.wire.manifests import list_tensors, look_at
-from shardline.wire.operator import converse
 
 NOT_FOUND = 5
 ATTEMPT = Attempt(1, 0)
@@ -172,7 +172,7 @@ def test_a_look_starts_over_if_its_step_is_retired_but_not_for_ever(healthy: Clu
     with healthy.launch(run, 1, keep_last=1) as job:
         job.commit(0)
         with pytest.raises(UnavailableError, match="faster than") if commits > 1 else contextlib.nullcontext():
-            assert converse(healthy.store, healthy.token, look, PATIENCE) == 1
+            assert Admin(healthy.store, healthy.token, PATIENCE).converse(look) == 1
 
 
 def test_a_late_host_is_named_even_by_the_next_leader(cluster: Cluster, tmp_path: Path) -> None:

@@ -17,10 +17,10 @@ from typing import Any
 import pytest
 from etcd_cluster import patiently, wait_for
 
+from shardline.admin.client import Admin
 from shardline.errors import UnavailableError
 from shardline.local import LocalStore
 from shardline.local.ports import Ports, ports_below
-from shardline.wire import operator
 
 
 def up_command(dir: Path, *options: str) -> list[str]:
@@ -54,7 +54,7 @@ def listens(port: int) -> bool:
 
 
 def nodes_up(cluster: Any) -> int:
-    status = patiently(lambda: operator.status(cluster["store"], cluster["env"]["SHARDLINE_TOKEN"], 5))
+    status = patiently(lambda: Admin(cluster["store"], cluster["env"]["SHARDLINE_TOKEN"], 5).status())
     return sum(node.up for node in status.nodes)
 
 

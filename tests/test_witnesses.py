@@ -14,7 +14,7 @@ from test_recover import assert_stopped, copy_catalog, replace_catalog
 from test_repair import WHOLE
 
 from shardline import UnavailableError
-from shardline.wire import operator
+from shardline.admin.client import Admin
 from shardline.wire.client import Client
 from shardline.wire.diagnosis import diagnose
 
@@ -114,7 +114,7 @@ def test_long_dead_nodes_and_a_catalog_as_old_as_they_are_do_not_pass_for_the_st
         if catalog == "rolled back":
             until_status_says(cluster, "waiting_for_nodes", "of a commit: node-0, node-1, node-2, node-3.")
             with pytest.raises(UnavailableError):
-                operator.checkpoints(cluster.store, cluster.token, timeout=8)
+                Admin(cluster.store, cluster.token, timeout=8).checkpoints()
         assert "no word from node-0" in shardline(cluster, "recover", "--timeout", 12, exits=3)
 
         start(cluster, "node-3")  # it has seen the first four die, but nothing of the commit

@@ -19,6 +19,7 @@ from shardline.errors import (
 )
 
 if TYPE_CHECKING:
+    from shardline.admin.client import Admin
     from shardline.worker import Checkpointer, Commit, Outcome, PerRank, Save, Shard
 else:
 
@@ -28,10 +29,11 @@ else:
             raise AttributeError(f"module 'shardline' has no attribute {name!r}")
         from importlib import import_module
 
-        return getattr(import_module("shardline.worker"), name)
+        return getattr(import_module("shardline.admin.client" if name == "Admin" else "shardline.worker"), name)
 
 
 __all__ = [
+    "Admin",
     "AuthenticationError",
     "CatalogLostError",
     "Checkpointer",

@@ -10,9 +10,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from random import Random
 
+from shardline.admin.client import until_committed
 from shardline.agent.launch import SNAPSHOT_KEPT_SECONDS
 from shardline.agent.save.state import State
-from shardline.cli.flush import until_committed
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
 from shardline.wire.client import Client, Leader

@@ -12,8 +12,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from shardline.cli.flush import until_committed
-from shardline.cli.verify import _verify
+from shardline.admin import verification
+from shardline.admin.client import until_committed
 from shardline.errors import CatalogLostError, NotFoundError, NotSavedError, RefusedError, ShardlineError
 from shardline.format.records import SaveId
 from shardline.transfer.importing import Importer, Incoming
@@ -191,7 +191,7 @@ class Operator:
         self._cluster.note(f"is told {await until_committed(self._leader, run)}")
 
     async def _verify(self) -> None:
-        await _verify(self._leader, *self._any_step(), lambda *_: None)
+        await verification.verify(self._leader, *self._any_step(), lambda *_: None)
 
     async def _import(self) -> None:
         history, loop, (run, step) = self._history, self._cluster.loop, self._any_step()

@@ -9,11 +9,10 @@ from statistics import mean
 
 import numpy as np
 
+from shardline.admin.client import Admin
 from shardline.bench.figures import Figures
 from shardline.local import LocalStore
-from shardline.wire.config import token_from_environment
 from shardline.wire.local import agent_traffic
-from shardline.wire.operator import status
 
 STATUS_LAG_SECONDS = 0.7  # the coordinator polls the nodes every half second
 STATUS_READS_MAX = 6  # a store that others are using never comes to rest
@@ -94,7 +93,7 @@ def _cpu_seconds(pid: int) -> float:
 
 
 def _counters(store: str) -> dict[str, dict[str, int]]:
-    now = status(store, token_from_environment(), STATUS_TIMEOUT_SECONDS)
+    now = Admin(store, timeout=STATUS_TIMEOUT_SECONDS).status()
     nodes = [node for node in now.nodes if node.up]
     return {
         "node_requests": {node.name: node.data_requests for node in nodes},

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from shardline.admin.client import Admin
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches, parse_size
 from shardline.cli.output import progress_bar, say
 from shardline.errors import InvalidInputError, NotFoundError
@@ -37,6 +38,7 @@ def export(
         raise InvalidInputError(f"{folder} is not empty.")
     if strip_prefix and format is Format.DCP:
         raise InvalidInputError("--strip-prefix is for safetensors only.")
+    Admin(store, timeout=timeout).find(run, step)  # so that a mistyped name begins no run
     with progress_bar("Exporting") as bar, exporting(store, run, step, timeout, bar.show) as exporter:
         chosen = [each for each in exporter.tensors if matches(each.name, match)]
         names = {tensor: tensor.name.removeprefix(strip_prefix) for tensor in chosen}

@@ -6,13 +6,12 @@ from typing import Annotated
 import typer
 from rich.filesize import decimal
 
+from shardline.admin.client import Admin
 from shardline.cli.options import STEP_BOUNDS, Json, Run, Store, Timeout
 from shardline.cli.output import progress_bar, say
 from shardline.errors import InvalidInputError
 from shardline.transfer import safetensors
 from shardline.transfer.importing import Importer, Incoming
-from shardline.wire.config import token_from_environment
-from shardline.wire.operator import converse
 
 
 def import_(
@@ -27,11 +26,10 @@ def import_(
     timeout: Timeout = 30,
 ) -> None:
     """Commit a DCP folder or safetensors as a step of a run. This fences a job that is still saving to that run."""
-    token = token_from_environment()
     boxes = [each._replace(box=each.box._replace(name=prefix + each.box.name)) for each in _read(source, trust_pickle)]
     importer = Importer(boxes)
     with progress_bar("Importing", importer.size) as bar:
-        converse(store, token, lambda leader: importer.run(leader, run, step, bar.advance, overwrite), timeout)
+        Admin(store, timeout=timeout).converse(lambda leader: importer.run(leader, run, step, bar.advance, overwrite))
     count = len({each.box.name for each in boxes})
     result = {"run": run, "step": step, "tensors": count, "bytes": importer.size}
     say(json, result, f"Committed {count} tensors and values, {decimal(importer.size)}, as step {step} of {run}.")

@@ -4,12 +4,9 @@ from typing import Annotated
 
 import typer
 
+from shardline.admin.client import Admin
 from shardline.cli.options import STEP_BOUNDS, Json, Run, Store, Timeout
 from shardline.cli.output import say
-from shardline.wire.config import token_from_environment
-from shardline.wire.messages import Done
-from shardline.wire.operator import ask
-from shardline.wire.operator_api import Keep
 
 
 def keep(
@@ -21,6 +18,6 @@ def keep(
     timeout: Timeout = 10,
 ) -> None:
     """Exempt a committed step from retention."""
-    ask(store, token_from_environment(), Keep(run, step, not undo), Done, timeout)
+    Admin(store, timeout=timeout).keep(run, step, undo=undo)
     fate = "may go at the run's next commit" if undo else "is kept until `shardline keep --undo`"
     say(json, {"run": run, "step": step, "kept": not undo}, f"Step {step} of {run} {fate}.")

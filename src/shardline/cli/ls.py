@@ -3,15 +3,14 @@
 from rich.filesize import decimal
 from rich.table import Table
 
+from shardline.admin.client import Admin
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
-from shardline.wire.config import token_from_environment
-from shardline.wire.operator import checkpoints
 
 
 def ls(store: Store, json: Json = False, timeout: Timeout = 10) -> None:
     """List the committed checkpoints, each run's latest last, how many more domains each can lose, and why it stays."""
-    found = checkpoints(store, token_from_environment(), timeout)
+    found = Admin(store, timeout=timeout).checkpoints()
     table = Table("run", "step", "size", "workers", "tolerates", "kept", "", box=None)
     for each in found:
         tolerates = _describe(each.tolerates)

@@ -6,12 +6,11 @@ from typing import Annotated
 
 import typer
 
+from shardline.admin.client import Admin
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
 from shardline.errors import RefusedError
-from shardline.wire.config import token_from_environment
-from shardline.wire.operator import ask, status
-from shardline.wire.operator_api import Recover, Recovered
+from shardline.wire.operator_api import Recovered
 
 
 def recover(
@@ -25,15 +24,15 @@ def recover(
     timeout: Timeout = 30,
 ) -> None:
     """Rebuild a lost or rolled-back catalog from the storage nodes. On a healthy store this does nothing."""
-    token = token_from_environment()
-    plan = ask(store, token, Recover(force, dry_run), Recovered, timeout)
+    admin = Admin(store, timeout=timeout)
+    plan = admin.recover(force=force, dry_run=dry_run)
     if not (plan.is_done or dry_run):
         _get_consent(plan, yes)
-        plan = ask(store, token, Recover(force, consent=plan.deletions), Recovered, timeout)
+        plan = admin.recover(force=force, consent=plan.deletions)
         if not plan.is_done:
             raise RefusedError("Nothing was changed, since recovery would now delete other checkpoints. Run it again.")
     if not dry_run:
-        status(store, token, timeout)
+        admin.status()
     details = {"deleted": plan.deletions, "left_out": plan.left_out, "dry_run": dry_run}
     say(json, {"recovered": plan.runs} | {key: value for key, value in details.items() if value}, *_describe(plan))
 

@@ -5,17 +5,12 @@ from typing import Annotated
 
 import typer
 
+from shardline.admin.client import Admin
 from shardline.cli.options import Json, Run, Step, Store, Timeout
 from shardline.cli.output import say
-from shardline.errors import InvalidInputError, NotFoundError
-from shardline.format.timeline import unpack_timeline
+from shardline.errors import InvalidInputError
 from shardline.report.page import draw_page
 from shardline.report.stragglers import find_stragglers, headline
-from shardline.wire.client import Leader
-from shardline.wire.config import token_from_environment
-from shardline.wire.coordinator_api import Describe, Described, Recall, Recalled
-from shardline.wire.manifests import look_at
-from shardline.wire.operator import converse
 
 
 def report(
@@ -31,16 +26,11 @@ def report(
     """Draw a save or a restore as a timeline of hosts and nodes, in one HTML file, and name its straggler."""
     if (step is not None) + restore + failed > 1:
         raise InvalidInputError("Give only one of --step, --restore and --failed.")
-
-    async def fetch(leader: Leader) -> bytes:
-        if restore or failed:
-            return (await leader.call(Recall(run, "restore" if restore else "failed save"), Recalled)).timeline
-        described = await look_at(leader, run, step, lambda _, save: leader.call(Describe(save), Described))
-        if described.timeline:
-            return described.timeline
-        raise NotFoundError("That step has no timeline: it was imported, or saved by an older release.")
-
-    timeline = unpack_timeline(converse(store, token_from_environment(), fetch, timeout))
+    admin = Admin(store, timeout=timeout)
+    if restore or failed:
+        timeline = admin.last_timeline(run, "restore" if restore else "failed save")
+    else:
+        timeline = admin.timeline(run, step)
     file = out or Path(f"{run}-{timeline.kind.replace(' ', '-')}-{timeline.step}.html")
     try:
         file.write_text(draw_page(run, timeline), "utf-8")

@@ -4,12 +4,9 @@ from typing import Annotated
 
 import typer
 
+from shardline.admin.client import Admin
 from shardline.cli.options import STEP_BOUNDS, Json, Run, Store, Timeout
 from shardline.cli.output import say
-from shardline.wire.config import token_from_environment
-from shardline.wire.messages import Done
-from shardline.wire.operator import ask
-from shardline.wire.operator_api import Rewind
 
 
 def rewind(
@@ -23,7 +20,7 @@ def rewind(
     timeout: Timeout = 10,
 ) -> None:
     """Make a step the latest, so that the next start resumes from it. This fences the job, and deletes nothing."""
-    ask(store, token_from_environment(), Rewind(run, step, overwrite), Done, timeout)
+    Admin(store, timeout=timeout).rewind(run, step, overwrite=overwrite)
     say(
         json,
         {"run": run, "step": step},

@@ -1,47 +1,17 @@
 """`shardline show`"""
 
-from functools import partial
-
-import msgspec
 import typer
 from rich.filesize import decimal
 from rich.table import Table
 
+from shardline.admin.client import Admin
+from shardline.admin.description import Shown
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches
 from shardline.cli.output import say
 from shardline.errors import NotFoundError
-from shardline.format.records import Checkpoint, SaveId
-from shardline.format.timeline import HostLane, Timeline, name_seconds, unpack_timeline
-from shardline.report.contents import Entry, list_entries
-from shardline.report.stragglers import headline, name_host, ready_at, slowest_hosts, transfer_seconds
-from shardline.wire.client import Leader
-from shardline.wire.config import token_from_environment
-from shardline.wire.coordinator_api import Describe, Described
-from shardline.wire.manifests import look_at
-from shardline.wire.operator import converse
-
-_SLOWEST = 3
-
-
-class Timings(msgspec.Struct):
-    stall_seconds: float
-    """The longest local copy. A worker that saved with `overlap` did not wait for it."""
-    commit_seconds: float
-    """From the first call to `save` until the commit began."""
-    hosts: int
-    slowest_hosts: list[HostLane]
-    headline: str
-
-
-class Shown(msgspec.Struct):
-    run: str
-    step: int
-    bytes: int
-    world_size: int
-    segments: dict[str, int]
-    """How many there are of each code, such as "4+2"."""
-    timings: Timings | None
-    tensors: list[Entry]
+from shardline.format.timeline import name_seconds
+from shardline.report.contents import Entry
+from shardline.report.stragglers import name_host, ready_at, transfer_seconds
 
 
 def show(
@@ -53,25 +23,12 @@ def show(
     timeout: Timeout = 10,
 ) -> None:
     """Describe a checkpoint: its size, how its save went, and how each tensor is cut into chunks."""
-
-    async def look(leader: Leader, checkpoint: Checkpoint, save: SaveId) -> Shown:
-        described = await leader.call(Describe(save), Described)
-        entries = await list_entries(leader, save, lambda name: matches(name, match))
-        timings = _timings(unpack_timeline(described.timeline)) if described.timeline else None
-        return Shown(run, checkpoint.step, checkpoint.size, checkpoint.world_size, described.codes, timings, entries)
-
-    token = token_from_environment()
-    shown = converse(store, token, lambda leader: look_at(leader, run, step, partial(look, leader)), timeout)
+    shown = Admin(store, timeout=timeout).describe(run, step, lambda name: matches(name, match))
     if match and not shown.tensors:
         raise NotFoundError(f"Nothing in step {shown.step} matches. Omit --match to see all the names.")
     say(json, shown, _summary(shown), "")
     if not json:
         typer.echo("\n".join(_tensor_lines(shown.tensors)))
-
-
-def _timings(timeline: Timeline) -> Timings:
-    slowest = slowest_hosts(timeline, _SLOWEST)
-    return Timings(timeline.longest_copy_seconds, timeline.seconds, len(timeline.hosts), slowest, headline(timeline))
 
 
 def _summary(shown: Shown) -> Table:

@@ -1,7 +1,5 @@
 """`shardline status`"""
 
-import asyncio
-import contextlib
 from collections.abc import Iterator
 
 import msgspec
@@ -11,12 +9,10 @@ from rich.filesize import decimal
 from rich.table import Table
 from rich.text import Text
 
+from shardline.admin.client import Admin
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
-from shardline.errors import AuthenticationError
-from shardline.wire.client import Client
-from shardline.wire.config import token_from_environment
-from shardline.wire.diagnosis import Findings, diagnose, wrong_token
+from shardline.wire.diagnosis import Findings
 from shardline.wire.operator_api import ProblemCode, RepairInfo, RunInfo, Status
 
 _NO_STATUS = Status("", [], 0, [], [], RepairInfo(0, 0, 0, None), [], [], [])
@@ -32,22 +28,13 @@ _HEADLINES = {
 
 def status(store: Store, json: Json = False, timeout: Timeout = 5) -> None:
     """Say whether the store serves, and if not, why and what to do. Show its nodes, runs, saves, pins and repair."""
-    found = asyncio.run(_find(store, timeout))
+    found = Admin(store, timeout=timeout).diagnose()
     state, exit_code = _judge(found)
     summary = {"state": state, "problems": found.problems, "coordinators": found.coordinators}
     say(json, msgspec.structs.asdict(found.status or _NO_STATUS) | summary, _HEADLINES[state], *_explain(found))
     if exit_code:
         typer.echo(f"shardline: {found.problems[0].cause}", err=True)
         raise typer.Exit(exit_code)
-
-
-async def _find(store: str, timeout: float) -> Findings:
-    try:
-        client = Client(token_from_environment())
-    except AuthenticationError as error:
-        return Findings([], [wrong_token(error)])
-    with contextlib.closing(client):
-        return await diagnose(client, store, timeout)
 
 
 def _judge(found: Findings) -> tuple[str, int]:

@@ -10,13 +10,13 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any, Self
 
+from shardline.admin.client import Admin
 from shardline.errors import CatalogLostError, InvalidInputError, UnavailableError
 from shardline.files import sync_directory
 from shardline.local.etcd_member import find_etcd, is_serving, member_scheme
 from shardline.local.layout import Layout
 from shardline.local.ports import HOST, Ports, await_free
 from shardline.local.processes import Children, Process
-from shardline.wire import operator
 from shardline.wire.tls import tls_environment
 from shardline.wire.tokens import job_token
 
@@ -145,7 +145,7 @@ class LocalStore:
 
     def _is_ready(self) -> bool:
         try:
-            status = operator.status(self.store, self._token, STATUS_SECONDS)
+            status = Admin(self.store, self._token, STATUS_SECONDS).status()
         except UnavailableError:
             return False
         except CatalogLostError:

@@ -18,6 +18,7 @@ from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
+from shardline.admin.client import Admin
 from shardline.errors import InvalidInputError, LaunchError, NotFoundError, UnavailableError
 from shardline.format.records import check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
@@ -28,9 +29,8 @@ from shardline.torch.optimizers import refuse_reordered_groups
 from shardline.torch.tensors import Sharder, data_of, dtype_named
 from shardline.torch.tree import refuse_fresh_optimizer
 from shardline.torch.values import from_plain, to_plain
-from shardline.wire import operator
 from shardline.wire.client import Leader
-from shardline.wire.config import parse_store, token_from_environment
+from shardline.wire.config import parse_store
 from shardline.wire.manifests import list_tensors, look_at
 from shardline.wire.operator_api import AwaitRescue, Flushed
 from shardline.worker import Checkpointer, Shard
@@ -131,9 +131,9 @@ class StorageReader(dcp.StorageReader):
         """Each rank asks alone, so this serves only for planning. `read_data` chooses the step, once for all."""
         seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
         try:
-            tensors = operator.converse(self._store, token_from_environment(), self._list, seconds)
+            tensors = Admin(self._store, timeout=seconds).converse(self._list)
         except NotFoundError:  # A job that has just failed may have left the step in its hosts' memory.
-            tensors = operator.converse(self._store, token_from_environment(), self._list_rescued, _LISTING_SECONDS)
+            tensors = Admin(self._store, timeout=_LISTING_SECONDS).converse(self._list_rescued)
         self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
         return dcp.Metadata(described, planner_data={name: _path_of(name, self._saved) for name in described})

@@ -15,9 +15,6 @@ from shardline.errors import NotFoundError
 from shardline.limits import MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Tensor
-from shardline.wire.config import token_from_environment
-from shardline.wire.coordinator_api import Find, Found
-from shardline.wire.operator import ask
 from shardline.worker import Checkpointer, PerRank, Shard
 from shardline.worker.filling import Filling
 from shardline.worker.foreign import Typed
@@ -98,7 +95,6 @@ class Exporter:
 
 @contextlib.contextmanager
 def exporting(store: str, run: str, step: int | None, timeout: float, progress: Progress) -> Iterator[Exporter]:
-    ask(store, token_from_environment(), Find(run, step), Found, timeout)  # so that a mistyped name begins no run
     launch = secrets.token_hex(8)
     with (
         Checkpointer(store, run, rank=0, world_size=1, launch=launch, read_only=True, timeout=timeout) as reader,

@@ -1,0 +1,209 @@
+"""The client that operators' programs and the verbs of `shardline` share."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Literal, TypeVar
+
+from shardline.admin import description, verification
+from shardline.errors import AuthenticationError, NotFoundError, NotSavedError, RefusedError
+from shardline.format.records import Checkpoint, check_run_name
+from shardline.format.timeline import Timeline, unpack_timeline
+from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
+from shardline.wire import diagnosis
+from shardline.wire.client import Client, Leader, R
+from shardline.wire.config import token_from_environment
+from shardline.wire.coordinator_api import (
+    CheckpointInfo,
+    Checkpoints,
+    Describe,
+    Described,
+    Find,
+    Found,
+    ListCheckpoints,
+    Recall,
+    Recalled,
+)
+from shardline.wire.manifests import look_at
+from shardline.wire.messages import Done, Message
+from shardline.wire.operator_api import (
+    Deletion,
+    Drain,
+    Flush,
+    Flushed,
+    GetStatus,
+    Keep,
+    Recover,
+    Recovered,
+    Remove,
+    Rewind,
+    Status,
+)
+
+T = TypeVar("T")
+
+_FLUSH_FAILURES_MAX = 3
+_LOOK_SECONDS = 1.0
+_STUCK_SECONDS = 5.0
+
+
+def _ignore(*_: int) -> None:
+    pass
+
+
+class Admin:
+    """Looks at a store and changes it, as the verbs of `shardline` do.
+
+    Every method blocks, and holds no connection once it has returned. `token` is by default `SHARDLINE_TOKEN`. Each
+    request waits up to `timeout` seconds for a leader, so a method that makes many, such as `drain`, can take longer.
+    """
+
+    def __init__(self, store: str, token: str | None = None, timeout: float = 30) -> None:
+        self._store, self._token, self._timeout = store, token, timeout
+
+    def status(self) -> Status:
+        """Return the nodes, runs, saves, pins and repair of a store that serves."""
+        return self._ask(GetStatus(), Status)
+
+    def diagnose(self) -> diagnosis.Findings:
+        """Find out whether the store serves, and if not, why. Unlike `status`, this needs no leader."""
+        try:
+            client = self._new_client()
+        except AuthenticationError as error:
+            return diagnosis.Findings([], [diagnosis.wrong_token(error)])
+        return _run(client, diagnosis.diagnose(client, self._store, self._timeout))
+
+    def checkpoints(self) -> list[CheckpointInfo]:
+        """Return the committed checkpoints of all runs, each run's latest last."""
+        return self._ask(ListCheckpoints(), Checkpoints).checkpoints
+
+    def find(self, run: str, step: int | None = None) -> Checkpoint:
+        """Return a step's record, or by default the latest's, or raise `NotFoundError`."""
+        return self._ask(Find(check_run_name(run), step), Found).checkpoint
+
+    def describe(
+        self, run: str, step: int | None = None, is_wanted: Callable[[str], bool] = lambda _: True
+    ) -> description.Shown:
+        """Return a checkpoint's size and timings, and the tensors whose names are wanted."""
+        return self.converse(lambda leader: description.describe(leader, check_run_name(run), step, is_wanted))
+
+    def timeline(self, run: str, step: int | None = None) -> Timeline:
+        """Return the timeline of the save that committed a step."""
+
+        async def fetch(leader: Leader) -> Described:
+            return await look_at(
+                leader, check_run_name(run), step, lambda _, save: leader.call(Describe(save), Described)
+            )
+
+        if not (packed := self.converse(fetch).timeline):
+            raise NotFoundError("That step has no timeline: it was imported, or saved by an older release.")
+        return unpack_timeline(packed)
+
+    def last_timeline(self, run: str, kind: Literal["restore", "failed save"]) -> Timeline:
+        return unpack_timeline(self._ask(Recall(check_run_name(run), kind), Recalled).timeline)
+
+    def verify(
+        self, run: str, step: int | None = None, progress: Callable[[int, int], None] = _ignore
+    ) -> verification.Verification:
+        """Have the nodes check every stored byte. `progress` hears the bytes done, and the bytes in all."""
+        return self.converse(lambda leader: verification.verify(leader, check_run_name(run), step, progress))
+
+    def keep(self, run: str, step: int, *, undo: bool = False) -> None:
+        """Exempt a committed step from retention, or with `undo`, leave it to retention again."""
+        self._ask(Keep(check_run_name(run), step, not undo), Done)
+
+    def rewind(self, run: str, step: int, *, overwrite: bool = False) -> None:
+        """Make a step the latest. This fences the job, and deletes nothing."""
+        self._ask(Rewind(check_run_name(run), step, overwrite), Done)
+
+    def flush(self, run: str) -> Flushed:
+        """Commit the run's newest snapshot, and return when that is done."""
+        return self.converse(lambda leader: until_committed(leader, check_run_name(run)))
+
+    def remove(self, run: str, steps: Iterable[int], *, dry_run: bool = False) -> list[Checkpoint]:
+        """Remove all of these checkpoints or none, and return their records."""
+        check_run_name(run)
+
+        async def remove(leader: Leader) -> list[Checkpoint]:
+            found = [(await leader.call(Find(run, step), Found)).checkpoint for step in dict.fromkeys(steps)]
+            await leader.call(Remove(run, [each.serial for each in found], dry_run), Done)
+            return found
+
+        return self.converse(remove)
+
+    def drain(
+        self, node: str, *, undo: bool = False, wait: bool = True, progress: Callable[[int], object] = _ignore
+    ) -> None:
+        """Move a node's data to the others, and take it out of the store. `progress` hears the fragments to go."""
+        self._ask(Drain(node, not undo), Done)
+        if wait and not undo:
+            self.converse(lambda leader: _until_drained(leader, node, progress))
+
+    def recover(self, *, force: bool = False, dry_run: bool = False, consent: Sequence[Deletion] = ()) -> Recovered:
+        """Rebuild a lost catalog. If that would delete a checkpoint that `consent` lacks, only return the plan."""
+        return self._ask(Recover(force, dry_run, consent=list(consent)), Recovered)
+
+    def converse(self, job: Callable[[Leader], Awaitable[T]]) -> T:
+        """Run a job that makes its own requests. This is for Shardline's own modules, and may change."""
+        client, silence = self._new_client(), min(max(self._timeout / 4, 1), TRANSFER_SECONDS)
+
+        async def run() -> T:
+            return await job(Leader(client, self._store, patience=self._timeout, silence_seconds=silence))
+
+        return _run(client, run())
+
+    def _ask(self, request: Message, reply_type: type[R]) -> R:
+        return self.converse(lambda leader: leader.call(request, reply_type))
+
+    def _new_client(self) -> Client:
+        return Client(token_from_environment() if self._token is None else self._token)
+
+
+def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
+    """Run the job on an event loop of its own, and close the client there."""
+
+    async def run() -> T:
+        with contextlib.closing(client):
+            return await job
+
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        pass
+    else:  # a trainer's, as in a notebook
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(asyncio.run, run()).result()
+    return asyncio.run(run())
+
+
+async def until_committed(leader: Leader, run: str) -> Flushed:
+    reply = first = await leader.call(Flush(run), Flushed)
+    while not reply.is_done:
+        if reply.failures - first.failures >= _FLUSH_FAILURES_MAX:
+            raise NotSavedError(f"The store keeps failing to commit the snapshot of run {run!r}. {reply.reason}")
+        await asyncio.sleep(RETRY_SECONDS)
+        reply = await leader.call(Flush(run, reply.target), Flushed)
+        first = first if first.target else reply
+    return reply
+
+
+async def _until_drained(leader: Leader, name: str, progress: Callable[[int], object]) -> None:
+    said, last_hope = 0, time.monotonic()
+    while name not in (status := await leader.call(GetStatus(), Status)).drained:
+        if (node := next((each for each in status.nodes if each.name == name), None)) is None:
+            await leader.call(Drain(name, True), Done)  # it is leaving just now, or else this raises
+        elif not node.draining:
+            raise RefusedError(f"Somebody has put {name} back in service.")
+        lacking, homeless = status.repair.lacking, status.repair.homeless
+        if not homeless or lacking > homeless:
+            last_hope = time.monotonic()
+        elif time.monotonic() - last_hope > _STUCK_SECONDS:
+            raise RefusedError(
+                f"{name} cannot go yet: {homeless} fragments have no other node to go to. It takes no new saves, and "
+                "goes by itself once you add or restart a node, or the older checkpoints are retired. Or use --undo."
+            )
+        if lacking and lacking != said:
+            progress(said := lacking)
+        await asyncio.sleep(_LOOK_SECONDS)
