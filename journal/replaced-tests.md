@@ -183,3 +183,15 @@ restore could already do. The test still demands that every request outside the 
 
 `test_with_broadcast_each_byte_is_read_once_and_all_ranks_fail_together` and the case `ours-broadcast` of `test_every_layout_restores_every_other` went with `restore(broadcast=True)`.
 They tested only that option. The case `ours-ours` restores the same layouts.
+
+## Coordinators no longer rank each other
+
+All are in `test_strangers.py`. [The journal](strangers.md#coordinators-no-longer-rank-each-other) lists what was given up.
+
+| The test | What it checks now |
+|---|---|
+| `until_refused` | It read the leader's own list. It now reads `shardline status --json`, and still requires the same name and reason there and in the text. |
+| A standby with a catalog of its own | The refusal must be in the stranger's log, and not in the leader's. It also checks that `recover --move-catalog` changes nothing while the store serves. |
+| Another store on the same etcd | That coordinator is not in our `--store`, so the same reason must be in its own log. It must still never lead. |
+| A node that is pointed at both stores | Our leader no longer asks the other store's coordinator. The node's log and that coordinator's must both name the refusal, and both stores must still commit. |
+| Of two elected coordinators one gives way | It tested the ranking. `test_most_nodes_decide_whether_a_catalog_is_the_wrong_one` tests the rule that replaces it. |

@@ -26,7 +26,7 @@ The alternatives were reasoned about, and not built. They differ in what they ca
 Every node calls every coordinator twice a second already, and now sends its list of coordinators along. That gives two rules (`coordinator/gatekeeper.py`).
 
 1. A coordinator challenges a leader only after a node of its catalog's store has called it. The price is that a coordinator which the nodes do not list can no longer take over.
-2. A coordinator whose catalog is blank or lost asks the others that most nodes list, and gives way to a better claim (`coordinator/precedence.py`). An empty SQLite catalog gives way to any coordinator with etcd, even
+2. A coordinator whose catalog is blank or lost asks the others that most nodes list, and gives way to a better claim (this rule was [replaced later](#coordinators-no-longer-rank-each-other)). An empty SQLite catalog gives way to any coordinator with etcd, even
    one that is not elected yet, because the slip is likeliest at the first start, where SQLite is ready first.
 
 A client with several addresses asks a coordinator which store it serves before it first uses it. That costs one round trip at the start and at each failover, and half a second at the start if another coordinator is silent.
@@ -49,3 +49,25 @@ case. Its first version counted every node that had ever lost its notes, and so 
 
 In another seed three of four nodes had foreign disks, and `recover --force` offered to follow the copy and delete two real steps. The simulated operator agreed to every list, and the steps were lost. In that case it now stops the copy's node
 and agrees to nothing, as the command advises. Consent is all that protects a store whose real disks are mostly away.
+
+## Coordinators no longer rank each other
+
+Rule 2 above took a message of its own, a table of peers' last answers, an order of precedence, and keys in the catalog for those who could not call the leader. A review found that the
+nodes could carry the one fact that matters. The store's note now says where its catalog is, and nodes repeat that in every `Announce`. A coordinator whose catalog is blank or behind refuses itself
+if most nodes name another. One without etcd also does if most nodes list several coordinators and do not name its catalog. Rule 1 is unchanged.
+
+`precedence.py`, `peers.py`, `GetProfile` and the `refused/` keys are gone. src/ is 153 lines shorter. A rough version had saved 280, but it had no flag for moving a catalog, and it differed in these ways:
+
+- It let an emptied node count for the stranger. Here such a node abstains, unless the catalog is embedded.
+- It let a node that lists one coordinator object. Such a node has no other coordinator, so here it never does, and a store on SQLite whose folder has moved is recovered without the flag.
+- It never forgot a node, so one that had been stopped voted for ever. Here a vote lapses 10 s before the newest call. Counting from now would let a copy of the leader's SQLite file lead whenever no node reaches it.
+- It counted the votes for each request. Here they are counted when one changes, and every 2 s.
+
+These came from reading the rough version, and not from failures.
+
+What was given up:
+
+- Recovering into a catalog at another location needs `recover --move-catalog`, if the nodes list several coordinators. The command ignores the flag while the store serves.
+- Two lists of etcd URLs that share one are the same location.
+- `status` names a refused coordinator only if it is in `--store`. Any other says so in its own log. The leader does not know of either, so its `refused` metric counts only nodes.
+- Two empty etcds can divide the nodes of a store at its very first start.

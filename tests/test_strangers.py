@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import wait
-from itertools import product
 from pathlib import Path
-from typing import get_args
+from typing import IO
 
 import pytest
 from commands import shardline
@@ -20,13 +20,15 @@ from harness import PATIENCE, Cluster, eventually, in_background
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.admin.client import Admin
 from shardline.catalog import SqliteCatalog
-from shardline.coordinator import precedence
 from shardline.coordinator.election import campaign
+from shardline.coordinator.gatekeeper import why_wrong_catalog
+from shardline.coordinator.reign import Settings
 from shardline.local.etcd_member import find_etcd
 from shardline.local.ports import Ports
 from shardline.wire.client import Client, Leader
-from shardline.wire.coordinator_api import Checkpoints, ListCheckpoints, Profile, Standing
+from shardline.wire.coordinator_api import Announce, Checkpoints, ListCheckpoints
 from shardline.wire.local import stop_agent
+from shardline.wire.node_api import Origin
 
 
 def changed(argv: list[str], **options: object) -> list[str]:
@@ -39,8 +41,8 @@ def changed(argv: list[str], **options: object) -> list[str]:
 
 
 @contextlib.contextmanager
-def running(argv: list[str], **env: str) -> Iterator[None]:
-    with subprocess.Popen(argv, env=os.environ | env) as process:
+def running(argv: list[str], log: IO[str] | None = None, **env: str) -> Iterator[None]:
+    with subprocess.Popen(argv, env=os.environ | env, stderr=log) as process:
         try:
             yield
         finally:
@@ -68,9 +70,16 @@ def commit(cluster: Cluster, step: int) -> None:
         job.commit(step)
 
 
+def refused(cluster: Cluster) -> list[dict[str, str]]:
+    """As `shardline status` lists them, whatever its exit code. It asks each coordinator in its --store."""
+    argv = [sys.executable, "-m", "shardline", "status", "--json", "--store", cluster.store, "--timeout", str(PATIENCE)]
+    listed: list[dict[str, str]] = json.loads(subprocess.run(argv, capture_output=True).stdout)["refused"]
+    return listed
+
+
 def until_refused(cluster: Cluster, who: str, why: str) -> None:
     def is_listed() -> bool:
-        return any(f"{each.name} at {each.address}" == who and why in each.reason for each in cluster.status().refused)
+        return any(f"{each['name']} at {each['address']}" == who and why in each["reason"] for each in refused(cluster))
 
     eventually(is_listed)
     said = " ".join(shardline(cluster, "status").split())
@@ -97,9 +106,10 @@ def test_a_standby_with_a_catalog_of_its_own_keeps_out_of_the_way(pair: Cluster,
         terms = count_terms(pair)
         restart_with(pair, "coordinator-0", etcd=etcd)
         until_refused(pair, f"coordinator at {stranger}", "give both the same --etcd")
-        assert f"{stranger} is refused" in pair.log("coordinator-1")
+        eventually(lambda: "This coordinator is refused" in pair.log("coordinator-0"))
         commit(pair, 2)
         assert shardline(pair, "recover") == "Serving.\n"
+        assert shardline(pair, "recover", "--move-catalog") == "Serving.\n"
         assert count_terms(pair) == terms
 
         pair.local.kill("coordinator-1")  # the stranger must not tell anybody that the catalog is lost
@@ -110,9 +120,25 @@ def test_a_standby_with_a_catalog_of_its_own_keeps_out_of_the_way(pair: Cluster,
 
     pair.local.process("coordinator-0").argv = argv
     pair.restart("coordinator-0")
-    eventually(lambda: not pair.status().refused)
+    eventually(lambda: not refused(pair))
     pair.local.kill("coordinator-1")
     commit(pair, 4)
+
+
+def test_a_store_moves_to_another_catalog_only_with_the_flag(pair: Cluster, tmp_path: Path) -> None:
+    pair.local.kill("coordinator-1")
+    with plain_etcd(tmp_path / "other") as etcd:
+        restart_with(pair, "coordinator-0", etcd=etcd)
+        eventually(lambda: "This coordinator is refused" in pair.log("coordinator-0"))
+        assert "Would recover the records of run" in shardline(pair, "recover", "--move-catalog", "--dry-run")
+        assert "--move-catalog" in shardline(pair, "recover", "--timeout", 4, exits=3)
+        assert "Recovered the records of run" in shardline(pair, "recover", "--move-catalog")
+        commit(pair, 2)
+        pair.local.start("coordinator-1")  # it is the old catalog that is the wrong one now
+        pair.local.kill("coordinator-0")
+        eventually(lambda: f"have their records from {etcd}" in pair.log("coordinator-1"))
+        pair.local.start("coordinator-0")
+        commit(pair, 3)
 
 
 def test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes(pair: Cluster) -> None:
@@ -161,7 +187,7 @@ def test_a_standby_with_the_leader_s_address_does_not_depose_it(pair: Cluster) -
     commit(pair, 3)
     pair.local.start("coordinator-1")
     commit(pair, 4)
-    eventually(lambda: any("it advertises" in each.reason for each in pair.status().refused))
+    eventually(lambda: any("it advertises" in each["reason"] for each in refused(pair)))
     assert count_terms(pair) <= terms + 2
 
 
@@ -224,10 +250,12 @@ def test_another_store_on_the_same_etcd_never_takes_the_lead(tmp_path: Path, sha
         others = [changed(cluster.local.process("coordinator-0").argv, listen=theirs, advertise=advertised)]
         for node in cluster.processes("node"):
             others.append(changed(node.argv, listen=free_address(cluster), store=f"shardline://{theirs}"))
+        log = stack.enter_context((tmp_path / "theirs.log").open("a"))
         for number, argv in enumerate(others):
             argv = changed(argv, dir=tmp_path / f"theirs-{number}", metrics=None)
-            stack.enter_context(running(argv, SHARDLINE_TOKEN=token))
-        until_refused(cluster, f"coordinator at {advertised}", "An etcd serves one store")
+            stack.enter_context(running(argv, log, SHARDLINE_TOKEN=token))
+        said = r"This coordinator is refused: .*An etcd serves one store"
+        eventually(lambda: re.search(said, (tmp_path / "theirs.log").read_text()))
         assert count_terms(cluster) == 1
 
         cluster.local.kill("coordinator-0")
@@ -314,7 +342,8 @@ def test_a_node_that_is_pointed_at_both_stores_serves_its_own(two_stores: tuple[
     ours, theirs = two_stores
     restart_with(ours, "node-0", store=list_of(theirs, ours))
     until_refused(theirs, f"node-0 at {address_of(ours, 'node-0')}", "belongs to another store")
-    until_refused(ours, f"coordinator at {address_of(theirs, 'coordinator-0')}", "it serves another store")
+    said = f"node-0 at {address_of(ours, 'node-0')} is refused: its disk belongs to another store"
+    eventually(lambda: said in ours.log("node-0") and said in theirs.log("coordinator-0"))
     commit(theirs, 1)
     commit(ours, 2)
 
@@ -355,11 +384,26 @@ def test_a_client_does_not_fail_over_to_another_store(two_stores: tuple[Cluster,
     asyncio.run(main(ours.closing(Client(ours.token))))
 
 
-def test_of_two_elected_coordinators_one_gives_way_unless_both_catalogs_are_sound() -> None:
-    elected = [standing for standing in get_args(Standing) if standing != "standby"]
-    kinds = list(product(elected, [False, True]))
-    for (my_standing, is_mine_embedded), (standing, is_embedded) in product(kinds, kinds):
-        me = Profile(1, "a:1", "", is_mine_embedded, None, my_standing, "")
-        other = Profile(2, "b:1", "", is_embedded, None, standing, "")
-        expected = 0 if my_standing == standing == "sound" else 1
-        assert precedence.gives_way(me, other) + precedence.gives_way(other, me) == expected
+@pytest.mark.parametrize(
+    ("is_embedded", "coordinators", "named", "is_refused"),
+    [
+        (False, 2, ["x", "x", "a"], True),
+        (False, 2, ["x", "", ""], True),  # emptied nodes do not outvote one that knows
+        (False, 2, ["x", "a", "a"], False),  # one node with a wrong --store does not stop a recovery
+        (False, 2, ["x", "a"], False),
+        (False, 2, ["xb", "xb"], False),  # one member of etcd was replaced
+        (False, 2, ["", ""], False),
+        (False, 1, ["x", "x"], False),
+        (True, 2, ["", ""], True),
+        (True, 2, ["x", "x", "a"], True),
+        (True, 2, ["a", "a", ""], False),
+        (True, 1, ["x", "x"], False),  # the store's folder was moved
+        (True, 2, [], False),
+    ],
+)
+def test_most_nodes_decide_whether_a_catalog_is_the_wrong_one(
+    is_embedded: bool, coordinators: int, named: list[str], is_refused: bool
+) -> None:
+    """Each letter stands for a URL, and the coordinator's own are a and b."""
+    calls = [Announce("node", "n:1", Origin(catalog=tuple(urls)), ["c:1"] * coordinators, "", 1) for urls in named]
+    assert bool(why_wrong_catalog(Settings("c:1", 2, 600, ("a", "b"), is_embedded), calls)) == is_refused

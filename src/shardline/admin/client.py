@@ -47,6 +47,8 @@ T = TypeVar("T")
 _FLUSH_FAILURES_MAX = 3
 _LOOK_SECONDS = 1.0
 _STUCK_SECONDS = 5.0
+_FAILOVER_SECONDS = 5.0
+"""A store that is only changing its leader serves again within this time."""
 
 
 def _ignore(*_: int) -> None:
@@ -141,9 +143,18 @@ class Admin:
         if wait and not undo:
             self.converse(lambda leader: _until_drained(leader, node, progress))
 
-    def recover(self, *, force: bool = False, dry_run: bool = False, consent: Sequence[Deletion] = ()) -> Recovered:
+    def recover(
+        self,
+        *,
+        force: bool = False,
+        dry_run: bool = False,
+        consent: Sequence[Deletion] = (),
+        move_catalog: bool = False,
+    ) -> Recovered:
         """Rebuild a lost catalog. If that would delete a checkpoint that `consent` lacks, only return the plan."""
-        return self._ask(Recover(force, dry_run, consent=list(consent)), Recovered)
+        # While the store serves, `move_catalog` could only turn a misconfigured standby into a second leader.
+        moves = move_catalog and not Admin(self._store, self._token, _FAILOVER_SECONDS).diagnose().status
+        return self._ask(Recover(force, dry_run, consent=list(consent), moves_catalog=moves), Recovered)
 
     def converse(self, job: Callable[[Leader], Awaitable[T]]) -> T:
         """Run a job that makes its own requests. This is for Shardline's own modules, and may change."""

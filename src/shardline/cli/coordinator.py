@@ -29,7 +29,7 @@ def coordinator(
     token, listener = server_token_from_environment(), server.listen(listen)
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog: Catalog = EtcdCatalog(etcd.split(","), token) if etcd else SqliteCatalog(dir / "catalog.sqlite")
-    where = f"the etcd at {etcd}" if etcd else f"the SQLite file in {dir.absolute()} on {socket.gethostname()}"
+    where = tuple(etcd.split(",")) if etcd else (f"the SQLite file in {dir.absolute()} on {socket.gethostname()}",)
     settings = Settings(advertised(listen, advertise), nodes, pin_seconds, where, is_catalog_embedded=not etcd)
     role = Coordinator(catalog, settings)
     run_server(lambda: role.run(listener, token), metrics, role.metrics)

@@ -20,15 +20,18 @@ def recover(
     ] = False,
     yes: Annotated[bool, typer.Option("--yes", help="Agree to delete the checkpoints that recovery lists.")] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would happen, and change nothing.")] = False,
+    move_catalog: Annotated[
+        bool, typer.Option("--move-catalog", help="Recover into another catalog than the one that the nodes name.")
+    ] = False,
     json: Json = False,
     timeout: Timeout = 30,
 ) -> None:
     """Rebuild a lost or rolled-back catalog from the storage nodes. On a healthy store this does nothing."""
     admin = Admin(store, timeout=timeout)
-    plan = admin.recover(force=force, dry_run=dry_run)
+    plan = admin.recover(force=force, dry_run=dry_run, move_catalog=move_catalog)
     if not (plan.is_done or dry_run):
         _get_consent(plan, yes)
-        plan = admin.recover(force=force, consent=plan.deletions)
+        plan = admin.recover(force=force, consent=plan.deletions, move_catalog=move_catalog)
         if not plan.is_done:
             raise RefusedError("Nothing was changed, since recovery would now delete other checkpoints. Run it again.")
     if not dry_run:

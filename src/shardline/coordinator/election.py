@@ -111,6 +111,9 @@ class Mandate:
             runtime.sleep(_LOOK_SECONDS, unless=self._ended)
 
 
+SAME_ADDRESS = "it advertises {}, and so does the leader. Give each coordinator its own --advertise."
+
+
 @dataclass
 class KnownLeader:
     """What a standby last learnt of the leader."""
@@ -168,6 +171,8 @@ async def _find_opening(
             return unchanged
         known.address, known.trouble = leader.value.decode(), str(error)
     else:
+        if leader.value == me.address.encode() and known.address != me.address:
+            log.warning("This coordinator is refused: %s", SAME_ADDRESS.format(me.address))
         known.address, known.trouble = leader.value.decode(), ""
         return None
     if not may_challenge():

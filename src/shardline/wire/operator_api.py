@@ -153,6 +153,8 @@ class Recover(Message):
     is_dry_run: bool = False
     consent: list[Deletion] = []
     """The leader changes nothing if that would delete any checkpoint that is not listed here."""
+    moves_catalog: bool = False
+    """Whether to go on although the nodes name another catalog than the leader's."""
 
 
 class Recovered(Message):
