@@ -31,7 +31,7 @@ def leader(local: LocalStore) -> str:
 
 def etcd_leader(local: LocalStore) -> str:
     def leads(port: int) -> bool:
-        with Gateway(f"https://127.0.0.1:{port}", local.env["SHARDLINE_TOKEN"]) as gateway:
+        with Gateway(f"http://127.0.0.1:{port}", local.env["SHARDLINE_TOKEN"]) as gateway:
             status = gateway.call("maintenance/status", {})
         return bool(status["leader"] == status["header"]["member_id"])
 
@@ -40,7 +40,7 @@ def etcd_leader(local: LocalStore) -> str:
 
 def await_members(local: LocalStore) -> None:
     """On a busy machine a rejoin can outlast the rest, and the next fault would leave etcd no majority."""
-    urls = [f"https://127.0.0.1:{each.port}" for each in local.processes if each.role == "etcd"]
+    urls = [f"http://127.0.0.1:{each.port}" for each in local.processes if each.role == "etcd"]
     deadline = time.monotonic() + PATIENCE
     while not all(is_serving(url, local.env["SHARDLINE_TOKEN"]) for url in urls):
         if time.monotonic() > deadline:

@@ -291,7 +291,7 @@ def main() -> None:
         os.environ.update(local.env, SHARDLINE_LOG_DIR=str(folder / "logs"), SHARDLINE_WARM=str(options.warm))
         for host in HOSTS:
             stack.callback(stop_agent, local.store, host)
-        members = [f"https://127.0.0.1:{each.port}" for each in local.processes if each.role == "etcd"]
+        members = [f"http://127.0.0.1:{each.port}" for each in local.processes if each.role == "etcd"]
         embedded = local.process("coordinator-0").dir / "catalog.sqlite"
         catalog: Catalog = EtcdCatalog(members, local.env["SHARDLINE_TOKEN"]) if members else SqliteCatalog(embedded)
         stack.callback(catalog.close)

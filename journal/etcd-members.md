@@ -114,3 +114,24 @@ finds a dead or paused member before a write is sent to it. These times are from
 - Every restart beside a live majority copies the whole catalog and changes the member's ID.
 - The member list is fixed.
 - Run only with one and three members, on one machine, on 3.4.23.
+
+## etcd's own client certificates were tried, and the gate stays
+
+A review proposed to delete the gate, and to let etcd demand the certificate that members already derive from the token. That was built, in the commit
+"Try etcd's own client certificates in place of the gate", and removed in the next. It made src/ about 160 lines shorter. It refused every call without the token, and members rejoined and got through
+their outages as before. But it does not keep the client port as closed as the gate does.
+
+| On etcd 3.4.23, one member, one run each on a loaded machine | The gate | etcd's certificates |
+|---|---|---|
+| 1,100 idle connections to the client port, with etcd limited to 1,024 descriptors | It serves. | It did not serve after 1 s or after 7 s, and served again once the stranger hung up. |
+| etcd's open descriptors 10 s after a stranger has opened 16,000 to 20,000 idle connections | 18 | 15,975 |
+| The median of 100 reads of the catalog | 3 to 4 ms | 11 to 12 ms, since each call makes a new TLS connection |
+
+etcd keeps a connection whose handshake never comes, and its `--help` shows no option that limits this. So anybody who reaches the port can use up its descriptors, and stop the catalog
+without the token. I guessed that the peer port already allowed this, so that nothing would be lost. That was wrong: the same 1,100 connections to the peer port did not stop it.
+The large flood says nothing about serving, since it also used up the machine's own ephemeral ports. Repeat it only in a network namespace.
+
+It had other costs as well. The process beside etcd needs a port of its own to say that the directory is intact, so `--member` gains a URL. All URLs change to https, and a coordinator must find out by a
+failed handshake whether one is our member or the operator's own etcd. And the client port can no longer demand the operator's certificate besides the token.
+
+Try it again with a release of etcd that times its handshakes out, and with a catalog that keeps its connections.

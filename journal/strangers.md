@@ -71,3 +71,5 @@ What was given up:
 - Two lists of etcd URLs that share one are the same location.
 - `status` names a refused coordinator only if it is in `--store`. Any other says so in its own log. The leader does not know of either, so its `refused` metric counts only nodes.
 - Two empty etcds can divide the nodes of a store at its very first start.
+
+Of 150 seeds of the simulator, one failed, with a `KeyError` in the checker of witnesses after `recover --force`. That fault of the checker had been mended separately, and the same run passes with the mended one.

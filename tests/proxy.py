@@ -4,17 +4,13 @@ Messages are known by a word in them: ours begin with the name of their class, a
 """
 
 import contextlib
-import select
 import socket
-import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 
 import pytest
 from harness import Cluster, eventually
-
-from shardline.catalog.certificate import client_port_certificate
 
 PUT, GET, TRANSACTION = b"PutFragment", b"GetRecords", b"kv/txn"
 FIRST_COMMIT = b"committed"
@@ -34,9 +30,7 @@ class Hold:
 
 
 class Proxy:
-    def __init__(self, port: int, tls: ssl.SSLContext | None = None) -> None:
-        """With `tls`, the proxy finds words in its clients' plain text, and then encrypts it for the server."""
-        self._tls = tls
+    def __init__(self, port: int) -> None:
         self.hold: Hold | None = None
         self.loses_reply_to: bytes | None = None
         """Reset once the server has answered such a request, and the answer has been thrown away."""
@@ -61,18 +55,8 @@ class Proxy:
             while True:
                 threading.Thread(target=self._serve, args=[self._listener.accept()[0]], daemon=True).start()
 
-    def _connect(self) -> socket.socket:
-        server = socket.create_connection(("127.0.0.1", self._port))
-        if self._tls is None:
-            return server
-        encrypted = self._tls.wrap_socket(server)
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            plain = socket.create_connection(listener.getsockname())
-            threading.Thread(target=_encrypt, args=[listener.accept()[0], encrypted], daemon=True).start()
-        return plain
-
     def _serve(self, client: socket.socket) -> None:
-        with contextlib.suppress(OSError), client, self._connect() as server:
+        with contextlib.suppress(OSError), client, socket.create_connection(("127.0.0.1", self._port)) as server:
             is_doomed = threading.Event()
             replies = threading.Thread(target=self._pass_replies, args=[server, client, is_doomed], daemon=True)
             replies.start()
@@ -118,21 +102,6 @@ class Proxy:
                 return
         hold.caught.set()
         hold.released.wait()
-
-
-def _encrypt(plain: socket.socket, encrypted: ssl.SSLSocket) -> None:
-    """One thread copies both ways, since two must not use one TLS connection at once."""
-    with contextlib.suppress(OSError), plain, encrypted:
-        for each in (plain, encrypted):
-            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        while True:
-            for source in select.select([plain, encrypted], [], [])[0]:
-                encrypted.setblocking(False)  # what has arrived may be a session ticket, and no data
-                with contextlib.suppress(ssl.SSLWantReadError):
-                    if not (chunk := source.recv(_CHUNK_BYTES)):
-                        return
-                    encrypted.setblocking(True)
-                    (encrypted if source is plain else plain).sendall(chunk)
 
 
 class Caught:
@@ -189,14 +158,10 @@ def before_nodes(cluster: Cluster) -> list[Proxy]:
     return proxies
 
 
-def etcd_proxy(cluster: Cluster) -> Proxy:
-    return cluster.closing(Proxy(cluster.local.process("etcd-0").port, client_port_certificate(cluster.token).client))
-
-
 def before_etcd(cluster: Cluster) -> Proxy:
     """Start the leader again, with a proxy as its only way to etcd. It goes on leading."""
     leader, standby = cluster.leader_and_standby()
-    proxy = etcd_proxy(cluster)
+    proxy = cluster.closing(Proxy(cluster.local.process("etcd-0").port))
     cluster.local.process(leader).argv += ["--etcd", f"http://{proxy.address}"]
     cluster.local.kill(standby)
     cluster.restart(leader)

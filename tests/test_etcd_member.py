@@ -14,9 +14,9 @@ import pytest
 from etcd_cluster import TOKEN, EtcdCluster, etcd_cluster, patiently, wait_for
 
 from shardline.catalog import Entry
-from shardline.catalog.certificate import TokenCertificate, client_port_certificate
 from shardline.catalog.gateway import Gateway
 from shardline.local.etcd_member import find_etcd, is_serving
+from shardline.local.etcd_peers import PeerTls
 from shardline.local.etcd_rules import Running, Verdict, Waiting, decide
 from shardline.local.etcd_wal import EMPTY, Position, read_position
 
@@ -66,7 +66,7 @@ def runs_etcd(cluster: EtcdCluster, name: str) -> bool:
     return running_argv(cluster, name)[:1] == [str(find_etcd())]
 
 
-def list_members(peer_url: str, peers: TokenCertificate) -> object:
+def list_members(peer_url: str, peers: PeerTls) -> object:
     with Gateway(peer_url, TOKEN, tls=peers.client) as gateway:
         return gateway.get("/members")
 
@@ -117,9 +117,9 @@ def test_bare_etcd_loses_the_write_that_only_a_dead_member_holds(cluster: EtcdCl
     """The control for the next test: the same faults, with etcd restarted directly."""
     bare = {name: running_argv(cluster, name) for name in (B, C)}
     peer_url = next(arg for arg in bare[C] if arg.startswith("--listen-peer-urls")).partition("=")[2]
-    peers = TokenCertificate(TOKEN, ["127.0.0.1"])
-    for argv in bare.values():  # the files of a member's certificates end with it
-        argv += [*client_port_certificate(TOKEN).etcd_options(), *peers.etcd_options("peer-")]
+    peers = PeerTls(TOKEN, [peer_url])
+    for name, argv in bare.items():  # a member's gate and its certificate end with it
+        argv += [f"--listen-client-urls={cluster.urls[name]}", *peers.etcd_options]
     leave_a_write_on_a_alone(cluster, disk)
     cluster.kill(A)
     # etcd's own advice for a member with no data. It fetches the member list from C, so C goes first.

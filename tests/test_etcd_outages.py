@@ -139,7 +139,7 @@ def test_a_snapshot_that_passes_for_intact_loses_no_checkpoint(tmp_path: Path) -
     """The worst case: the one member that runs has missed a commit, and the one that returns has forgotten it."""
     with Cluster(tmp_path, nodes=3, etcd=3) as cluster:
         disk, snapshot = cluster.folder(B), tmp_path / "snapshot"
-        url = f"https://127.0.0.1:{cluster.local.process(B).port}"
+        url = f"http://127.0.0.1:{cluster.local.process(B).port}"
         with cluster.launch("run", 1, keep_last=1) as job:
             job.commit(1)
             with cluster.frozen(B):
@@ -218,7 +218,7 @@ def test_a_member_exits_on_a_folder_that_is_somebody_else_s(tmp_path: Path, fold
         "--name",
         "a",
         "--member",
-        "a,https://127.0.0.1:1,https://127.0.0.1:2,https://127.0.0.1:3",
+        "a,http://127.0.0.1:1,http://127.0.0.1:2",
     ]
     environment = os.environ | {"SHARDLINE_TOKEN": TOKEN}
     done = subprocess.run([sys.executable, "-m", "shardline", *words], env=environment, capture_output=True, timeout=60)

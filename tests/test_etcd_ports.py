@@ -1,4 +1,4 @@
-"""All ports of our etcd members are closed to all but holders of the operator's token, but for the one with metrics."""
+"""Both ports of our etcd members are closed to all but holders of the operator's token."""
 
 import json
 import os
@@ -21,10 +21,11 @@ from history.roles import children
 from proxy import Proxy, tap
 
 from shardline.catalog import EtcdCatalog
-from shardline.catalog.certificate import TokenCertificate, client_port_certificate
 from shardline.catalog.gateway import Gateway, encode
 from shardline.errors import UnavailableError
+from shardline.local.etcd_gate import STRANGERS_MAX
 from shardline.local.etcd_member import HANDOVER_SECONDS, find_etcd, is_serving
+from shardline.local.etcd_peers import PeerTls
 from shardline.local.etcd_rules import Verdict
 from shardline.local.ports import HOST, Ports
 from shardline.local.processes import Children
@@ -73,15 +74,8 @@ def exchange(port: int, request: bytes) -> bytes:
     return reply
 
 
-def trusting(token: str, host: str = "localhost") -> ssl.SSLContext:
-    """A client that shows the token's certificate, and takes any in return, so that only the member can refuse."""
-    context = TokenCertificate(token, [host]).client if token else ssl.create_default_context()
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    return context
-
-
-def assert_peer_port_is_closed(cluster: EtcdCluster, name: str, kind: str = "peer") -> None:
-    port = cluster.ports[f"{name}-{kind}"]
+def assert_peer_port_is_closed(cluster: EtcdCluster, name: str) -> None:
+    port = cluster.ports[f"{name}-peer"]
 
     def answers(connection: HTTPConnection) -> bool:
         with closing(connection), suppress(OSError, HTTPException):
@@ -90,7 +84,8 @@ def assert_peer_port_is_closed(cluster: EtcdCluster, name: str, kind: str = "pee
         return False
 
     def answers_to(token: str) -> bool:
-        context = trusting(token, HOST if kind == "peer" else "localhost")
+        context = PeerTls(token, [f"https://{HOST}:{port}"]).client if token else ssl.create_default_context()
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE  # so that only the member can refuse
         return answers(HTTPSConnection(HOST, port, timeout=60, context=context))
 
     wait_for(lambda: answers_to(TOKEN))
@@ -100,39 +95,27 @@ def assert_peer_port_is_closed(cluster: EtcdCluster, name: str, kind: str = "pee
 
 @pytest.mark.parametrize("token", OTHER_TOKENS, ids=["none", "wrong", "job"])
 def test_no_call_is_open_to_another_token(shared: EtcdCluster, token: str) -> None:
-    def status_of(method: str, request: object, connection: HTTPConnection) -> int | None:
-        with closing(connection), suppress(OSError, HTTPException):
-            connection.request("POST", f"/v3/{method}", json.dumps(request))
-            return connection.getresponse().status
-        return None
-
-    port = shared.ports[A]
-    assert status_of("kv/range", KEY, HTTPSConnection(HOST, port, timeout=60, context=trusting(TOKEN))) == 200
     for method, request in CALLS.items():
-        assert status_of(method, request, HTTPSConnection(HOST, port, timeout=60, context=trusting(token))) is None
-        assert status_of(method, request, HTTPConnection(HOST, port, timeout=60)) is None
-    with Gateway(shared.urls[A], token, 60) as gateway, pytest.raises(UnavailableError, match="operator's token"):
-        gateway.call("kv/range", KEY)
+        with Gateway(shared.urls[A], token, 60) as gateway, pytest.raises(UnavailableError, match="operator's token"):
+            gateway.call(method, request)
 
 
-@pytest.mark.parametrize(("probe", "word"), [("/health", b'"health"'), ("/metrics", b"etcd_server_")])
-def test_probes_need_no_token_and_open_nothing(shared: EtcdCluster, probe: str, word: bytes) -> None:
-    port = shared.members[A].metrics_port
-    assert port
-    with closing(HTTPConnection(HOST, port, timeout=60)) as connection:
-        connection.request("GET", probe)
+@pytest.mark.parametrize("probe", ["GET /health", "GET /version", "GET /metrics", "POST /v3/maintenance/status"])
+def test_probes_need_no_token_and_open_nothing(shared: EtcdCluster, probe: str) -> None:
+    with closing(HTTPConnection(HOST, shared.ports[A], timeout=60)) as connection:
+        verb, path = probe.split()
+        connection.request(verb, path, b"{}" if verb == "POST" else None)
         response = connection.getresponse()
-        assert response.status == 200 and word in response.read()
-        for method, request in CALLS.items():
-            connection.request("POST", f"/v3/{method}", json.dumps(request))
-            response = connection.getresponse()
-            assert response.status in (301, 404) and b"header" not in response.read()
+        assert response.status == 200
+        assert any(map(response.read().__contains__, [b'"health"', b'"etcdserver"', b"etcd_server_", b'"leader"']))
+        connection.request("POST", "/v3/kv/range", json.dumps(KEY))
+        assert connection.getresponse().status == 401
 
 
 def test_grpc_junk_and_idle_strangers_get_nowhere(shared: EtcdCluster) -> None:
     port, lengthy = shared.ports[A], b"POST /v3/maintenance/status HTTP/1.1\r\nContent-Length: %s\r\n\r\n"
+    assert exchange(port, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").startswith(b"HTTP/1.1 401")
     for junk in (
-        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
         bytes(1 << 20),
         lengthy % b"-1",
         b'GET /version HTTP/1.0\r\nContent-Type: multipart/slow; a="' + b";" * 60_000 + b"\r\n\r\n",
@@ -140,6 +123,10 @@ def test_grpc_junk_and_idle_strangers_get_nowhere(shared: EtcdCluster) -> None:
         b"GET / HTTP/1.1\r\n" + b"a: b\r\n" * 999 + b"\r\n",
     ):
         assert exchange(port, junk) == b""
+    with ExitStack() as stack:
+        idle = [stack.enter_context(socket.create_connection((HOST, port), 20)) for _ in range(STRANGERS_MAX + 1)]
+        assert idle[0].recv(1) == b""
+        assert value(shared.catalog()) == b"secret"
     assert "Traceback" not in shared.log(A)
 
 
@@ -147,25 +134,22 @@ def test_a_flood_from_one_host_pushes_out_nobody_else(shared: EtcdCluster) -> No
     address = (HOST, shared.ports[A])
     with ExitStack() as stack:
         early = stack.enter_context(socket.create_connection(address, 20))
-        for _ in range(257):
-            stack.enter_context(socket.create_connection(address, 20, ("127.0.0.2", 0)))
-        assert value(shared.catalog()) == b"secret"
-        early = stack.enter_context(client_port_certificate(TOKEN).client.wrap_socket(early))
-        early.sendall(b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        flood = [
+            stack.enter_context(socket.create_connection(address, 20, ("127.0.0.2", 0))) for _ in range(STRANGERS_MAX)
+        ]
+        assert flood[0].recv(1) == b""
+        early.sendall(b"GET /version HTTP/1.1\r\n\r\n")
         assert early.recv(12) == b"HTTP/1.1 200"
 
 
 def test_what_is_overheard_opens_nothing(shared: EtcdCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     seen = tap(monkeypatch)
     with closing(Proxy(shared.ports[A])) as proxy:
-        assert value(EtcdCatalog([f"https://{proxy.address}"], TOKEN)) == b"secret"
+        assert value(EtcdCatalog([f"http://{proxy.address}"], TOKEN)) == b"secret"
     heard = b"".join(seen)
-    assert heard and not any(word in heard for word in (b"POST", encode(b"secret").encode(), TOKEN.encode()))
-    assert TOKEN not in shared.log(A) + Path(f"/proc/{shared.members[A].pid}/cmdline").read_text()
-
-
-def test_the_beacon_port_is_closed(shared: EtcdCluster) -> None:
-    assert_peer_port_is_closed(shared, A, "beacon")
+    assert exchange(shared.ports[A], heard[heard.rindex(b"POST") :]).startswith(b"HTTP/1.1 401")
+    assert TOKEN not in heard.decode() + shared.log(A) + Path(f"/proc/{shared.members[A].pid}/cmdline").read_text()
+    assert Path(f"/proc/{shared.members[A].pid}/cwd").stat().st_mode & 0o777 == 0o700
 
 
 def test_the_peer_port_is_closed_while_a_member_runs_and_while_it_waits(tmp_path: Path) -> None:
@@ -193,33 +177,39 @@ def test_the_token_is_changed_by_starting_all_with_the_new_one(tmp_path: Path) -
         assert not any(is_serving(url, TOKEN) for url in cluster.urls.values())
 
 
-def test_a_member_and_its_sidecar_end_together(tmp_path: Path) -> None:
+def folder_of(cluster: EtcdCluster) -> Path:
+    return Path(f"/proc/{cluster.members[A].pid}/cwd").readlink()
+
+
+def test_a_member_and_its_gate_end_together_and_leave_nothing(tmp_path: Path) -> None:
     with etcd_cluster(tmp_path, 1) as cluster:
-        member, beacon = cluster.members[A], cluster.ports[f"{A}-beacon"]
-        (sidecar,) = children(member.pid)
-        os.kill(sidecar, signal.SIGSTOP)
+        member = cluster.members[A]
+        folder, (gate,) = folder_of(cluster), children(member.pid)
+        os.kill(gate, signal.SIGSTOP)
         cluster.kill(A)
-        wait_for(lambda: not listens(beacon))
+        wait_for(lambda: not folder.exists())
 
         member.argv.insert(0, "setsid")
         cluster.start(A)
         cluster.await_serving(A)
-        assert listens(beacon)
+        folder = folder_of(cluster)
         os.killpg(member.pid, signal.SIGKILL)
-        wait_for(lambda: A in cluster.children.reap() and not listens(beacon))
+        wait_for(lambda: A in cluster.children.reap() and not folder.exists())
 
         cluster.start(A)
         cluster.await_serving(A)
-        (sidecar,) = children(member.pid)
-        os.kill(sidecar, signal.SIGKILL)
+        folder, (gate,) = folder_of(cluster), children(member.pid)
+        os.kill(gate, signal.SIGKILL)
         wait_for(lambda: A in cluster.children.reap())
+        cluster.start(A)
+        wait_for(lambda: not folder.exists())
 
 
-@pytest.mark.parametrize("port", [A, f"{A}-peer", f"{A}-beacon"])
+@pytest.mark.parametrize("port", [A, f"{A}-peer"])
 def test_a_member_waits_for_its_last_life_to_let_go_of_a_port(tmp_path: Path, port: str) -> None:
     with etcd_cluster(tmp_path, 1) as cluster:
         cluster.kill(A)
-        wait_for(lambda: not listens(cluster.ports[port]))
+        wait_for(lambda: not listens(cluster.ports[A]))
         with socket.create_server((HOST, cluster.ports[port])):
             cluster.start(A)
             time.sleep(HANDOVER_SECONDS / 2)
@@ -231,7 +221,14 @@ def listens(port: int) -> bool:
         return sock.connect_ex((HOST, port)) == 0
 
 
-def test_a_proxy_in_the_environment_is_not_asked_for_the_client_port(
+def test_a_member_outlives_its_temporary_folder(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 1) as cluster:
+        patiently(lambda: cluster.catalog().transact({}, {"key": b"kept"}))
+        shutil.rmtree(folder_of(cluster))
+        assert value(cluster.catalog()) == b"kept"
+
+
+def test_a_proxy_in_the_environment_is_not_asked_for_the_socket(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     for name, setting in {"HTTPS_PROXY": f"http://{HOST}:1", "NO_PROXY": "example.org"}.items():
@@ -251,7 +248,6 @@ def test_members_founded_without_tls_say_what_to_do(tmp_path: Path) -> None:
             argv += [f"--{kind}-client-urls={cluster.urls[name]}" for kind in ("listen", "advertise")]
             argv += [f"--{kind}-peer-urls={peer_urls[name]}" for kind in ("listen", "initial-advertise")]
             argv += ["--initial-cluster=" + ",".join(map("=".join, peer_urls.items()))]
-            argv += client_port_certificate(TOKEN).etcd_options()
             cluster.children.start(replace(member, argv=argv))
         cluster.await_serving(*EVERYONE)
         cluster.kill(*EVERYONE)
@@ -259,7 +255,7 @@ def test_members_founded_without_tls_say_what_to_do(tmp_path: Path) -> None:
         wait_for(lambda: any("shardline recover" in cluster.log(name) for name in cluster.children.reap()))
 
 
-def test_an_operator_s_plain_etcd_serves_as_a_catalog(tmp_path: Path) -> None:
+def test_an_etcd_with_no_gate_serves_as_a_catalog(tmp_path: Path) -> None:
     with closing(Ports()) as ports:
         url, peer_url = (f"http://{HOST}:{ports.claim_any()}" for _ in range(2))
         options = [f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--listen-peer-urls={peer_url}"]

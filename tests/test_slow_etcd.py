@@ -8,7 +8,7 @@ from unittest import mock
 
 import pytest
 from harness import Cluster, tensor_of
-from proxy import etcd_proxy
+from proxy import Proxy
 
 from shardline.catalog import Entry
 from shardline.coordinator import election
@@ -18,7 +18,7 @@ from shardline.errors import UnavailableError
 @pytest.mark.parametrize(("least", "most"), [(1.1, 1.1), (2, 2), (4, 4), (0, 4)])
 def test_the_store_serves_though_every_write_is_slow(tmp_path: Path, least: float, most: float) -> None:
     with Cluster(tmp_path, nodes=3, etcd=1) as cluster:
-        proxy = etcd_proxy(cluster)
+        proxy = cluster.closing(Proxy(cluster.local.process("etcd-0").port))
         proxy.seconds_per_write = partial(Random(0).uniform, least, most)
         for coordinator in cluster.processes("coordinator"):
             cluster.local.kill(coordinator.name)

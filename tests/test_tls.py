@@ -23,8 +23,7 @@ from proxy import before_nodes, tap
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.catalog.gateway import Gateway
 from shardline.local import LocalStore
-from shardline.local.etcd_member import find_etcd, is_serving
-from shardline.local.ports import Ports
+from shardline.local.etcd_member import is_serving
 from shardline.wire.client import Client
 from shardline.wire.connection import Connection
 from shardline.wire.handshake import greet_server
@@ -178,11 +177,12 @@ def test_missing_certificates_fail_a_worker_at_once(tmp_path: Path, monkeypatch:
 def test_etcd_hears_only_those_with_its_certificates(tmp_path: Path, folders: dict[str, str]) -> None:
     env = {"SHARDLINE_TLS": folders["server"], "SHARDLINE_ETCD_TLS": folders["foreign"]}
 
-    def answers(port: int, certificate: str) -> bool:
+    def answers(port: int, certificate: str, trusting: bool = False) -> bool:
         context = ssl.create_default_context(cafile=Path(folders["foreign"], "ca.pem"))
         if certificate:
             context.load_cert_chain(Path(folders[certificate], "cert.pem"), Path(folders[certificate], "key.pem"))
-        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE  # so that only the member can refuse
+        if trusting:  # so that only the member can refuse
+            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         with contextlib.closing(HTTPSConnection("127.0.0.1", port, timeout=PATIENCE, context=context)) as connection:
             try:
                 connection.request("GET", "/version")
@@ -194,10 +194,13 @@ def test_etcd_hears_only_those_with_its_certificates(tmp_path: Path, folders: di
         assert json.loads(cluster.local.cluster_file.read_text())["env"].items() > env.items()
         ports = json.loads((tmp_path / "identity.json").read_text())["ports"]
         port, certificates = ports["etcd-0"], ("foreign", "server", "")
-        for each in (port, ports["etcd-0-peer"], ports["etcd-0-beacon"]):  # only the token opens our own members
-            assert not any(answers(each, certificate) for certificate in certificates)
+        assert [answers(port, certificate) for certificate in certificates] == [True, False, False]
+        assert not any(answers(ports["etcd-0-peer"], certificate, trusting=True) for certificate in certificates)
         assert not is_serving(f"http://127.0.0.1:{port}", cluster.token)
         assert not is_serving(f"https://127.0.0.1:{port}", job_token(cluster.token))
+        misnamed = Gateway(f"https://localhost:{port}", cluster.token, PATIENCE)
+        with pytest.raises(UnavailableError, match="mismatch"), misnamed as other:
+            other.get("/version")
 
         cluster.restart("etcd-1", emptied=True)
         eventually(lambda: (cluster.folder("etcd-1") / "member").exists())
@@ -205,23 +208,5 @@ def test_etcd_hears_only_those_with_its_certificates(tmp_path: Path, folders: di
         with cluster.launch("run", 2) as job:
             job.commit(1)
         cluster.assert_restores("run", 1)
-    with LocalStore(tmp_path, nodes=3, etcd=3) as without_tls:
-        assert not without_tls.needs_recovery
-
-
-def test_an_operator_s_own_etcd_is_shown_the_operator_s_certificate(tmp_path: Path, folders: dict[str, str]) -> None:
-    folder = folders["foreign"]
-    with contextlib.ExitStack() as stack:
-        ports = stack.enter_context(contextlib.closing(Ports()))
-        url, peer_url = f"https://127.0.0.1:{ports.claim_any()}", f"http://127.0.0.1:{ports.claim_any()}"
-        options = [f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--listen-peer-urls={peer_url}"]
-        options += ["--client-cert-auth", f"--trusted-ca-file={folder}/ca.pem"]
-        options += [f"--cert-file={folder}/cert.pem", f"--key-file={folder}/key.pem"]
-        stack.callback(stack.enter_context(subprocess.Popen([find_etcd(), *options], cwd=tmp_path)).kill)
-        with mock.patch.dict(os.environ, SHARDLINE_ETCD_TLS=folder):
-            eventually(lambda: is_serving(url, "token"))
-            misnamed = Gateway(url.replace("127.0.0.1", "localhost"), "token", PATIENCE)
-            with pytest.raises(UnavailableError, match="mismatch"), misnamed as other:
-                other.get("/version")
-        with mock.patch.dict(os.environ, SHARDLINE_ETCD_TLS=folders["server"]):
-            assert not is_serving(url, "token")
+    with pytest.raises(InvalidInputError, match="https addresses"), LocalStore(tmp_path, nodes=3, etcd=3):
+        pass

@@ -19,7 +19,7 @@ _SEVERAL_TOGETHER = [0, 0, 0, 0, 1, 1, 1, 2, 2, 3, 4, 5]
 """The domain of each node. A store that counted nodes would often put three fragments of a segment in one of them."""
 HOSTS = [f"host-{n}" for n in range(3)]
 _SHARDLINE = [sys.executable, "-m", "shardline"]
-_PORTS = {"conductor": 9700, "coordinator": 9701, "node": 9702, "etcd": 9703, "peer": 9704, "beacon": 9705}
+_PORTS = {"conductor": 9700, "coordinator": 9701, "node": 9702, "etcd": 9703, "peer": 9704}
 
 
 def names(etcd: bool, domains: bool = False) -> list[str]:
@@ -39,7 +39,7 @@ class Roles:
         self.hosts = HOSTS
         self.conductor = addresses["conductor"], _PORTS["conductor"]
         self.store = "shardline://" + ",".join(map(self._listen, self.named("coordinator")))
-        self.etcd_urls = [f"https://{self._listen(name)}" for name in self.named("etcd")]
+        self.etcd_urls = [f"http://{self._listen(name)}" for name in self.named("etcd")]
         self.nodes = self.named("node")
         self._domains = {name: name for name in addresses}
         if self.nodes != NODES:
@@ -67,8 +67,7 @@ class Roles:
             case _:
                 options = ["etcd-member", "--name", name]
                 for member, url in zip(self.named("etcd"), self.etcd_urls, strict=True):
-                    others = (f"https://{self.addresses[member]}:{_PORTS[port]}" for port in ("peer", "beacon"))
-                    options += ["--member", ",".join([member, url, *others])]
+                    options += ["--member", f"{member},{url},http://{self.addresses[member]}:{_PORTS['peer']}"]
         return [*_SHARDLINE, *options, "--dir", str(folder)]
 
     def command(self, *words: str) -> str | None:

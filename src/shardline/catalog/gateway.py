@@ -3,6 +3,7 @@
 The gateway sends keys and values as base64 and 64-bit numbers as strings, and omits false and zero fields.
 """
 
+import hmac
 import json
 import re
 import ssl
@@ -11,9 +12,8 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import Any, Self
 from urllib.parse import urlsplit
 
-from shardline.catalog.certificate import client_port_certificate
 from shardline.errors import InvalidInputError, UnavailableError, VersionError
-from shardline.wire.tls import ETCD_TLS_VARIABLE, etcd_context, etcd_tls_folder
+from shardline.wire.tls import etcd_context, etcd_tls_folder
 
 ATTEMPT_SECONDS = 1.0
 """A paused member accepts connections and never answers, so every wait needs an end."""
@@ -23,15 +23,14 @@ CALL_SECONDS = 8.0
 
 GRPC_INVALID_ARGUMENT = 3
 
-_operators_own: set[str] = set()
-"""The https URLs that last showed another certificate than the token's. This only saves a handshake."""
+CHALLENGE_HEADER, PROOF_HEADER = "Shardline-Challenge", "Shardline-Proof"
+"""Our own members set each connection a challenge. Somebody else's etcd sets none, and is sent no proof."""
 
 
 class Gateway:
     """One connection to the member at `url`, made on first use. Nothing is ever sent twice.
 
     `timeout` bounds connecting and each `get`, which needs neither a disk nor a quorum. A `call` has longer.
-    Without `tls`, an https URL may be one of our members or the operator's own etcd. Its certificate shows which.
     """
 
     def __init__(
@@ -41,11 +40,13 @@ class Gateway:
         self._url = url
         self._token = token
         self._timeout = timeout
-        self._address = address
-        self._must_choose_tls = scheme == "https" and tls is None
-        self._connection = HTTPConnection(address, timeout=timeout)
-        if tls:
-            self._connection = HTTPSConnection(address, timeout=timeout, context=tls)
+        self._proof: dict[str, str] = {}
+        if scheme == "https":
+            if tls is None and (folder := etcd_tls_folder()):
+                tls = etcd_context(folder, ssl.PROTOCOL_TLS_CLIENT)
+            self._connection: HTTPConnection = HTTPSConnection(address, timeout=timeout, context=tls)
+        else:
+            self._connection = HTTPConnection(address, timeout=timeout)
 
     def __enter__(self) -> Self:
         return self
@@ -58,17 +59,15 @@ class Gateway:
 
     def call(self, method: str, request: dict[str, Any], needs_leader: bool = True) -> Any:
         if self._connection.sock is None:
-            self.get("/version")  # so that a member that is paused costs only the short timeout
+            self.get("/version")  # for the challenge
         # With this header a member that has no leader refuses at once, where it would have us wait.
-        headers = {"Grpc-Metadata-hasleader": "true"} if needs_leader else {}
+        headers = ({"Grpc-Metadata-hasleader": "true"} if needs_leader else {}) | self._proof
         return self._request(
             "POST", f"/v3/{method}", json.dumps(request).encode(), headers, max(self._timeout, CALL_SECONDS)
         )
 
     def _request(self, verb: str, path: str, body: bytes | None, headers: dict[str, str], timeout: float) -> Any:
         try:
-            if self._must_choose_tls:
-                self._connect_with_tls()
             if self._connection.sock:
                 self._connection.sock.settimeout(timeout)
             self._connection.request(verb, path, body, headers)
@@ -76,34 +75,17 @@ class Gateway:
             reply = json.loads(response.read())
         except (OSError, HTTPException, ValueError) as error:
             raise UnavailableError(f"etcd at {self._url} did not answer: {error}") from error
+        if challenge := response.getheader(CHALLENGE_HEADER):
+            self._proof = {PROOF_HEADER: prove(self._token, challenge)}
         if response.status == 200:
             return reply
         refusal = f"etcd at {self._url} refused {path}: {reply.get('message')}"
         raise (InvalidInputError if reply.get("code") == GRPC_INVALID_ARGUMENT else UnavailableError)(refusal)
 
-    def _connect_with_tls(self) -> None:
-        def connect(is_operators_own: bool) -> None:
-            if not is_operators_own:
-                context: ssl.SSLContext | None = client_port_certificate(self._token).client
-            else:
-                context = etcd_context(folder) if (folder := etcd_tls_folder()) else None
-            self._connection.close()
-            self._connection = HTTPSConnection(self._address, timeout=self._timeout, context=context)
-            self._connection.connect()
-            (_operators_own.add if is_operators_own else _operators_own.discard)(self._url)
 
-        guess = self._url in _operators_own
-        try:
-            connect(guess)
-        except ssl.SSLCertVerificationError:
-            try:
-                connect(not guess)
-            except ssl.SSLCertVerificationError as error:
-                raise UnavailableError(
-                    f"etcd at {self._url} has neither the certificate of this operator's token nor one that "
-                    f"{ETCD_TLS_VARIABLE} vouches for: {error.verify_message}"
-                ) from error
-        self._must_choose_tls = False
+def prove(token: str, challenge: str) -> str:
+    # The prefix keeps a false member from having us compute any of the token's other uses.
+    return hmac.digest(token.encode(), b"etcd client " + challenge.encode(), "sha256").hex()
 
 
 def split_url(url: str) -> tuple[str, str]:

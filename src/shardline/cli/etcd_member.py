@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from shardline.local.etcd_member import MEMBER_FORM, Member, become_member, find_etcd
+from shardline.local.etcd_member import Member, become_member, find_etcd
 from shardline.wire.tokens import server_token_from_environment
 
 
@@ -15,12 +15,11 @@ def etcd_member(
     name: Annotated[str, typer.Option(help="Which of the members this one is.")],
     member: Annotated[
         list[str],
-        typer.Option(help=f"{MEMBER_FORM}. For all, this one too."),
+        typer.Option(help="NAME,http://IP:CLIENT_PORT,http://IP:PEER_PORT. For all, this one too. https with TLS."),
     ],
     binary: Annotated[Path | None, typer.Option(help="Default: SHARDLINE_ETCD, or the etcd on PATH.")] = None,
-    metrics: Annotated[str | None, typer.Option(help="IP:PORT for etcd's /health and /metrics, open to all.")] = None,
 ) -> None:
     """Run one etcd member safely: at a first start or a restart, and on an empty or old disk too."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     members = [Member.parse(text) for text in member]
-    become_member(find_etcd(binary), dir.absolute(), name, members, server_token_from_environment(), metrics)
+    become_member(find_etcd(binary), dir.absolute(), name, members, server_token_from_environment())

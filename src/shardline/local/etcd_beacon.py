@@ -1,18 +1,10 @@
-"""Tells the other members what etcd cannot: how far our log goes, and whether our directory is intact.
+"""Stands in for etcd on its peer port, and tells the other members how far our log goes and whether it is intact."""
 
-While a member waits for its turn, a beacon stands in for etcd on the peer port. Another has a port of its own and runs
-in a small process beside etcd, since an etcd that has had no quorum since it started answers no client.
-"""
-
-import fcntl
 import json
-import os
-import signal
 import socket
 import ssl
 import threading
-import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
@@ -20,19 +12,13 @@ from typing import Any
 from shardline.catalog.gateway import ATTEMPT_SECONDS, split_url
 from shardline.errors import UnavailableError
 from shardline.local.etcd_rules import Waiting
-from shardline.wire.config import family_of, parse_address
 
 _POLL_SECONDS = 0.05
 
 
 class Beacon(ThreadingHTTPServer):
-    def __init__(self, url: str, describe: Callable[[], Waiting], tls: ssl.SSLContext) -> None:
-        host, port = parse_address(split_url(url)[1])
-        self.describe, self.tls, self.address_family = describe, tls, family_of(host)
-        try:
-            super().__init__((host, port), _Handler)
-        except OSError as error:
-            raise UnavailableError(f"Cannot listen on {url}: {error}. Is the member still running?") from error
+    state: Waiting
+    tls: ssl.SSLContext
 
     def get_request(self) -> tuple[socket.socket, Any]:
         sock, address = super().get_request()
@@ -53,7 +39,7 @@ class _Handler(BaseHTTPRequestHandler):
             return
         self.send_response(200)
         self.end_headers()
-        state = self.server.describe()
+        state = self.server.state
         self.wfile.write(json.dumps(state.position._asdict() | {"is_intact": state.is_intact}).encode())
 
     def log_message(self, *_: Any) -> None:
@@ -61,45 +47,17 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def run_beacon(beacon: Beacon) -> Iterator[None]:
+def run_beacon(name: str, peer_url: str, state: Waiting, tls: ssl.SSLContext) -> Iterator[Beacon]:
+    host, _, port = split_url(peer_url)[1].rpartition(":")
+    try:
+        beacon = Beacon((host, int(port)), _Handler)
+    except OSError as error:
+        raise UnavailableError(f"Cannot listen on {peer_url}: {error}. Is {name} still running?") from error
+    beacon.state = state
+    beacon.tls = tls
     threading.Thread(target=beacon.serve_forever, args=(_POLL_SECONDS,), daemon=True).start()
     with beacon:
         try:
-            yield
+            yield beacon
         finally:
             beacon.shutdown()
-
-
-def fork_sidecar(beacon: Beacon, chore: Callable[[], None]) -> None:
-    """Run the beacon in a child, which also calls `chore` over and over. When either process ends, so does the other.
-
-    A member that went on without its sidecar would never count as intact, and nobody would notice until an outage.
-    """
-    parent = os.getpid()
-    ours, theirs = socket.socketpair()
-    _die_when_closed(ours.fileno())
-    if os.fork() == 0:
-        try:
-            ours.close()
-            # A signal for the member's whole group or service is for etcd, which must have time to stop by itself.
-            os.setsid()
-            signal.signal(signal.SIGTERM, signal.SIG_IGN)
-            _die_when_closed(theirs.fileno())
-            with run_beacon(beacon):
-                while os.getppid() == parent:
-                    chore()
-        except Exception:
-            traceback.print_exc()
-        finally:
-            os._exit(0)
-    beacon.server_close()
-    theirs.close()
-    ours.detach()
-
-
-def _die_when_closed(lifeline: int) -> None:
-    """Have the kernel kill us once the other end is gone, even if we are paused or have become etcd by then."""
-    os.set_inheritable(lifeline, True)
-    fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
-    fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal.SIGKILL)
-    fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)

@@ -14,24 +14,25 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
-from shardline.catalog.certificate import TokenCertificate, client_port_certificate
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.files import sync_directory
-from shardline.local.etcd_beacon import Beacon, fork_sidecar, run_beacon
+from shardline.local.etcd_beacon import run_beacon
+from shardline.local.etcd_gate import ETCD_SOCKET, INTACT_PATH, start_gate
 from shardline.local.etcd_origin import is_intact, mark_intact, require_ours, unmark, unmark_if_copied
+from shardline.local.etcd_peers import PeerTls
 from shardline.local.etcd_rules import Running, Sighting, Verdict, Waiting, decide
-from shardline.local.etcd_wal import EMPTY, Position, read_member_id, read_position
+from shardline.local.etcd_wal import Position, read_member_id, read_position
 from shardline.local.ports import await_free
 from shardline.wire.config import parse_address
+from shardline.wire.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
 
 POLL_SECONDS = 0.05
-MARK_POLL_SECONDS = 0.2
 CATCH_UP_SECONDS = 300.0
 PR_SET_PDEATHSIG = 1
 
 HANDOVER_SECONDS = 10.0
-"""For the sidecar and the learner of a member that was just killed to let go of its ports."""
+"""For the gate and the learner of a member that was just killed to let go of its ports."""
 
 STATUS_SECONDS = 0.25
 """Short, because an etcd that has had no quorum since it started never answers clients."""
@@ -53,8 +54,6 @@ ETCD_ENVIRONMENT = {
     "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
 }
 
-MEMBER_FORM = "NAME,https://IP:CLIENT_PORT,https://IP:PEER_PORT,https://IP:BEACON_PORT"
-
 _PROBE_KEY = encode(b"shardline-members")
 
 log = logging.getLogger(__name__)
@@ -65,14 +64,17 @@ class Member:
     name: str
     client_url: str
     peer_url: str
-    beacon_url: str
 
     @classmethod
     def parse(cls, text: str) -> Self:
         name, *urls = text.split(",")
-        if len(urls) != 3 or any(split_url(url)[0] != "https" for url in urls):
-            raise InvalidInputError(f"{text!r} is not of the form {MEMBER_FORM}.")
-        return cls(name, *urls)
+        scheme = member_scheme()
+        if len(urls) != 2 or any(split_url(url)[0] != scheme for url in urls):
+            raise InvalidInputError(
+                f"{text!r} is not of the form NAME,{scheme}://IP:CLIENT_PORT,{scheme}://IP:PEER_PORT. "
+                f"Members use https just when {TLS_VARIABLE} or {ETCD_TLS_VARIABLE} is set."
+            )
+        return cls(name, urls[0], f"https://{split_url(urls[1])[1]}")  # between members, TLS is always on
 
 
 @dataclass(frozen=True)
@@ -80,7 +82,11 @@ class _Keys:
     """What opens the members' ports."""
 
     token: str
-    peers: TokenCertificate
+    peers: PeerTls
+
+
+def member_scheme() -> str:
+    return "https" if etcd_tls_folder() else "http"
 
 
 def find_etcd(configured: Path | None = None) -> Path:
@@ -103,9 +109,7 @@ def is_serving(client_url: str, token: str) -> bool:
     return False
 
 
-def become_member(
-    binary: Path, data_dir: Path, name: str, members: Sequence[Member], token: str, metrics: str | None = None
-) -> NoReturn:
+def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Member], token: str) -> NoReturn:
     """Wait until it is safe, then replace this process with etcd, so that signals to our pid reach it."""
     others = [member for member in members if member.name != name]
     if len({member.name for member in members}) != len(members) or len(others) == len(members):
@@ -113,41 +117,24 @@ def become_member(
     me = next(member for member in members if member.name == name)
 
     require_ours(data_dir)
-    await_free(
-        [parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url, me.beacon_url)], HANDOVER_SECONDS
-    )
-    hosts = sorted({parse_address(split_url(member.peer_url)[1])[0] for member in members})
-    keys, clients = _Keys(token, TokenCertificate(token, hosts)), client_port_certificate(token)
-    beacon = Beacon(me.beacon_url, lambda: Waiting(EMPTY, is_intact(data_dir)), clients.server)
+    await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
     unmark_if_copied(data_dir)
-    fork_sidecar(beacon, lambda: _mark_if_caught_up(data_dir, me, token))
-    options = [*clients.etcd_options(), *keys.peers.etcd_options("peer-")]
-    options += [f"--listen-metrics-urls=http://{metrics}"] if metrics else []
+    workdir = start_gate(me.client_url, token, data_dir)
+    keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     data_dir.chmod(0o700)  # etcd insists
     while True:
         verdict, cluster = _await_turn(data_dir, me, others, keys)
-        argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND) + options
+        argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND) + keys.peers.etcd_options
         if verdict is Verdict.FOUND:
             mark_intact(data_dir)
-        if verdict is not Verdict.REJOIN or _earn_vote(argv, data_dir, me, others, token):
+        if verdict is not Verdict.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
+            os.chdir(workdir)
             os.execve(binary, [*argv, f"--data-dir={data_dir}"], _etcd_environment())
 
 
-def _mark_if_caught_up(data_dir: Path, me: Member, token: str) -> None:
-    """A directory that etcd started on in doubt is intact again once it has served a read through a quorum."""
-
-    def is_in_doubt() -> bool:
-        return (data_dir / "member").exists() and not is_intact(data_dir)
-
-    time.sleep(MARK_POLL_SECONDS)
-    with suppress(OSError):
-        if is_in_doubt() and is_serving(me.client_url, token) and is_in_doubt():
-            mark_intact(data_dir)
-
-
 def _etcd_environment() -> dict[str, str]:
-    # etcd calls itself on its client port, and would ask any HTTPS_PROXY for that.
+    # etcd calls itself on its socket, and would ask any HTTPS_PROXY for that.
     return ETCD_ENVIRONMENT | {key: value for key, value in os.environ.items() if key.upper() != "HTTPS_PROXY"}
 
 
@@ -155,7 +142,7 @@ def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding:
     return [
         str(binary),
         f"--name={me.name}",
-        f"--listen-client-urls={me.client_url}",
+        f"--listen-client-urls=unix://{ETCD_SOCKET}",
         f"--advertise-client-urls={me.client_url}",
         f"--listen-peer-urls={me.peer_url}",
         f"--initial-advertise-peer-urls={me.peer_url}",
@@ -170,19 +157,18 @@ def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Key
     everyone = [me, *others]
     said = ""
     heard_at = {other.name: time.monotonic() for other in others}
-    state = _read_state(data_dir)
-    with run_beacon(Beacon(me.peer_url, lambda: state, keys.peers.server)):
+    with run_beacon(me.name, me.peer_url, _read_state(data_dir), keys.peers.server) as beacon:
         while True:
             sightings, now = {other.name: _sight(other, keys) for other in others}, time.monotonic()
             heard_at |= {name: now for name, seen in sightings.items() if seen}
             silent_seconds = min((now - heard_at[name] for name, seen in sightings.items() if not seen), default=0.0)
-            verdict = decide(me.name, state, sightings, silent_seconds)
-            if verdict is Verdict.RESUME and state.is_intact and _was_replaced(data_dir, me, others, keys.token):
+            verdict = decide(me.name, beacon.state, sightings, silent_seconds)
+            if verdict is Verdict.RESUME and beacon.state.is_intact and _was_replaced(data_dir, me, others, keys.token):
                 unmark(data_dir)
-                state = _read_state(data_dir)
+                beacon.state = _read_state(data_dir)
                 continue
             if verdict.value != said:
-                log.info("%s, %s: %s", me.name, state, said := verdict.value)
+                log.info("%s, %s: %s", me.name, beacon.state, said := verdict.value)
             if verdict in (Verdict.FOUND, Verdict.RESUME):
                 return verdict, everyone
             if verdict is Verdict.REJOIN:
@@ -190,7 +176,7 @@ def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Key
                     with suppress(UnavailableError), Gateway(other.client_url, keys.token) as gateway:
                         _resign(gateway, me)
                         _discard(data_dir)
-                        state = _read_state(data_dir)
+                        beacon.state = _read_state(data_dir)
                         peer_urls = _enrol_as_learner(gateway, me, others, keys.token)
                         return verdict, [member for member in everyone if member.peer_url in peer_urls]
             time.sleep(POLL_SECONDS)
@@ -234,8 +220,8 @@ def _sight(member: Member, keys: _Keys) -> Sighting:
 
 
 def _says_intact(member: Member, token: str) -> bool:
-    with suppress(UnavailableError), Gateway(member.beacon_url, token) as gateway:
-        return bool(gateway.get("/members")["is_intact"])
+    with suppress(UnavailableError), Gateway(member.client_url, token) as gateway:
+        return bool(gateway.get(INTACT_PATH))
     return False
 
 
@@ -272,10 +258,12 @@ def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member], to
     return {entry["peerURLs"][0] for entry in reply["members"]}
 
 
-def _earn_vote(argv: Sequence[str], data_dir: Path, me: Member, others: Sequence[Member], token: str) -> bool:
+def _earn_vote(
+    argv: Sequence[str], workdir: Path, data_dir: Path, me: Member, others: Sequence[Member], token: str
+) -> bool:
     """Catch up as a learner and get promoted. Until both are done, our directory counts as empty."""
     scratch = data_dir / "learner"
-    status = _catch_up([*argv, f"--data-dir={scratch}"], scratch, me, others, token)
+    status = _catch_up([*argv, f"--data-dir={scratch}"], workdir, scratch, me, others, token)
     if not status:
         return False
     mark_intact(scratch)
@@ -290,12 +278,14 @@ def _earn_vote(argv: Sequence[str], data_dir: Path, me: Member, others: Sequence
     return False
 
 
-def _catch_up(argv: Sequence[str], scratch: Path, me: Member, others: Sequence[Member], token: str) -> Any | None:
+def _catch_up(
+    argv: Sequence[str], workdir: Path, scratch: Path, me: Member, others: Sequence[Member], token: str
+) -> Any | None:
     """Run a learner until it serves, and return its status."""
     deadline = time.monotonic() + CATCH_UP_SECONDS
     has_snapshot = was_restarted = False
     with ExitStack() as running:
-        learner = running.enter_context(_child(argv))
+        learner = running.enter_context(_child(argv, workdir))
         # etcd answers clients only once it has applied the log up to its own arrival.
         while not (status := _status(me, token)):
             # Without a quorum we must step aside, or the others would count on a vote that we do not have.
@@ -305,14 +295,14 @@ def _catch_up(argv: Sequence[str], scratch: Path, me: Member, others: Sequence[M
             # If its arrival came inside a snapshot, etcd overlooks it, and announces it again only after 7 s.
             if has_snapshot and not was_restarted:
                 running.close()
-                learner, was_restarted = running.enter_context(_child(argv)), True
+                learner, was_restarted = running.enter_context(_child(argv, workdir)), True
             has_snapshot = any(scratch.glob("member/snap/*.snap"))
             time.sleep(POLL_SECONDS)
     return status
 
 
 @contextmanager
-def _child(argv: Sequence[str]) -> Iterator[subprocess.Popen[bytes]]:
+def _child(argv: Sequence[str], workdir: Path) -> Iterator[subprocess.Popen[bytes]]:
     """Run an etcd that is killed on leaving the block, or when we are."""
     prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 
@@ -321,9 +311,10 @@ def _child(argv: Sequence[str]) -> Iterator[subprocess.Popen[bytes]]:
         if os.getppid() != parent:
             os._exit(1)
 
-    with subprocess.Popen(argv, env=_etcd_environment(), preexec_fn=die_with_parent) as child:
+    with subprocess.Popen(argv, cwd=workdir, env=_etcd_environment(), preexec_fn=die_with_parent) as child:
         try:
             yield child
         finally:
             child.kill()
             child.wait()
+            (workdir / ETCD_SOCKET).unlink(missing_ok=True)  # or the next etcd would find it in use

@@ -19,11 +19,12 @@ class Layout:
     etcd: int
     ports: Mapping[str, int] = field(default_factory=dict)
     """By the name of what listens there."""
+    etcd_scheme: str = "http"
 
     def with_ports(self, choose: Callable[[], int]) -> Self:
         """Give a port to each listener that has none."""
-        peers = [f"{name}-{port}" for name in self._members for port in ("peer", "beacon")]
-        metrics = [f"{name}-metrics" for name in (*self._coordinators, *self._nodes, *self._members)]
+        peers = [f"{name}-peer" for name in self._members]
+        metrics = [f"{name}-metrics" for name in (*self._coordinators, *self._nodes)]
         listeners = [*self._coordinators, *self._nodes, *self._members, *peers, *metrics]
         return replace(self, ports={name: self.ports.get(name) or choose() for name in listeners})
 
@@ -38,13 +39,11 @@ class Layout:
     def etcd_processes(self, binary: Path) -> list[Process]:
         options = ["--binary", str(binary)]
         for name in self._members:
-            options += ["--member", ",".join([name, *map(self._url, (name, f"{name}-peer", f"{name}-beacon"))])]
-        processes = []
-        for name in self._members:
-            metrics = f"{name}-metrics"
-            argv = self._argv("etcd-member", name, "--name", name, "--metrics", self._address(metrics), *options)
-            processes.append(Process("etcd", name, argv, *self._place(name), metrics_port=self.ports[metrics]))
-        return processes
+            options += ["--member", f"{name},{self._url(name)},{self._url(f'{name}-peer')}"]
+        return [
+            Process("etcd", name, self._argv("etcd-member", name, "--name", name, *options), *self._place(name))
+            for name in self._members
+        ]
 
     def coordinator_processes(self, extra: Sequence[str]) -> list[Process]:
         catalog = ["--etcd", ",".join(self.etcd_endpoints)] if self.etcd else []
@@ -87,4 +86,4 @@ class Layout:
         return f"{HOST}:{self.ports[listener]}"
 
     def _url(self, listener: str) -> str:
-        return f"https://{self._address(listener)}"
+        return f"{self.etcd_scheme}://{self._address(listener)}"

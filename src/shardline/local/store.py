@@ -13,7 +13,7 @@ from typing import Any, Self
 from shardline.admin.client import Admin
 from shardline.errors import CatalogLostError, InvalidInputError, UnavailableError
 from shardline.files import sync_directory
-from shardline.local.etcd_member import find_etcd, is_serving
+from shardline.local.etcd_member import find_etcd, is_serving, member_scheme
 from shardline.local.layout import Layout
 from shardline.local.ports import HOST, Ports, await_free
 from shardline.local.processes import Children, Process
@@ -21,7 +21,7 @@ from shardline.wire.tls import tls_environment
 from shardline.wire.tokens import job_token
 
 STATUS_SECONDS = 1.0
-SIDECAR_END_SECONDS = 2.0
+GATE_END_SECONDS = 2.0
 
 
 class LocalStore:
@@ -78,9 +78,9 @@ class LocalStore:
                 *(layout.etcd_processes(etcd_binary) if etcd_binary else ()),
             ]
             self._children = Children(self.dir / "logs", self.env)
-            # A member's sidecar ends a moment after the member.
-            beacons = [(HOST, port) for name, port in layout.ports.items() if name.endswith("-beacon")]
-            undo.callback(await_free, beacons, SIDECAR_END_SECONDS)
+            # A member's gate ends a moment after the member.
+            gates = [(HOST, process.port) for process in self.processes if process.role == "etcd"]
+            undo.callback(await_free, gates, GATE_END_SECONDS)
             undo.callback(self._children.stop)
             undo.callback(self.cluster_file.unlink, missing_ok=True)
             for process in reversed(self.processes):
@@ -131,13 +131,16 @@ class LocalStore:
             known = json.loads(path.read_text())
         if self._etcd != known["etcd"] or self._nodes < known["nodes"]:
             raise InvalidInputError(f"{self.dir} needs --nodes {known['nodes']} (or more) and --etcd {known['etcd']}.")
+        scheme = member_scheme()
+        if self._etcd and known["ports"] and scheme != (before := known.get("etcd_scheme", "http")):
+            raise InvalidInputError(f"The etcd in {self.dir} has {before} addresses. TLS must stay on or off for it.")
         ports = Ports()
         undo.callback(ports.close)
         for name, port in known["ports"].items():
             if not ports.claim(port):
                 raise UnavailableError(f"Port {port} is in use. Is {name} of {self.dir} still running?")
-        layout = Layout(self.dir, self._nodes, self._etcd, known["ports"]).with_ports(ports.claim_any)
-        _write_secret(path, known | {"nodes": self._nodes, "ports": layout.ports})
+        layout = Layout(self.dir, self._nodes, self._etcd, known["ports"], scheme).with_ports(ports.claim_any)
+        _write_secret(path, known | {"nodes": self._nodes, "ports": layout.ports, "etcd_scheme": scheme})
         return layout, known["token"]
 
     def _is_ready(self) -> bool:

@@ -37,9 +37,9 @@ def etcd_tls_folder() -> Path | None:
 
 
 @cache
-def etcd_context(folder: Path) -> ssl.SSLContext:
-    """For the operator's own etcd. A client checks the member's host name, and takes TLS 1.2 too."""
-    return _load(folder, ssl.PROTOCOL_TLS_CLIENT)
+def etcd_context(folder: Path, protocol: ssl._SSLMethod) -> ssl.SSLContext:
+    """A client checks the member's host name, and takes TLS 1.2 too: the etcd may be somebody else's."""
+    return _load(folder, protocol)
 
 
 @cache

@@ -1,46 +1,36 @@
-"""The certificate that opens our own etcd members. Whoever has the operator's token can derive it."""
+"""How members know each other on their peer ports: by one certificate, which each derives from the operator's token."""
 
 import hmac
 import os
 import ssl
-from collections.abc import Sequence
+from collections.abc import Iterable
 from datetime import datetime
-from functools import cache
 from ipaddress import ip_address
 
+from shardline.catalog.gateway import split_url
+from shardline.wire.config import parse_address
 
-class TokenCertificate:
-    """Both ends of a connection show this certificate, and trust no other."""
 
-    def __init__(self, token: str, hosts: Sequence[str]) -> None:
-        self._certificate, self._key = map(_file_in_memory, _derive(token, hosts))
+class PeerTls:
+    def __init__(self, token: str, peer_urls: Iterable[str]) -> None:
+        hosts = sorted({parse_address(split_url(url)[1])[0] for url in peer_urls})
+        certificate, key = map(_file_in_memory, _derive(token, hosts))
         self.client, self.server = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         for context in (self.client, self.server):
             context.verify_mode = ssl.CERT_REQUIRED
-            context.load_verify_locations(self._certificate)
-            context.load_cert_chain(self._certificate, self._key)
-
-    def etcd_options(self, prefix: str = "") -> list[str]:
-        """The options for etcd's client port, or with the prefix `peer-` for its peer port."""
-        return [
-            f"--{prefix}client-cert-auth",
-            f"--{prefix}trusted-ca-file={self._certificate}",
-            f"--{prefix}cert-file={self._certificate}",
-            f"--{prefix}key-file={self._key}",
+            context.load_verify_locations(certificate)
+            context.load_cert_chain(certificate, key)
+        self.etcd_options = [
+            "--peer-client-cert-auth",
+            f"--peer-trusted-ca-file={certificate}",
+            f"--peer-cert-file={certificate}",
+            f"--peer-key-file={key}",
         ]
 
 
-@cache
-def client_port_certificate(token: str) -> TokenCertificate:
-    """It names no real host, since a coordinator need not know all members and may reach one under any name."""
-    certificate = TokenCertificate(token, ["localhost"])
-    certificate.client.check_hostname = False
-    return certificate
-
-
-def _derive(token: str, hosts: Sequence[str]) -> tuple[bytes, bytes]:
+def _derive(token: str, hosts: list[str]) -> tuple[bytes, bytes]:
     """Return a self-signed certificate and its key, the same bytes every time, and valid whatever a clock says."""
-    from cryptography import x509  # slow to import, and only our own members and their clients need it
+    from cryptography import x509  # slow to import, and only members need it
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
     from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
@@ -64,6 +54,6 @@ def _derive(token: str, hosts: Sequence[str]) -> tuple[bytes, bytes]:
 
 def _file_in_memory(content: bytes) -> str:
     """Return a path that only our user can open. It outlasts `exec`, since etcd reads it for every connection."""
-    descriptor = os.memfd_create("etcd-certificate", 0)
+    descriptor = os.memfd_create("etcd-peers", 0)
     os.write(descriptor, content)
     return f"/proc/{os.getpid()}/fd/{descriptor}"
