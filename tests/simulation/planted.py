@@ -109,7 +109,7 @@ _SNAPSHOT_BUGS = {
         "bytes|one step",
         "agent/save/mirror.py",
         {
-            "if await maybe_in_thread(piece.size, crc64, data) != request.checksum": "if False",
+            "if checksum != request.checksum": "if False",
             "part.checksums[piece] = request.checksum": "part.checksums[piece] = crc64(data)",
         },
     ),

@@ -35,8 +35,8 @@ def hand_over(launch: HostLaunch, address: str) -> None:
         with contextlib.suppress(OSError), unix_socket() as sock:
             adopt = api.Adopt(api.Hello(launch.id, worker.member), refusals)
             _connect(sock, address).send(adopt, SharedMemory(os.dup(worker.link.fd)))
+            refusals = []
         worker.link.close()
-        refusals = []
     launch.workers.clear()  # or the coordinator would be told that they have left
 
 
