@@ -74,7 +74,7 @@ async def measure(size: float, nodes: int, disks: int, is_crowded: bool) -> dict
 
     return (
         await timed("confirm", consult(up, SAVE, segments, Census.tolerance))
-        | await timed("examine_healthy", consult(up, SAVE, segments, partial(assess, up, up)))
+        | await timed("examine_healthy", consult(up, SAVE, segments, partial(assess, up)))
         | await timed("examine_node_lost", consult(up, SAVE, segments, partial(list_jobs, SAVE, up[1:], up[1:])))
         | await timed("locate_for_all_hosts", run_all(map(locate, wanted_by_host), HOSTS))
     )

@@ -25,7 +25,6 @@ from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.library import Library, _Summary
 from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState
 from shardline.coordinator.repair import Repair
-from shardline.coordinator.tolerance import Reconciler
 from shardline.format.records import Checkpoint, Run, SaveId
 from shardline.format.segments import Segment
 from shardline.storage.holding import pack_holding
@@ -48,8 +47,7 @@ class Store:
         self.fleet.nodes = {name: NodeState(name, name, True, domain=domain) for name, domain in self.domains.items()}
         ledger: Any = self
         self.library = Library(mock.Mock(), ledger, self.fleet, len(self.domains))
-        self.reconciler = Reconciler(ledger, self.fleet, self.library)
-        self.repair = Repair(ledger, ledger, self.fleet, self.library, self.reconciler)
+        self.repair = Repair(ledger, ledger, self.fleet, self.library)
         self.bytes_read = Counter[str]()
         self.finished: list[tuple[float, SaveId]] = []
         self._free_at = defaultdict[tuple[str, str], float](float)
@@ -109,7 +107,7 @@ async def measure(disks: int, kept_per_run: int, seconds: float) -> dict[str, fl
         return (time.process_time() - began) / seconds
 
     store = Store(disks, kept_per_run)
-    tasks = [asyncio.create_task(job) for job in (store.reconciler.run(), store.repair.run(), store.keep_surveying())]
+    tasks = [asyncio.create_task(job) for job in (store.repair.run(), store.keep_surveying())]
     await asyncio.sleep(20)
     idle = await cpu_share(20)
     dead, began = store.fleet.nodes["node0"], runtime.now()
@@ -117,15 +115,14 @@ async def measure(disks: int, kept_per_run: int, seconds: float) -> dict[str, fl
     working = await cpu_share(seconds)
     reads = [store.bytes_read[name] for name in store.domains if name != dead.name]
     newest = [when for when, save in store.finished if save.serial == kept_per_run]
-    health = store.reconciler.health()
-    is_whole = not any(each.lacking for save, each in health.items() if save.serial == kept_per_run)
+    is_whole = not any(each.lacking for save, each in store.repair.health.items() if save.serial == kept_per_run)
     takers = SERVERS - (disks == 1)
     return {
         "fragments_per_second": len(store.finished) / seconds,
         "share_of_links": sum(reads) / seconds / (takers * LINK_BYTES_PER_SECOND),
         "busiest_reads_over_mean": max(reads) / statistics.mean(reads),
         "newest_of_all_runs_whole_after_seconds": max(newest) - began if is_whole else float("nan"),
-        "still_lacking": sum(each.lacking for each in health.values()),
+        "still_lacking": sum(each.lacking for each in store.repair.health.values()),
         "cpu_share_idle": idle,
         "cpu_share_repairing": working,
         "peak_memory_mib": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024,

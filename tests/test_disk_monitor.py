@@ -78,8 +78,7 @@ def test_a_disk_is_full_until_the_fragment_that_it_refused_would_fit(tmp_path: P
 
 def test_repair_turns_from_a_node_that_fails_though_it_says_that_its_disk_is_well() -> None:
     async def main() -> None:
-        for _ in range(2):
-            await shelves.reconciler.reconcile()
+        await repair._find_jobs()
         (first,) = await repair._find_jobs()
         await repair._work(first)
         assert list(await repair._find_jobs()) == [{"d": "e", "e": "d"}[first]]
@@ -89,5 +88,5 @@ def test_repair_turns_from_a_node_that_fails_though_it_says_that_its_disk_is_wel
     del fleet.nodes["c"]
     fleet.nodes |= {name: NodeState(name, name, up=True) for name in "de"}
     client = mock.Mock(call=mock.AsyncMock(side_effect=UnavailableError("no route to the other nodes")))
-    repair = Repair(client, mock.Mock(runs={}), fleet, mock.Mock(wraps=shelves), shelves.reconciler)
+    repair = Repair(client, mock.Mock(runs={}), fleet, mock.Mock(wraps=shelves))
     asyncio.run(main())

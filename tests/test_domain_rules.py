@@ -69,7 +69,7 @@ def test_repair_lists_only_its_most_urgent_jobs_and_still_counts_all(monkeypatch
     for index, held in enumerate([segments, segments, segments[:-1]]):  # only the last segment has no margin left
         nodes[index].holdings[save] = pack_holding((each.id, index, True) for each in held)
     census = Census.take(nodes, save, segments)
-    jobs, health = needs.list_jobs(save, nodes, nodes, census), needs.assess(nodes, nodes, census)
+    jobs, health = needs.list_jobs(save, nodes, nodes, census), needs.assess(nodes, census)
     assert [(job.margin, job.fragment.segment.id) for _, job in jobs] == [(0, 20), (0, 20), (1, 1), (1, 2), (1, 3)]
     assert health == needs.Health(tolerates=0, lacking=21, homeless=0)
 

@@ -9,7 +9,7 @@ from shardline.coordinator.drain import Drain
 from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.needs import Health
 from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.tolerance import Reconciler
+from shardline.coordinator.repair import Repair
 from shardline.format.records import SaveId, Store
 from shardline.format.segments import Segment
 from shardline.storage.holding import pack_holding
@@ -24,7 +24,6 @@ class Shelves:
         self.fleet = Fleet(mock.Mock(), mock.Mock())
         self.fleet.nodes = {name: NodeState(name, name, up=True) for name in "abc"}
         self.saves: list[SaveId] = []
-        self.reconciler = Reconciler(mock.Mock(), self.fleet, mock.Mock(wraps=self, forget_dead=mock.Mock()))
         self._meanwhile = meanwhile
         for _ in range(count):
             self.commit()
@@ -45,21 +44,17 @@ class Shelves:
 def test_a_node_that_returns_while_repair_looks_at_another_checkpoint_is_counted() -> None:
     shelves = Shelves(2, meanwhile=lambda: setattr(shelves.fleet.nodes["c"], "up", True))
     shelves.fleet.nodes["c"].up = False
+    repair = Repair(mock.Mock(), mock.Mock(), shelves.fleet, mock.Mock(wraps=shelves))
     for _ in range(4):
-        asyncio.run(shelves.reconciler.reconcile())
-    assert shelves.reconciler.health() == dict.fromkeys(shelves.saves, Health(tolerates=1, lacking=0, homeless=0))
+        asyncio.run(repair._find_jobs())
+    assert repair.health == dict.fromkeys(shelves.saves, Health(tolerates=1, lacking=0, homeless=0))
 
 
 def draining(shelves: Shelves) -> tuple[Drain, Store]:
     shelves.fleet.nodes["old"] = NodeState("old", "old", up=True, is_draining=True)
     store = Store({name: name for name in shelves.fleet.nodes}, draining=["old"])
     ledger = mock.Mock(update_store=mock.AsyncMock(side_effect=lambda change: change(store)))
-    return Drain(ledger, shelves.fleet, mock.Mock(wraps=shelves), shelves.reconciler), store
-
-
-def one_round(shelves: Shelves, drain: Drain) -> None:
-    asyncio.run(shelves.reconciler.reconcile())
-    asyncio.run(drain.release())
+    return Drain(ledger, shelves.fleet, mock.Mock(wraps=shelves)), store
 
 
 def test_a_drain_ends_though_saves_commit_faster_than_all_checkpoints_can_be_checked() -> None:
@@ -71,10 +66,10 @@ def test_a_drain_ends_though_saves_commit_faster_than_all_checkpoints_can_be_che
     checks: list[None] = []
     shelves = Shelves(10, commit_now_and_then)
     drain, store = draining(shelves)
-    one_round(shelves, drain)
+    asyncio.run(drain.release())
     assert not store.drained  # the newest have not been checked
     for _ in range(3):
-        one_round(shelves, drain)
+        asyncio.run(drain.release())
     assert store.drained == ["old"]
 
 
@@ -82,11 +77,11 @@ def test_a_drain_waits_if_a_checkpoint_that_it_has_checked_loses_a_fragment() ->
     def lose_a_fragment_of_the_first() -> None:
         checks.append(None)
         if len(checks) == 2:
-            shelves.fleet.set_holding(shelves.fleet.nodes["a"], shelves.saves[-1], None)  # newest first
+            shelves.fleet.set_holding(shelves.fleet.nodes["a"], shelves.saves[0], None)
 
     checks: list[None] = []
     shelves = Shelves(2, lose_a_fragment_of_the_first)
     drain, store = draining(shelves)
     for _ in range(3):
-        one_round(shelves, drain)
+        asyncio.run(drain.release())
     assert not store.drained

@@ -18,7 +18,6 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
-from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -28,7 +27,6 @@ from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.headroom import is_short_of_room
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.tolerance import CheckpointStatus, Reconciler
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX, Checkpoint, SaveId
 from shardline.format.segments import Segment
@@ -83,15 +81,14 @@ def find_surplus(save: SaveId, donors: Sequence[str], census: Census) -> list[Su
 
 
 class Collector:
-    def __init__(self, client: Client, fleet: Fleet, library: Library, reconciler: Reconciler) -> None:
+    def __init__(self, client: Client, fleet: Fleet, library: Library) -> None:
         self._client = client
         self._fleet = fleet
         self._library = library
-        self._reconciler = reconciler
         self._seen: dict[SaveId, int] = {}
         """The version of each checkpoint's holdings in the last round."""
-        self._clean = WeakKeyDictionary[CheckpointStatus, bool]()
-        """The statuses in which there was nothing to collect, and whether the store was calm then."""
+        self._clean: dict[SaveId, object] = {}
+        """How things stood when each last had nothing to collect."""
         self._no_room: set[NodeState] = set()
         self._nodes_version = 0
         self._nodes_changed_at = runtime.now()
@@ -104,34 +101,35 @@ class Collector:
             self._seen = {save: self._fleet.version_of(save) for save in checkpoints}
             no_room = {node for node in self._fleet.up() if is_short_of_room(node, self._fleet.headroom)}
             if no_room - self._no_room:
-                self._clean.clear()
+                self._clean = {}
             self._no_room = no_room
-            for save, status in self._reconciler.current(checkpoints).items():
-                is_clean = self._clean.get(status) in (True, is_calm)
-                if status.is_listed and before.get(save) == status.save_version and not is_clean:
+            self._clean = {save: each for save, each in self._clean.items() if save in checkpoints}
+            for save, version in self._seen.items():
+                is_clean = self._clean.get(save) in ((version, True), (version, is_calm))
+                if before.get(save) == version and not is_clean and self._fleet.is_listed(save):
                     await asyncio.sleep(0)
-                    with contextlib.suppress(ShardlineError):  # a node has refused, and the next round tries again
-                        has_strays = await self._drop_strays(save, checkpoints[save], status)
-                        if not (await self._drop_surplus(save, status, is_calm) or has_strays):
-                            self._clean[status] = is_calm
+                    with contextlib.suppress(ShardlineError):  # the manifest is out of reach, or has been retired
+                        has_strays = await self._drop_strays(save, checkpoints[save])
+                        has_surplus = await self._drop_surplus(save, is_calm)
+                        if not (has_strays or has_surplus):
+                            self._clean[save] = version, is_calm
 
     def _is_calm(self) -> bool:
         if (version := self._fleet.nodes_version()) != self._nodes_version:
             self._nodes_version, self._nodes_changed_at = version, runtime.now()
+            self._clean = {}
         is_draining = any(node.is_draining for node in self._fleet.nodes.values())
         return not is_draining and runtime.now() - self._nodes_changed_at >= CALM_SECONDS
 
-    def _still_holds(self, save: SaveId, status: CheckpointStatus) -> bool:
-        return self._reconciler.current([save]).get(save) is status
-
-    async def _drop_strays(self, save: SaveId, checkpoint: Checkpoint, status: CheckpointStatus) -> bool:
+    async def _drop_strays(self, save: SaveId, checkpoint: Checkpoint) -> bool:
         """Return whether there were any."""
-        census, holdings = status.census, {node: node.holdings[save] for node in status.up if save in node.holdings}
+        census = await self._library.census(save)
+        holdings = {node: node.holdings[save] for node in self._fleet.up() if save in node.holdings}
         if not (strays := await ask(census, lambda each: find_strays(holdings, each.segments))):
             return False
         # A wrong list of segments would make a stray of everything, so there must be two signs that it is right.
         is_committed_list = tuple(census.segments[: len(checkpoint.manifest)]) == checkpoint.manifest
-        if is_committed_list and status.health.tolerates >= 1 and self._still_holds(save, status):
+        if is_committed_list and await ask(census.among(self._fleet.up()), Census.tolerance) >= 1:
             for node, ids in strays.items():
                 if node.is_writable:
                     with contextlib.suppress(ShardlineError):  # the next round tries again
@@ -139,19 +137,20 @@ class Collector:
                         log.info("%s has deleted %d stray segments of run %r", node.name, len(ids), save.run)
         return True
 
-    async def _drop_surplus(self, save: SaveId, status: CheckpointStatus, is_calm: bool) -> bool:
+    async def _drop_surplus(self, save: SaveId, is_calm: bool) -> bool:
         """Return whether there may be more. Each costs the reading of a fragment, so they go singly, when idle."""
         is_postponed = is_calm and self._fleet.is_store_busy
         if not self._no_room and (is_postponed or not is_calm):
             return is_postponed
+        census = await self._library.census(save)
         nodes = [node for node in self._fleet.staying() if not node.disk_fault or node.disk_fault.kind == "full"]
         urgent = {node.address for node in self._no_room}
         # A node deletes nothing unless it has the run's newest note, and its refusal would hold up the others.
         note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
         informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(note)]
         donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]
-        surplus = await ask(status.census.among(nodes), partial(find_surplus, save, donors))
-        for fragment, address, twin in surplus if self._still_holds(save, status) else ():
+        surplus = await ask(census.among(nodes), partial(find_surplus, save, donors))
+        for fragment, address, twin in surplus:
             is_calm = is_calm and not self._fleet.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
                 request = DropSurplus(fragment, *self._note_of(save), twin)

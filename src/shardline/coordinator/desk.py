@@ -127,7 +127,7 @@ class Desk:
             case api.Find(run, step):
                 return api.Found(rules.require_step(self._ledger.run(run), step))
             case api.ListCheckpoints():
-                return api.Checkpoints(await self._services.reconciler.describe_all())
+                return api.Checkpoints(await self._services.tolerances.describe_all())
 
     async def _obey(self, request: _OfOperator) -> Message:
         match request:

@@ -7,16 +7,18 @@ A drained name never comes back, so whoever tells the node to empty itself canno
 """
 
 import logging
+from collections.abc import Collection
+from functools import partial
 
 from shardline.coordinator import rules
-from shardline.coordinator.fleet import Fleet
+from shardline.coordinator.census import Census
+from shardline.coordinator.fleet import Fleet, ask
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
 from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.tolerance import Reconciler
 from shardline.coordinator.witnesses import WITNESSES_MIN
 from shardline.errors import NotFoundError, RefusedError
-from shardline.format.records import Store
+from shardline.format.records import SaveId, Store
 from shardline.storage.placement import choose_code
 
 log = logging.getLogger(__name__)
@@ -42,19 +44,27 @@ def set_draining(store: Store, name: str, is_draining: bool) -> None:
 
 
 class Drain:
-    def __init__(self, ledger: Ledger, fleet: Fleet, library: Library, reconciler: Reconciler) -> None:
+    def __init__(self, ledger: Ledger, fleet: Fleet, library: Library) -> None:
         self._ledger = ledger
         self._fleet = fleet
         self._library = library
-        self._reconciler = reconciler
+        self._whole: dict[SaveId, object] = {}
+        """How the nodes that stay looked when they had all of a checkpoint."""
 
     async def release(self) -> None:
-        if self._ledger.store.draining and self._nothing_lacks():
-            await self._ledger.update_store(self._let_go)
+        """Checking everything can take longer than a job leaves between commits, so each try builds on the last."""
+        saves = [save for save, _ in self._library.checkpoints()]
+        self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
+        for save in (each for each in saves if each not in self._whole):
+            looks, staying = (self._fleet.version_of(save), self._fleet.nodes_version()), self._fleet.staying()
+            if await ask(await self._library.census(save), partial(_is_all_on, staying)):
+                self._whole[save] = looks
+        await self._ledger.update_store(self._let_go)
 
     def _let_go(self, store: Store) -> None:
         # Nothing is awaited from the check until the node has left the fleet, so no commit can count on it between.
-        if self._nothing_lacks():
+        saves = [save for save, _ in self._library.checkpoints()]
+        if self._still_whole(saves) == saves:
             idle = [node for name in store.draining if not self._holds_open_save(node := self._fleet.nodes[name])]
             for name in [node.name for node in idle if self._ledger.release_witness(node)]:
                 self._fleet.dismiss(name)
@@ -64,11 +74,13 @@ class Drain:
                 store.drained.append(name)
                 log.info("%s is drained", name)
 
-    def _nothing_lacks(self) -> bool:
-        """Whether the nodes that stay are known, at this moment, to hold every checkpoint at its full width."""
-        saves = [save for save, _ in self._library.checkpoints()]
-        statuses = self._reconciler.current(saves)
-        return all(save in statuses and not statuses[save].health.lacking for save in saves)
+    def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
+        nodes_version = self._fleet.nodes_version()
+        return [save for save in saves if self._whole.get(save) == (self._fleet.version_of(save), nodes_version)]
 
     def _holds_open_save(self, node: NodeState) -> bool:
         return any(save.serial in rules.open_serials(self._ledger.run(save.run)) for save in node.holdings)
+
+
+def _is_all_on(nodes: Collection[NodeState], census: Census) -> bool:
+    return not (census.among(nodes).lacking() > 0).any()

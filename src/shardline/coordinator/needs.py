@@ -69,13 +69,12 @@ def _pick(segment: Segment, nodes: Sequence[str]) -> str:
     return min(nodes, key=lambda node: segment.id * zlib.crc32(node.encode()) % _PRIME)
 
 
-def assess(
-    up: Sequence[NodeState], staying: Sequence[NodeState], census: Census, no_room: Container[str] = ()
-) -> Health:
-    """What a node holds that is up but not `staying` can be read, but does not count as being in place.
+def assess(up: Sequence[NodeState], census: Census, no_room: Container[str] = ()) -> Health:
+    """What a draining node holds can be read, but does not count as being in place.
 
     `no_room` has the addresses of the nodes that need what they have free for the next saves.
     """
+    staying = [node for node in up if not node.is_draining]
     lacking, tolerates = census.among(staying).lacking(), census.among(up).tolerance()
     writable = {node for node in staying if node.is_writable and node.address not in no_room}
     homeless = census.only(np.flatnonzero(lacking)).among(staying).unplaceable(writable) if tolerates >= 0 else lacking

@@ -65,7 +65,7 @@ class Overview:
         writers, tolerates = dict.fromkeys(runs, 0), dict[str, int]()
         for launch, session in self._sessions.items():
             writers[launch.run] = writers.get(launch.run, 0) + session.count_writers()
-        for save, health in self._services.reconciler.health().items():
+        for save, health in self._repair.health.items():
             tolerates[save.run] = min(health.tolerates, tolerates.get(save.run, health.tolerates))
         up = {name: node.up for name, node in self._fleet.nodes.items()}
         faults = {
@@ -142,8 +142,7 @@ class Overview:
                 yield problems.no_room_for_another(run, checkpoint.size, room)
 
     def _why_restores_fail(self) -> Iterator[Problem]:
-        health = self._services.reconciler.health()
-        if runs := sorted({save.run for save, each in health.items() if each.tolerates < 0}):
+        if runs := sorted({save.run for save, health in self._repair.health.items() if health.tolerates < 0}):
             yield problems.unreadable(runs, list(self._fleet.nodes.values()))
 
     def _describe(self, node: NodeState) -> NodeInfo:
@@ -177,9 +176,8 @@ class Overview:
         ]
 
     def _repairs(self) -> RepairInfo:
-        by_save = self._services.reconciler.health()
-        health = by_save.values()
+        health = self._repair.health.values()
         tolerates = min((each.tolerates for each in health), default=None)
         lacking, homeless = sum(each.lacking for each in health), sum(each.homeless for each in health)
-        unchecked = sum(save not in by_save for save, _ in self._services.library.checkpoints())
+        unchecked = sum(save not in self._repair.health for save, _ in self._services.library.checkpoints())
         return RepairInfo(lacking, homeless, self._repair.rebuilt, tolerates, unchecked)

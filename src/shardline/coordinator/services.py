@@ -9,7 +9,7 @@ from shardline.coordinator.fleet import Fleet
 from shardline.coordinator.keepers import Keepers
 from shardline.coordinator.ledger import Ledger
 from shardline.coordinator.library import Library
-from shardline.coordinator.tolerance import Reconciler
+from shardline.coordinator.tolerance import Tolerances
 from shardline.wire.client import Client
 from shardline.wire.tasks import Background
 
@@ -32,7 +32,7 @@ class Services:
         self.fleet = Fleet(client, background)
         self.ledger = Ledger(mandate, self.fleet)
         self.library = Library(client, self.ledger, self.fleet, nodes_planned)
-        self.reconciler = Reconciler(self.ledger, self.fleet, self.library)
+        self.tolerances = Tolerances(self.ledger, self.fleet, self.library)
         self.keepers = Keepers(client.as_job(), background)
         self.diary = Diary()
         self.figures = defaultdict[str, RunFigures](RunFigures)
