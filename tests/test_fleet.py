@@ -21,7 +21,7 @@ from shardline.node.server import Node
 from shardline.storage.holding import pack_holding
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.wire.client import Client
-from shardline.wire.coordinator_api import NodeSet
+from shardline.wire.coordinator_api import NodeRow, NodeSet
 from shardline.wire.server import listen
 from shardline.wire.tasks import Background
 
@@ -39,7 +39,7 @@ async def uploaded_to_two_nodes(folder: Path) -> AsyncIterator[tuple[Fleet, Segm
             address = f"127.0.0.1:{listener.getsockname()[1]}"
             background.spawn(Node(name, folder / name, "token").run(listener, address, "shardline://127.0.0.1:1"))
             fleet.add(name, address)
-        nodes = NodeSet(tuple(node.address for node in fleet.nodes.values()), 2)
+        nodes = NodeSet({node.address: NodeRow(node.address) for node in fleet.nodes.values()}, 2)
         written = await SegmentWriter(client, coding_buffers(), SAVE, lambda: nodes).write(spans_of(bytes(999)), 0)
         await survey_all(fleet)
         yield fleet, written.segment
@@ -115,6 +115,9 @@ def test_a_census_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[
     ranked = [sorted(row[1:] for row in plain if row[0] == segment.id) for segment in SEGMENTS]
     intact = census.intact()
     assert census.copies() == [[row[2:] for row in rows] for rows in ranked]
+    slow = {node.address for node in nodes[::2]}
+    slow_last = (sorted(rows, key=lambda row: (*row[:2], row[3] in slow)) for rows in ranked)
+    assert census.copies(slow=nodes[::2]) == [[row[2:] for row in rows] for rows in slow_last]
     for segment, rows, chosen, tolerated in zip(SEGMENTS, ranked, intact, census.tolerances(), strict=True):
         holders, limit = [row[2:] for row in rows if not row[1]], census.limits[segment.width]
         by_domain = [(index, nodes[int(address)].domain) for index, address in holders]

@@ -5,7 +5,7 @@ import contextlib
 import selectors
 import socket
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from types import SimpleNamespace
 from typing import Any, cast
 from unittest.mock import AsyncMock
@@ -32,7 +32,7 @@ from shardline.storage.writer import SECTIONS_AT_ONCE, SegmentWriter, coding_buf
 from shardline.wire.agent_api import AgentTraffic
 from shardline.wire.client import Client, Leader
 from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import NodeSet, Placement
+from shardline.wire.coordinator_api import NodeRow, NodeSet, Placement
 from shardline.wire.messages import Done, Message, Queued
 from shardline.wire.peer_api import GetBlocks, Lot, Segments, Served
 
@@ -153,6 +153,10 @@ def test_a_connection_is_idle_only_while_no_data_moves() -> None:
         asyncio.run(check(ours, theirs))
 
 
+def node_set(addresses: Iterable[str], total: int) -> NodeSet:
+    return NodeSet({address: NodeRow(address) for address in addresses}, total)
+
+
 def zeros(k: int, m: int) -> tuple[Segment, list[memoryview]]:
     segment = Segment(1, len(ZEROS), k, m)
     fragments = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
@@ -203,7 +207,7 @@ def test_a_writer_keeps_its_place_at_a_node_that_is_marked_down_but_still_speaks
         return Done()
 
     def nodes() -> NodeSet:
-        return NodeSet(tuple("12345" if 10 < time.monotonic() < up_at else "012345"), 6)
+        return node_set("12345" if 10 < time.monotonic() < up_at else "012345", 6)
 
     writer = SegmentWriter(cast(Client, SimpleNamespace(call=call)), coding_buffers(), SAVE, nodes)
     run(writer.write(spans_of(ZEROS), 0))
@@ -222,7 +226,7 @@ def test_a_spare_fragment_finds_a_node_though_all_that_are_left_have_long_queues
         stored.append(node)
         return Done()
 
-    nodes = NodeSet(tuple(map(str, range(24))), 24)
+    nodes = node_set(map(str, range(24)), 24)
     writer = SegmentWriter(cast(Client, SimpleNamespace(call=call)), coding_buffers(), SAVE, lambda: nodes)
     assert run(writer.write(spans_of(ZEROS), 0)).segment.width == len(stored) == 10
 
@@ -242,7 +246,7 @@ def test_a_node_that_has_taken_much_of_a_stream_is_forgiven_one_hiccup(
         return Done()
 
     monkeypatch.setattr("shardline.storage.writer.in_thread", AsyncMock())  # nothing is coded, so no byte is read
-    client, nodes = cast(Client, SimpleNamespace(call=call)), NodeSet(tuple("012345"), 6)
+    client, nodes = cast(Client, SimpleNamespace(call=call)), node_set("012345", 6)
 
     async def write() -> None:
         writer = SegmentWriter(client, coding_buffers(), SAVE, lambda: nodes)
@@ -261,7 +265,7 @@ def test_nodes_that_take_a_save_for_aborted_fail_it_for_that_reason_but_one_alon
             raise NotFoundError("The save has been aborted or retired.")
         return Done()
 
-    client, nodes = cast(Client, SimpleNamespace(call=call)), NodeSet(tuple("012345"), 6)
+    client, nodes = cast(Client, SimpleNamespace(call=call)), node_set("012345", 6)
     with pytest.raises(NotSavedError, match=reason) if reason else contextlib.nullcontext():
         run(SegmentWriter(client, coding_buffers(), SAVE, lambda: nodes).write(spans_of(ZEROS), 0))
 

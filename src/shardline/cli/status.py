@@ -69,6 +69,9 @@ def _describe(status: Status) -> Iterator[RenderableType]:
         used = f"{1 - node.free_bytes / node.total_bytes:.0%}" if node.total_bytes else ""
         table.add_row(node.name, node.domain, node.address, state, decimal(node.free_bytes), used)
     yield table
+    for node in status.nodes:
+        if node.health in ("suspect", "late"):  # the table shows the other states
+            yield f"{node.health.upper()}: {node.health_reason}"
     for each in status.refused:
         yield f"REFUSED: {each.name} at {each.address}: {each.reason}"
     if status.runs:

@@ -173,9 +173,12 @@ class Census:
     def damaged(self) -> list[dict[int, str]]:
         return list(map(dict, self._list(self._bits & ~_INTACT_BITS)))
 
-    def copies(self) -> list[list[tuple[int, str]]]:
-        """All that are worth a try, the best first: damaged ones are intact in most blocks, and nodes come back."""
-        return self._list(self._bits, last=[node for node in self.nodes if not node.up])
+    def copies(self, slow: Collection[NodeState] = ()) -> list[list[tuple[int, str]]]:
+        """All that are worth a try, the best first: damaged ones are intact in most blocks, and nodes come back.
+
+        An intact fragment on a `slow` node comes after the other intact ones, and before any that is damaged.
+        """
+        return self._list(self._bits, [node for node in self.nodes if not node.up], slow)
 
     @cached_property
     def _held_by_domain(self) -> Bits:
@@ -196,12 +199,15 @@ class Census:
             table[row, self._is_same_domain[row]] = 0
         return table
 
-    def _list(self, bits: Bits, last: Collection[NodeState] = ()) -> list[list[tuple[int, str]]]:
+    def _list(
+        self, bits: Bits, last: Collection[NodeState] = (), slow: Collection[NodeState] = ()
+    ) -> list[list[tuple[int, str]]]:
         """For each segment, pairs of index and address in order of bit, but with some nodes `last`."""
         row, segment = bits.nonzero()
         holder, bit = np.divmod(np.unpackbits(bits[row, segment].view(np.uint8), bitorder="little").nonzero()[0], 32)
         node, segment = self._holders[row, segment][holder].astype(np.int64), segment[holder]
-        order = (((2 * segment + self._sites.mark(last)[node]) * 32 + bit) * len(self._sites.nodes) + node).argsort()
+        rank = 4 * self._sites.mark(last)[node] + 2 * (bit >= DAMAGED) + self._sites.mark(slow)[node]
+        order = (((8 * segment + rank) * 32 + bit) * len(self._sites.nodes) + node).argsort()
         # Few pairs are distinct, and a million tuples would take longer than all the rest.
         codes, numbers = np.unique((node * DAMAGED + bit % DAMAGED)[order], return_inverse=True)
         distinct = [(code % DAMAGED, self._sites.addresses[code // DAMAGED]) for code in codes.tolist()]

@@ -143,7 +143,7 @@ class Collector:
         if not self._no_room and (is_postponed or not is_calm):
             return is_postponed
         census = await self._library.census(save)
-        nodes = [node for node in self._fleet.staying() if not node.disk_fault or node.disk_fault.kind == "full"]
+        nodes = [node for node in self._fleet.staying() if node.own_health.can_free_space]
         urgent = {node.address for node in self._no_room}
         # A node deletes nothing unless it has the run's newest note, and its refusal would hold up the others.
         note = self._fleet.notes[RUN_KEY_PREFIX + save.run]

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import count
 from typing import TypeVar
 
@@ -18,7 +19,14 @@ from shardline import runtime
 from shardline.coordinator import problems
 from shardline.coordinator.admission import Admission
 from shardline.coordinator.census import Census
-from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState, count_domains
+from shardline.coordinator.node_state import (
+    HEALTHY,
+    SURVEY_SECONDS,
+    NodeHealth,
+    NodeState,
+    conclude_health,
+    count_domains,
+)
 from shardline.coordinator.suspects import Suspects
 from shardline.errors import (
     AuthenticationError,
@@ -32,7 +40,7 @@ from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
 from shardline.wire.client import Client
-from shardline.wire.coordinator_api import Announce, NodeSet, Placement
+from shardline.wire.coordinator_api import Announce, NodeRow, NodeSet, Placement, Use
 from shardline.wire.messages import Done
 from shardline.wire.node_api import DiskFault, DropNotes, GetNotes, Inventory, KeepNotes, Notes, Page, Survey
 from shardline.wire.tasks import Background, Pulse, in_thread, wait_for_event
@@ -139,19 +147,43 @@ class Fleet:
     def in_service(self) -> list[NodeState]:
         return [node for node in self.nodes.values() if not node.is_draining]
 
+    def health(self) -> dict[NodeState, NodeHealth]:
+        """Gather the evidence on every node, and return the conclusions."""
+        nodes, suspicions = self.nodes.values(), self.suspects.all()
+        seen = {node: node.evidence for node in nodes if node.shows_trouble or node.name in suspicions}
+
+        def most_are_not(odd: set[NodeState]) -> bool:
+            peers = [node for node in self.staying() if not node.has_hung] if odd else []
+            others = [node for node in peers if node not in odd]
+            return 2 * len(others) > len(peers) and count_domains(others) >= 2
+
+        most_keep_answering = most_are_not({node for node in seen if node.up and seen[node].has_missed_polls})
+        most_answer_promptly = most_are_not({node for node in seen if node.up and seen[node].answers_late})
+        health = dict.fromkeys(nodes, HEALTHY)
+        for node, own in seen.items():
+            evidence = own._replace(most_keep_answering=most_keep_answering, most_answer_promptly=most_answer_promptly)
+            if suspicion := suspicions.get(node.name):
+                evidence = evidence._replace(blame=suspicion.reason, saves_to_sit_out=suspicion.saves_left)
+            health[node] = conclude_health(evidence)
+        return health
+
+    def read_last(self) -> frozenset[NodeState]:
+        return frozenset(node for node, health in self.health().items() if health.reads == Use.LAST)
+
+    def repair_avoids(self) -> set[str]:
+        """The addresses of the nodes that are up, but that repair should use only if no other will do."""
+        return {node.address for node, health in self.health().items() if node.up and health.repair != Use.YES}
+
     def node_set(self, total: int) -> NodeSet:
-        """A disk that refuses writes says so at once, and may have room for a smaller save, so it is still offered."""
-        nodes = [node for node in self.staying() if not node.has_hung]
-        # A commit fails if a stripe needs a node that is down by then. But where most lag, no node is to blame.
-        prompt = [node for node in nodes if not node.is_lagging]
-        nodes = prompt if 2 * len(prompt) > len(nodes) and count_domains(prompt) >= 2 else nodes
-        sick = {node.address: node.disk_fault.describe(node.name) for node in self.in_service() if node.disk_fault}
-        sizes = {node.address: max(node.inventory.total_bytes, 1) for node in nodes if node.inventory}
-        largest = max(sizes.values(), default=1)
-        weights = {address: max(1, round(100 * size / largest)) for address, size in sizes.items()}
-        addresses, domains = tuple(node.address for node in nodes), tuple(node.domain for node in nodes)
-        avoided = tuple(self.nodes[name].address for name in self.suspects.avoided())
-        return NodeSet(addresses, total, domains, sick, weights, avoided)
+        health = self.health()
+        offered = [node for node in self.staying() if health[node].saves != Use.NO]
+        sizes = {node: max(node.inventory.total_bytes, 1) for node in offered if node.inventory}
+        largest, rows = max(sizes.values(), default=1), dict[str, NodeRow]()
+        # Those that are offered come first, since a node that is down may have left its address to another.
+        for node in (*offered, *(node for node in self.in_service() if health[node].disk_trouble)):
+            weight = max(1, round(100 * sizes.get(node, 0) / largest))
+            rows.setdefault(node.address, NodeRow(node.domain, weight, health[node].saves, health[node].disk_trouble))
+        return NodeSet(rows, total)
 
     def why_saves_are_refused(self) -> str:
         """Nodes that are down count, since a save waits a little for them, and then fails with its own reason."""
@@ -166,7 +198,7 @@ class Fleet:
 
     async def until_all_hold(self, note: Note, seconds: float) -> None:
         def is_nobody_worth_waiting_for() -> bool:
-            prompt = (node for node in self.up() if node.takes_notes and not (node.is_hesitant or node.disk_fault))
+            prompt = (node for node in self.up() if node.takes_notes and node.own_health.is_worth_waiting_for)
             return all(node.holds(note) for node in prompt)
 
         await self.changed.until(is_nobody_worth_waiting_for, seconds)
@@ -220,7 +252,7 @@ class Fleet:
     async def placements(self, save: SaveId, segments: Sequence[Segment]) -> list[Placement]:
         await self.learn(save)
         is_complete = self.is_complete(save)
-        copies = await consult(self.nodes.values(), save, segments, Census.copies)
+        copies = await consult(self.nodes.values(), save, segments, partial(Census.copies, slow=self.read_last()))
         return [Placement(segment, each, "", is_complete) for segment, each in zip(segments, copies, strict=True)]
 
     def set_holding(self, node: NodeState, save: SaveId, holding: bytes | None) -> None:

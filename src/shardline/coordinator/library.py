@@ -8,6 +8,7 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import starmap
 
 from shardline import runtime
@@ -50,7 +51,7 @@ class _Opened:
     manifest: Manifest | None = None
     holders: list[list[tuple[int, str]]] = field(default_factory=list)
     is_complete: bool = False
-    versions: tuple[int, int] | None = None
+    versions: object = None
     good_until: float = 0
 
 
@@ -82,7 +83,7 @@ class Library:
     async def store(self, save: SaveId, manifest: Manifest) -> tuple[Segment, ...]:
         data = memoryview(pack_manifest(manifest))
         writer = SegmentWriter(self._client, self._buffers, save, self.nodes)
-        writer.avoid(node.address for node in self._fleet.up() if node.is_hesitant)
+        writer.avoid(node.address for node in self._fleet.up() if node.own_health.has_gone_quiet)
         parts = [data[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
         stored = tuple([(await writer.write(spans_of(part), number)).segment for number, part in enumerate(parts)])
         self.forget_dead()  # saves that fail after this point never become checkpoints
@@ -124,10 +125,11 @@ class Library:
         fleet, segments = self._fleet, (await self.manifest(save)).segments
         await fleet.learn(save)
         async with (opened := self._open(save)).lock:
-            began, versions = runtime.now(), (fleet.version_of(save), fleet.nodes_version())
+            began, slow = runtime.now(), fleet.read_last()
+            versions = fleet.version_of(save), fleet.nodes_version(), slow
             if versions != opened.versions and began >= opened.good_until:
                 is_complete = fleet.is_complete(save)
-                opened.holders = await consult(fleet.nodes.values(), save, segments, Census.copies)
+                opened.holders = await consult(fleet.nodes.values(), save, segments, partial(Census.copies, slow=slow))
                 opened.is_complete, opened.versions = is_complete, versions
                 opened.good_until = began + _LOCATING_RATIO * (runtime.now() - began)
         return [Placement(segments[each], opened.holders[each], "", opened.is_complete) for each in numbers]

@@ -1,19 +1,133 @@
-"""What the leader knows of one storage node."""
+"""What the leader knows of one storage node, and what it concludes about the node's health.
+
+There are three observers, because each sees what the others cannot: the node times its disk, the leader times its
+polls, and the hosts time their transfers. Only `conclude_health` turns what they saw into what a node is used for.
+"""
 
 import asyncio
+import enum
 import math
 from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import NamedTuple
 
 from shardline import runtime
 from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, SaveId, Term
+from shardline.wire.coordinator_api import Use
 from shardline.wire.node_api import Cursor, DiskFault, Inventory
 
 SURVEY_SECONDS = 0.5
 _PROMPT_SECONDS = 1.0
 _ANSWERS_REMEMBERED = 4
 _HESITANT_SURVEYS = 3
+
+
+class HealthState(enum.IntEnum):
+    """From the best to the worst."""
+
+    HEALTHY = enum.auto()
+    SUSPECT = enum.auto()
+    SLOW_DISK = enum.auto()
+    READ_ONLY = enum.auto()
+    LATE = enum.auto()
+    HUNG = enum.auto()
+    DOWN = enum.auto()
+
+
+_USES = {
+    # Whether saves write to the node, whether repair writes to it, and whether restores read from it.
+    HealthState.HEALTHY: (Use.YES, Use.YES, Use.YES),
+    HealthState.SUSPECT: (Use.LAST, Use.LAST, Use.LAST),
+    HealthState.SLOW_DISK: (Use.LAST_RESORT, Use.LAST, Use.LAST),
+    # A disk that refuses writes says so at once, and may have room for a smaller save.
+    HealthState.READ_ONLY: (Use.LAST_RESORT, Use.NO, Use.YES),
+    # A late node may count as down at any moment, and a commit fails if a stripe needs a node that is down by then.
+    HealthState.LATE: (Use.NO, Use.LAST, Use.LAST),
+    HealthState.HUNG: (Use.NO, Use.NO, Use.YES),
+    HealthState.DOWN: (Use.NO, Use.NO, Use.NO),
+}
+_STATE_OF_DISK = {
+    "slow": HealthState.SLOW_DISK,
+    "full": HealthState.READ_ONLY,
+    "failing": HealthState.READ_ONLY,
+    "hung": HealthState.HUNG,
+    "unreadable": HealthState.DOWN,
+}
+
+
+class Evidence(NamedTuple):
+    name: str
+    disk_fault: DiskFault | None = None
+    """What the node says of its disk."""
+    why_down: str = ""
+    """Why the leader's last poll failed, if it did."""
+    has_missed_polls: bool = False
+    answers_late: bool = False
+    most_keep_answering: bool = False
+    most_answer_promptly: bool = False
+    """If most nodes miss polls or answer late, the cause is the leader or its network, and no node is to blame."""
+    blame: str = ""
+    """What the hosts held against the node in a recent save."""
+    saves_to_sit_out: int = 0
+
+
+class NodeHealth(NamedTuple):
+    state: HealthState
+    sentence: str
+    """Why the node is in that state, for `status`. It is empty for a healthy node."""
+    saves: Use
+    repair: Use
+    reads: Use
+    disk_trouble: str
+    blame: str
+    """These two sentences are there whenever they apply, even if the node is in a worse state for another reason."""
+    has_gone_quiet: bool
+    """Whether it has missed polls, be that its own fault or not. The leader writes manifests to others if it can."""
+    is_worth_waiting_for: bool
+    """Whether the leader can expect it to store a record at once."""
+    can_free_space: bool
+    """Whether it may be asked to delete surplus copies. A full disk may, since that is how it gets room."""
+
+
+@lru_cache(4096)  # the leader asks many times a second, and the evidence seldom changes
+def conclude_health(seen: Evidence) -> NodeHealth:
+    """Where several states apply, the worst gives its name, and each kind of work gets the strictest of their uses."""
+    fault, found = seen.disk_fault, {HealthState.HEALTHY: ""}
+    disk_trouble, blame = fault.describe(seen.name) if fault else "", ""
+    if seen.has_missed_polls and seen.most_keep_answering:
+        found[HealthState.SUSPECT] = f"{seen.name} has missed {_HESITANT_SURVEYS} of the leader's polls."
+    if seen.blame and seen.saves_to_sit_out:
+        blame = f"{seen.blame} The next {seen.saves_to_sit_out} saves go around it where they can."
+        found[HealthState.SUSPECT] = blame
+    elif seen.blame:
+        blame = f"{seen.blame} The next save tries it again."
+    if seen.answers_late and seen.most_answer_promptly:
+        found[HealthState.LATE] = f"{seen.name} keeps taking over {_PROMPT_SECONDS:g} s to answer the leader."
+    if fault:
+        found[_STATE_OF_DISK[fault.kind]] = f"{disk_trouble.rstrip('.')}."
+    if seen.why_down:
+        found[HealthState.DOWN] = f"{seen.name} is down: {seen.why_down.rstrip('.')}."
+    state = max(found)
+    saves, repair, reads = map(max, zip(*(_USES[each] for each in found), strict=True))
+    is_worth_waiting_for = not (seen.why_down or fault or seen.has_missed_polls)
+    can_free_space = not seen.why_down and (fault is None or fault.kind == "full")
+    return NodeHealth(
+        state,
+        found[state],
+        saves,
+        repair,
+        reads,
+        disk_trouble,
+        blame,
+        seen.has_missed_polls,
+        is_worth_waiting_for,
+        can_free_space,
+    )
+
+
+HEALTHY = conclude_health(Evidence(""))
 
 
 @dataclass(eq=False)
@@ -63,15 +177,31 @@ class NodeState:
     @property
     def is_lagging(self) -> bool:
         """It keeps answering so late that it may count as down at any moment."""
-        return sum(seconds > _PROMPT_SECONDS for seconds in self.answer_seconds) >= 2
+        return len(self.answer_seconds) >= 2 and sorted(self.answer_seconds)[-2] > _PROMPT_SECONDS
+
+    @property
+    def shows_trouble(self) -> bool:
+        """Whether there is any `evidence`. Nearly always there is none, and this is much the quicker to find out."""
+        return not self.up or self.disk_fault is not None or self.is_hesitant or self.is_lagging
+
+    @property
+    def evidence(self) -> Evidence:
+        """What is known from this node alone. `Fleet.health` adds the hosts' blame, and how the other nodes fare."""
+        why_down = "" if self.up else self.why_down or "not asked yet"
+        return Evidence(self.name, self.disk_fault, why_down, self.is_hesitant, self.is_lagging)
+
+    @property
+    def own_health(self) -> NodeHealth:
+        """This is never `SUSPECT` or `LATE`. Whoever chooses between nodes needs those too, and asks `Fleet.health`."""
+        return conclude_health(self.evidence) if self.shows_trouble else HEALTHY
 
     @property
     def is_writable(self) -> bool:
-        return self.up and (self.disk_fault is None or self.disk_fault.kind == "slow")
+        return self.up and (self.disk_fault is None or self.own_health.repair != Use.NO)  # most need no look
 
     @property
     def has_hung(self) -> bool:
-        return self.disk_fault is not None and self.disk_fault.kind == "hung"
+        return self.disk_fault is not None and self.own_health.state == HealthState.HUNG
 
     @property
     def can_witness(self) -> bool:

@@ -7,7 +7,7 @@ from shardline import runtime
 from shardline.coordinator import problems, witnesses
 from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.state import LaunchState
-from shardline.coordinator.node_state import NodeState, count_domains
+from shardline.coordinator.node_state import NodeHealth, NodeState, count_domains
 from shardline.coordinator.repair import Repair
 from shardline.coordinator.services import RunFigures, Services
 from shardline.limits import MIB, RESERVED_BYTES
@@ -41,7 +41,8 @@ class Overview:
 
     def status(self) -> Status:
         now = runtime.now()
-        nodes = [self._describe(node) for _, node in sorted(self._fleet.nodes.items())]
+        health = sorted(self._fleet.health().items(), key=lambda each: each[0].name)
+        nodes = [self._describe(node, each) for node, each in health]
         saves = [
             SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
             for launch, session in self._sessions.items()
@@ -50,10 +51,12 @@ class Overview:
         writes, drained = self._services.mandate.writes, self._ledger.store.drained
         refused = self._fleet.admission.refused()
         found = [*self._why_saves_fail(is_saving=bool(saves)), *self._why_restores_fail()]
-        sick = [problems.sick_disk(node.name, node.disk_fault) for node in nodes if node.disk_fault]
-        sick += [
-            problems.slow_node(name, each.reason, each.saves_left) for name, each in self._fleet.suspects.all().items()
+        sick = [
+            problems.sick_disk(node.name, node.disk_fault.kind, each.disk_trouble)
+            for node, each in health
+            if node.disk_fault
         ]
+        sick += [problems.slow_node(node.name, each.blame) for node, each in health if each.blame]
         pins, repairs = self._pins(), self._repairs()
         return Status(self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, self._runs())
 
@@ -145,7 +148,7 @@ class Overview:
         if runs := sorted({save.run for save, health in self._repair.health.items() if health.tolerates < 0}):
             yield problems.unreadable(runs, list(self._fleet.nodes.values()))
 
-    def _describe(self, node: NodeState) -> NodeInfo:
+    def _describe(self, node: NodeState, health: NodeHealth) -> NodeInfo:
         inventory = node.inventory or _UNHEARD
         space, traffic = (inventory.free_bytes, inventory.total_bytes), inventory.traffic
         store = self._ledger.store
@@ -164,6 +167,8 @@ class Overview:
             node.domain,
             node.disk_fault,
             store.is_witness(node.name),
+            health.state.name.lower(),
+            health.sentence,
         )
 
     def _pins(self) -> list[PinInfo]:

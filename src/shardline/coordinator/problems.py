@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from shardline.coordinator.node_state import NodeState
 from shardline.limits import MIB
-from shardline.wire.node_api import DiskFault
+from shardline.wire.node_api import DiskFaultKind
 from shardline.wire.operator_api import Problem, RefusedInfo
 
 _NAMES_SHOWN = 8
@@ -140,25 +140,22 @@ def too_few_disks_take_writes(sick: Sequence[NodeState]) -> Problem:
     return Problem("too_few_domains", cause, "Mend or replace those disks, or add nodes. Saves resume by themselves.")
 
 
-def sick_disk(name: str, fault: DiskFault) -> Problem:
+def sick_disk(name: str, kind: DiskFaultKind, trouble: str) -> Problem:
     replace = f"replace the disk, or run `shardline drain {name}`."
-    if fault.kind == "full":
+    if kind == "full":
         remedy = _MAKE_ROOM
-    elif fault.kind == "slow":
+    elif kind == "slow":
         remedy = f"If this lasts, {replace}"
     else:
         remedy = f"Read the kernel's log on that machine. Mend or {replace}"
-    return Problem("sick_disk", _sentence(fault.describe(name)), remedy)
+    return Problem("sick_disk", _sentence(trouble), remedy)
 
 
-def slow_node(name: str, reason: str, saves_left: int) -> Problem:
-    plan = (
-        f"The next {saves_left} saves go around it where they can." if saves_left else "The next save tries it again."
-    )
+def slow_node(name: str, blame: str) -> Problem:
     remedy = (
         f"Check the link and the load of {name}, and that every host reaches it. Restart it to have it used at once."
     )
-    return Problem("slow_node", f"{reason} {plan}", remedy)
+    return Problem("slow_node", blame, remedy)
 
 
 def no_room_for_another(run: str, size: int, free: int) -> Problem:

@@ -128,7 +128,7 @@ class Repair:
         """Replace every node's queue."""
         self._held_until = {key: when for key, when in self._held_until.items() if when > runtime.now()}
         self._avoid_until = {node: when for node, when in self._avoid_until.items() if when > runtime.now()}
-        avoided = {*self._avoid_until, *(node.address for node in self._fleet.up() if node.disk_fault)}
+        avoided = {*self._avoid_until, *self._fleet.repair_avoids()}
         if avoided != self._avoided:
             self._avoided = avoided
             for finding in self._findings.values():

@@ -22,7 +22,7 @@ from shardline.storage.placement import Stripe, choose_stripe, first_with_room, 
 from shardline.storage.stream import SEAL, FragmentStream, close_all
 from shardline.storage.tally import Tally
 from shardline.wire.client import Client
-from shardline.wire.coordinator_api import NodeSet
+from shardline.wire.coordinator_api import NodeSet, Use
 from shardline.wire.messages import Message, Queued
 from shardline.wire.node_api import Fragment
 from shardline.wire.tasks import in_thread
@@ -104,7 +104,8 @@ class SegmentWriter:
         """One node that takes the save for dead may be a stray from another store, so it takes two to be believed."""
         if sum(isinstance(error, NotFoundError) for error in self._failed.values()) >= 2:
             return NotSavedError("The leader has aborted the save. Its log and `shardline report --failed` say why.")
-        sick = self._nodes().sick  # the leader's words come first, since they have the nodes' names
+        # The leader's words come first, since they have the nodes' names.
+        sick = {node: row.disk_trouble for node, row in self._nodes().rows.items() if row.disk_trouble}
         troubles = [*sick.values(), *(str(error) for node, error in self._failed.items() if node not in sick)]
         return UnavailableError(
             "; ".join(["Fewer than two storage nodes in different failure domains take writes", *troubles[:3]])
@@ -113,12 +114,13 @@ class SegmentWriter:
     def _candidates(self) -> dict[str, str]:
         """The nodes to write to, with their domains."""
         nodes, now = self._nodes(), runtime.now()
-        for node in [node for node, when in self._retry_at.items() if when <= now and node in nodes.up]:
+        for node in [node for node, when in self._retry_at.items() if when <= now and nodes.offers(node)]:
             self._failed.pop(node, None)
             self._retry_at[node] = math.inf
-        usable = {node: domain for node, domain in nodes.domains_by_node().items() if node not in self._failed}
-        well = {node: domain for node, domain in usable.items() if node not in nodes.sick}
-        trusted = {node: domain for node, domain in well.items() if node not in nodes.avoided}
+        trusted, well, usable = (
+            {node: domain for node, domain in nodes.domains_by_node(use).items() if node not in self._failed}
+            for use in (Use.YES, Use.LAST, Use.LAST_RESORT)
+        )
         prompt = {node: domain for node, domain in trusted.items() if self._slow_until.get(node, 0) < now}
         # Slow and sick nodes are left out only while that does not narrow the stripe.
         widest = self._stripe_for(usable)
@@ -198,7 +200,8 @@ class SegmentWriter:
             yield records
 
     def _placement_order(self, domains: dict[str, str], stripe: Stripe, number: int) -> list[str]:
-        return placement_order(domains, self._nodes().weights, stripe, f"{self._save.run} {self._save.serial}", number)
+        seed = f"{self._save.run} {self._save.serial}"
+        return placement_order(domains, self._nodes().weights(), stripe, seed, number)
 
     def _new_streams(self, segment: Segment, others: list[FragmentStream], nodes: list[str]) -> list[FragmentStream]:
         """Give each fragment that the other streams do not carry to one of the nodes, as far as those go."""
@@ -261,7 +264,7 @@ class SegmentWriter:
                 half_at = half_at or now
                 # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
                 since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
-                are_sick = all(puts[put] in self._nodes().sick for put in pending)
+                are_sick = all(self._nodes().is_sick(puts[put]) for put in pending)
                 seconds_min = _STRAGGLER_SECONDS_MIN if are_sick else _CRAWLER_SECONDS_MIN
                 is_late = now - since > max(seconds_min, 4 * (half_at - started))
                 if is_late and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
@@ -279,11 +282,11 @@ class SegmentWriter:
 
     def _is_alive(self, node: str) -> bool:
         """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
-        return node in self._nodes().up or runtime.now() - self._last_busy(node) < CONTROL_SECONDS
+        return self._nodes().offers(node) or runtime.now() - self._last_busy(node) < CONTROL_SECONDS
 
     def _last_busy(self, node: str) -> float:
         """When the node last said to wait. The queue in front of a sick disk may never move, so it does not count."""
-        return 0 if node in self._nodes().sick else self._last_queued.get(node, 0)
+        return 0 if self._nodes().is_sick(node) else self._last_queued.get(node, 0)
 
     def _hear(self, node: str, message: Message) -> None:
         if isinstance(message, Queued):

@@ -74,6 +74,9 @@ class NodeInfo(msgspec.Struct):
     disk_fault: DiskFault | None = None
     is_witness: bool = False
     """Whether commits and a new leader count on its notes."""
+    health: str = "healthy"
+    """Or suspect, slow_disk, read_only, late, hung or down."""
+    health_reason: str = ""
 
 
 class SaveInfo(msgspec.Struct):

@@ -40,7 +40,7 @@ class Solo:
         return view
 
     def nodes(self) -> NodeSet:
-        return self._view.nodes if self._view else NodeSet((), 0)
+        return self._view.nodes if self._view else NodeSet({}, 0)
 
     async def during(self, job: Coroutine[Any, Any, T]) -> T:
         """Stay in touch while the job runs."""

@@ -52,7 +52,7 @@ class HostSaves:
         self._members = members
         self._tell = tell
         self._view: View | None = None
-        self._uploader = Uploader(services, launch, lambda: self._view.nodes if self._view else NodeSet((), 0))
+        self._uploader = Uploader(services, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
         self._background = Background()
         self._layout: HostLayout | None = None
         self._share_with_room = 0
