@@ -286,7 +286,7 @@ def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool
         peers = Peers(cast(Services, services), timeout)
         request = GetBlocks(SAVE, Segments([Placement(segment, [])], [0]), Lot(FIRST_BLOCK, 2), FIRST_BLOCK, 1)
         out = memoryview(bytearray(segment.size))
-        return await asyncio.gather(*(peers.fetch([str(when)], request, fetch, out) for when in ready_at))
+        return await asyncio.gather(*(peers.fetch(str(when), request, fetch, out) for when in ready_at))
 
     return cast(list[bool], run(fetch_all()))
 

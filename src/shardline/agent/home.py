@@ -203,6 +203,10 @@ class Home:
         return held.loads[section]
 
     async def _load(self, held: Held, runs: tuple[Run, ...], segments: Segments) -> None:
+        """Load a lot's blocks from this host's memory, or else from the host that staged them, or else from storage.
+
+        That is the order of `Source.fetch`, without the homes, since this host is the home.
+        """
         (placement, blocks), place = segments.find(runs), held.place_of(runs[0][0])
         out = held.data[place:][: placement.segment.plain_size(blocks)]
         request = GetBlocks(held.save, segments.around(runs), Lot(runs, 1), runs, 1)

@@ -11,7 +11,6 @@ from shardline.agent.home import checksum_of, verify
 from shardline.agent.services import Services
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table
 from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
 from shardline.plan.overlaps import Fetch
@@ -47,44 +46,42 @@ class Peers:
         self._probes = Background()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
-    async def fetch(self, homes: list[str], request: GetBlocks, fetch: Fetch, out: memoryview) -> bool:
-        """Fill `out` from the first home that can. Return False if none can.
+    async def fetch(self, home: str, request: GetBlocks, fetch: Fetch, out: memoryview) -> bool:
+        """Fill `out` from that host, checked. Return False if it fails now, or has failed before."""
+        if home in self._shunned:
+            return False
+        try:
+            await self._fetch_checked(home, request, fetch, out)
+        except ShardlineError as error:
+            if home not in self._shunned:
+                log.warning("Going around the peer at %s: %s", home, error)
+                if isinstance(error, _SilentPeerError) and home not in self._probed:
+                    self._probed.add(home)
+                    self._probes.spawn(self._probe(home, request.save))
+            self._shunned.add(home)
+            return False
+        self.note_delivery()
+        self._probed.discard(home)
+        return True
 
-        All readers try the same homes in the same order, so a lost home costs one more read from storage.
-        """
-        for home in homes:
-            if home in self._shunned:
-                continue
-            try:
-                if home == self._services.peer_address:
-                    cutter = None if fetch.strips is None else Cutter(request.wanted, fetch.strips)
-                    await self._services.home.read(request, cutter, out)
-                elif fetch.strips is None:
-                    placement, blocks = request.segments.find(request.wanted)
-                    data = out[: placement.segment.plain_size(blocks)]
-                    checksums = await self._ask(home, request, data)
-                    await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
-                else:
-                    request.strips = request.strips or pack_table(fetch.strips)
-                    checksum = await self._ask(home, request, out[: fetch.size])
-                    if checksum != await maybe_in_thread(fetch.size, checksum_of, request, out[: fetch.size]):
-                        raise DataLossError("its strips fail their checksum")
-                self._last_fetched = runtime.now()
-                self._probed.discard(home)
-                return True
-            except ShardlineError as error:
-                if home == self._services.peer_address:
-                    return False  # the caller has fresher placements, and knows how long to try
-                if home not in self._shunned:
-                    log.warning("Going around the peer at %s: %s", home, error)
-                    if isinstance(error, _SilentPeerError) and home not in self._probed:
-                        self._probed.add(home)
-                        self._probes.spawn(self._probe(home, request.save))
-                self._shunned.add(home)
-        return False
+    def note_delivery(self) -> None:
+        """While some home delivers, this host's own included, the others are believed to be waiting for storage."""
+        self._last_fetched = runtime.now()
 
     async def close(self) -> None:
         await self._probes.close()
+
+    async def _fetch_checked(self, home: str, request: GetBlocks, fetch: Fetch, out: memoryview) -> None:
+        if fetch.strips is None:
+            placement, blocks = request.segments.find(request.wanted)
+            data = out[: placement.segment.plain_size(blocks)]
+            checksums = await self._ask(home, request, data)
+            await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
+        else:
+            request.strips = request.strips or pack_table(fetch.strips)
+            checksum = await self._ask(home, request, out[: fetch.size])
+            if checksum != await maybe_in_thread(fetch.size, checksum_of, request, out[: fetch.size]):
+                raise DataLossError("its strips fail their checksum")
 
     async def _probe(self, home: str, save: SaveId) -> None:
         while True:

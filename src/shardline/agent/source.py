@@ -61,7 +61,7 @@ def _hold_seconds(restore: api.RestoreId) -> float:
 
 
 class Source:
-    """A trip's bytes come from the first of these that has them: a keeper, the lot's home, its stand-ins, storage."""
+    """One restore's supply of blocks on this host. `fetch` has the order in which their sources are tried."""
 
     def __init__(self, services: Services, save: SaveId, wants: Wants, timeout: float) -> None:
         self._services = services
@@ -127,28 +127,58 @@ class Source:
         return trip.lot != NO_LOT or self._keeper_of(trip) not in ("", self._services.peer_address)
 
     async def fetch(self, fetch: Fetch, out: memoryview) -> int:
-        """Put the trip's blocks or strips in `out`, checked. Return how many bytes they are."""
+        """Put the trip's blocks or strips in `out`, checked. Return how many bytes they are.
+
+        They come from the first of the sources below that has them. All readers try the same hosts in the same order,
+        so a lost home costs one more read from storage, and not one for each reader.
+        """
         trip, size = fetch.trip, fetch.size
         if fetch.strips is None:
             placement, blocks = self._segments.find(trip.runs)
             size = placement.segment.plain_size(blocks)
-        if homes := [*filter(None, [self._keeper_of(trip)]), *self._homes_of.get(trip.lot, [])]:
-            lot, portion = Lot(trip.runs, 1), 1.0
-            if trip.lot != NO_LOT:
-                lot, portion = self._awaited(self._lots[trip.lot]), size_of(trip.runs) / self._wanted_of[trip.lot]
-                if self._homes.is_resumed:  # counted twice, this host would make the home drop the lot too soon
-                    portion = 0
-            request = GetBlocks(self._save, self._segments.around(trip.runs), lot, trip.runs, portion)
-            if await self._peers.fetch(homes, request, fetch, out):
-                return size
-        if fetch.strips is None:
-            await self._read_from_storage(trip.runs, out)
-        else:
-            cutter, buffer = Cutter(trip.runs, fetch.strips), np.empty(EXTENT_BYTES, np.uint8).data
-            for runs in by_section(trip.runs):
-                await self._read_from_storage(runs, buffer)
-                await maybe_in_thread(size_of(runs) // 8, cutter.cut, parts_of(runs, buffer), out)
+        # 1. The memory in which the save was staged, on this host or on another.
+        hosts = [keeper] if (keeper := self._keeper_of(trip)) else []
+        # 2. The lot's home, which loads it once for all its readers, and after that the home's stand-ins.
+        hosts += self._homes_of.get(trip.lot, [])
+        if hosts:
+            request = self._request_for(trip)
+            for host in hosts:
+                if host == self._services.peer_address:
+                    if await self._read_here(request, fetch, out):
+                        return size
+                    break  # this host's home has tried storage, perhaps with placements that are out of date
+                if await self._peers.fetch(host, request, fetch, out):
+                    return size
+        # 3. Storage.
+        await self._fetch_from_storage(fetch, out)
         return size
+
+    def _request_for(self, trip: Trip) -> GetBlocks:
+        lot, portion = Lot(trip.runs, 1), 1.0
+        if trip.lot != NO_LOT:
+            lot, portion = self._awaited(self._lots[trip.lot]), size_of(trip.runs) / self._wanted_of[trip.lot]
+            if self._homes.is_resumed:  # counted twice, this host would make the home drop the lot too soon
+                portion = 0
+        return GetBlocks(self._save, self._segments.around(trip.runs), lot, trip.runs, portion)
+
+    async def _read_here(self, request: GetBlocks, fetch: Fetch, out: memoryview) -> bool:
+        """Ask this host's own home, as another host would. Return False if it fails."""
+        try:
+            cutter = None if fetch.strips is None else Cutter(request.wanted, fetch.strips)
+            await self._services.home.read(request, cutter, out)
+        except ShardlineError:
+            return False
+        self._peers.note_delivery()
+        return True
+
+    async def _fetch_from_storage(self, fetch: Fetch, out: memoryview) -> None:
+        if fetch.strips is None:
+            await self._read_from_storage(fetch.trip.runs, out)
+            return
+        cutter, buffer = Cutter(fetch.trip.runs, fetch.strips), np.empty(EXTENT_BYTES, np.uint8).data
+        for runs in by_section(fetch.trip.runs):
+            await self._read_from_storage(runs, buffer)
+            await maybe_in_thread(size_of(runs) // 8, cutter.cut, parts_of(runs, buffer), out)
 
     async def _read_ahead(self) -> None:
         if not self._homes.is_resumed:  # otherwise many of the lots have been served already
