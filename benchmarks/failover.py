@@ -9,8 +9,9 @@ import signal
 import statistics
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -59,14 +60,21 @@ def time_without(local: LocalStore, name: str, fate: str, action: Callable[[], N
     return seconds
 
 
-def main() -> None:
-    state = {"w": np.arange(1 << 20)}
+@contextlib.contextmanager
+def store_on_etcd(**options: Any) -> Iterator[tuple[LocalStore, Checkpointer]]:
+    """A store with three etcd members, and a job of one rank whose `Checkpointer` has these options."""
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="shardline-failover-")))
         local = stack.enter_context(LocalStore(folder, etcd=3))
         os.environ.update(local.env, SHARDLINE_LOG_DIR=str(folder / "logs"))
         stack.callback(stop_agent, local.store, "host")
-        ckpt = stack.enter_context(Checkpointer(local.store, "run", rank=0, world_size=1, launch="only", host="host"))
+        ckpt = Checkpointer(local.store, "run", rank=0, world_size=1, launch="only", host="host", **options)
+        yield local, stack.enter_context(ckpt)
+
+
+def main() -> None:
+    state = {"w": np.arange(1 << 20)}
+    with store_on_etcd() as (local, ckpt):
 
         def save() -> None:
             if (outcome := ckpt.save(1, state).wait(PATIENCE)).status != "committed":

@@ -4,20 +4,15 @@ python benchmarks/slow_etcd.py SECONDS
 """
 
 import contextlib
-import os
 import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 import numpy as np
-from failover import PATIENCE, leader
+from failover import PATIENCE, leader, store_on_etcd
 
-from shardline import Checkpointer
 from shardline.local import LocalStore
-from shardline.wire.local import stop_agent
 
 
 @contextlib.contextmanager
@@ -43,13 +38,7 @@ def timed(what: str) -> Iterator[None]:
 
 def main(seconds: float) -> None:
     state = {"w": np.arange(1 << 20)}
-    with contextlib.ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="shardline-slow-etcd-")))
-        local = stack.enter_context(LocalStore(folder, etcd=3))
-        os.environ.update(local.env, SHARDLINE_LOG_DIR=str(folder / "logs"))
-        stack.callback(stop_agent, local.store, "host")
-        ckpt = Checkpointer(local.store, "run", rank=0, world_size=1, launch="only", host="host", timeout=PATIENCE)
-        stack.enter_context(ckpt)
+    with store_on_etcd(timeout=PATIENCE) as (local, ckpt):
 
         def save(step: int) -> None:
             if (outcome := ckpt.save(step, state).wait(PATIENCE)).status != "committed":

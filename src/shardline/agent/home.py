@@ -20,6 +20,7 @@ from shardline.format.strips import Cutter, checksum_strips, unpack_strips
 from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, QUEUED_SECONDS, SECTION_BYTES
 from shardline.plan.sharing import ADDRESS_MAX, LOT_BYTES_MAX
 from shardline.plan.trips import FEW_READERS, Run, by_section, sections_of, size_of
+from shardline.storage.backoff import Backoff
 from shardline.storage.buffers import Buffers
 from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
 from shardline.wire.agent_api import AgentTraffic
@@ -53,7 +54,7 @@ class Home:
         self._cutting = asyncio.Semaphore(_CUTS_AT_ONCE)
         self._loading = asyncio.Semaphore(EXTENTS_AT_ONCE)
         self._last_loaded = 0.0
-        self._shunned_until: dict[str, float] = {}
+        self._failed_keepers = Backoff(KEEP_SECONDS)
         self._watched: set[RestoreId] = set()
         self._background = Background()
 
@@ -118,7 +119,6 @@ class Home:
 
     def forget_idle(self) -> None:
         self._shelf.forget_idle(self._reader.is_restoring)
-        self._shunned_until = {keeper: end for keeper, end in self._shunned_until.items() if end > runtime.now()}
 
     def _is_warm(self, request: GetBlocks) -> bool:
         """What few hosts want of the save that was staged here is served from there, and is not held."""
@@ -223,14 +223,14 @@ class Home:
 
     async def _load_from_keeper(self, request: GetBlocks, out: memoryview) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
-        if placement.keeper in ("", self._address) or placement.keeper in self._shunned_until:
+        if placement.keeper in ("", self._address) or placement.keeper in self._failed_keepers:
             return None
         try:
             async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2):
                 served = await self._client.call(placement.keeper, request, Served, into=out)
             await maybe_in_thread(len(out), verify, placement.segment, blocks, served.checksums, out)
         except (ShardlineError, TimeoutError):
-            self._shunned_until[placement.keeper] = runtime.now() + KEEP_SECONDS
+            self._failed_keepers.add([placement.keeper])
             return None
         return served.checksums
 

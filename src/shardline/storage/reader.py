@@ -14,6 +14,7 @@ from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, TRANSFER_SECONDS
+from shardline.storage.backoff import Backoff
 from shardline.storage.buffers import IDLE_SECONDS, Buffers, carve
 from shardline.storage.tally import Tally
 from shardline.wire.client import Client
@@ -37,7 +38,7 @@ class SegmentReader:
         """When any node last gave a sign of life."""
         self._client = client
         self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * RECORDS_BYTES_MAX, idle_seconds)
-        self._shunned_until: dict[str, float] = {}
+        self._slow = Backoff(_SHUN_SECONDS)
         self._tallies: dict[SaveId, Tally] = {}
         self._background = Background()
 
@@ -60,8 +61,8 @@ class SegmentReader:
 
         Raise `UnavailableError` if nodes that are silent now might help, and `DataLossError` if none can.
         """
-        segment, now = placement.segment, runtime.now()
-        holders = sorted(placement.holders, key=lambda holder: self._shunned_until.get(holder[1], 0) > now)
+        segment = placement.segment
+        holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
         async with self._buffers.borrow() as buffer:
             tally = self._tallies.get(save) or Tally()
             fetch = _Fetch(self, self._client, tally, save, segment, blocks, holders, buffer)
@@ -78,7 +79,7 @@ class SegmentReader:
                         return decoded.checksums
                     self._report_damage(fetch)
             finally:
-                self._shunned_until.update(dict.fromkeys(await fetch.close(), runtime.now() + _SHUN_SECONDS))
+                self._slow.add(await fetch.close())
         has_hope = not placement.is_complete or any(isinstance(each, UnavailableError) for each in fetch.errors)
         raise (UnavailableError if has_hope else DataLossError)(
             f"A part of run {save.run!r} cannot be read: it needs {segment.k} intact fragments of {segment.width}, "

@@ -17,6 +17,7 @@ from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans
 from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
 from shardline.plan.boxes import Ints
+from shardline.storage.backoff import Backoff
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
 from shardline.storage.stream import SEAL, FragmentStream, close_all
@@ -64,14 +65,14 @@ class SegmentWriter:
         self._failed: dict[str, ShardlineError] = {}
         self._retry_at: dict[str, float] = {}
         """When each node that has broken a connection gets its one second try. It has probably restarted."""
-        self._slow_until: dict[str, float] = {}
+        self._slow = Backoff(_SHUN_SECONDS)
         self._last_queued: dict[str, float] = {}
         self._began = runtime.now()
         self._hiccup_until: dict[str, float] = {}
 
     def avoid(self, nodes: Iterable[str]) -> None:
         """For a while, and only where the stripe can do without them."""
-        self._slow_until.update(dict.fromkeys(nodes, runtime.now() + _SHUN_SECONDS))
+        self._slow.add(nodes)
 
     async def write_all(self, spans: Ints, number: int) -> list[Written]:
         """Write these bytes as one segment, or as several if nodes are lost on the way."""
@@ -121,7 +122,7 @@ class SegmentWriter:
             {node: domain for node, domain in nodes.domains_by_node(use).items() if node not in self._failed}
             for use in (Use.YES, Use.LAST, Use.LAST_RESORT)
         )
-        prompt = {node: domain for node, domain in trusted.items() if self._slow_until.get(node, 0) < now}
+        prompt = {node: domain for node, domain in trusted.items() if node not in self._slow}
         # Slow and sick nodes are left out only while that does not narrow the stripe.
         widest = self._stripe_for(usable)
         return next(domains for domains in (prompt, trusted, well, usable) if self._stripe_for(domains) == widest)
@@ -141,12 +142,7 @@ class SegmentWriter:
                 before = len(streams)
                 async with self._encoded(segment, spans, section) as records:
                     checksums.append(checksums_in(segment, records[0]))
-                    if section == 0:
-                        await self._open(segment, stripe, records, number, streams)
-                    else:
-                        streams = await self._send(
-                            {each: records[each.index] for each in streams}, stripe, runtime.now()
-                        )
+                    streams = await self._send_section(segment, stripe, records, number, streams)
                 if len(streams) < max(before, stripe.needed):
                     break
             if len(streams) >= stripe.needed and len(checksums) < segment.sections:
@@ -177,7 +173,7 @@ class SegmentWriter:
         """
         domains, holders = self._candidates(), {each.node for each in durable}
         order = self._placement_order(domains, stripe, number)
-        free = [node for node in order if node not in holders and self._slow_until.get(node, 0) < runtime.now()]
+        free = [node for node in order if node not in holders and node not in self._slow]
         taken = [domain for node, domain in self._nodes().domains_by_node().items() if node in holders]
         streams = self._new_streams(segment, durable, first_with_room(free, domains, stripe.per_domain, taken))
         try:
@@ -211,19 +207,35 @@ class SegmentWriter:
             for index, node in zip(missing, nodes, strict=False)
         ]
 
-    async def _open(
+    async def _send_section(
         self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int, streams: list[FragmentStream]
-    ) -> None:
-        """Add a stream for each fragment, by sending a node the first section. Another is tried for each that fails."""
+    ) -> list[FragmentStream]:
+        """Return the streams that have taken it. There are none before a segment's first section, which opens them."""
+        if not streams:
+            return await self._open(segment, stripe, records, number)
+        return await self._send({each: records[each.index] for each in streams}, stripe, runtime.now())
+
+    async def _open(
+        self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int
+    ) -> list[FragmentStream]:
+        """Open a stream for each fragment, by sending a node the first section. Try another for each that fails."""
         started, domains, taken = runtime.now(), self._candidates(), list[str]()
-        untried = self._placement_order(domains, stripe, number)
-        while new := self._new_streams(segment, streams, first_with_room(untried, domains, stripe.per_domain, taken)):
-            tried, nodes = {each: records[each.index] for each in new}, {each.node for each in new}
-            untried = [node for node in untried if node not in nodes]
-            streams += (opened := await self._send(tried, stripe, started, len(streams)))
-            taken += [domains[each.node] for each in opened]
-            if len(streams) >= stripe.needed:  # a spare fragment does not wait for each disk of a slow server in turn
-                taken += [domains[each.node] for each in tried if each not in opened and each.node not in self._failed]
+        untried, streams = self._placement_order(domains, stripe, number), list[FragmentStream]()
+        try:
+            while new := self._new_streams(
+                segment, streams, first_with_room(untried, domains, stripe.per_domain, taken)
+            ):
+                tried, nodes = {each: records[each.index] for each in new}, {each.node for each in new}
+                untried = [node for node in untried if node not in nodes]
+                streams += (opened := await self._send(tried, stripe, started, len(streams)))
+                taken += [domains[each.node] for each in opened]
+                if len(streams) >= stripe.needed:  # a spare does not wait for each disk of a slow server in turn
+                    slow = (each.node for each in tried if each not in opened and each.node not in self._failed)
+                    taken += [domains[node] for node in slow]
+        except BaseException:  # the caller has not got the streams yet, so it cannot close them
+            await close_all(streams)
+            raise
+        return streams
 
     async def _send(
         self,

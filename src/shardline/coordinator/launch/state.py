@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Mapping
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -42,6 +43,12 @@ _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
 
 
+class _AskedRestore(NamedTuple):
+    step: int | None
+    """None asks for the latest."""
+    rewinds: bool
+
+
 class LaunchState:
     def __init__(
         self, launch: LaunchId, sessions: Mapping[LaunchId, "LaunchState"], services: Services, pin_seconds: float
@@ -56,8 +63,8 @@ class LaunchState:
         self.saves = Saves(launch, self._membership, services, self._has_news.set)
         self._exchanges: dict[int, Exchange] = {}
         self._background = Background()
-        self._asked_steps: dict[int, int | None] = {}
-        self._rewinds: set[int] = set()
+        self._asked_restores: dict[int, _AskedRestore] = {}
+        """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
         self._agents_heard = self._workers_heard = runtime.now()
         self._is_known_to_hosts = False
@@ -102,8 +109,8 @@ class LaunchState:
         if launch and not fenced:
             told.unknown_layouts = self.saves.hear(tell)
         if tell.restores:
-            self._rewinds |= tell.rewinds & (tell.restores.keys() - self._asked_steps.keys())
-            self._asked_steps = tell.restores | self._asked_steps
+            for number, step in tell.restores.items():
+                self._asked_restores.setdefault(number, _AskedRestore(step, number in tell.rewinds))
             self._workers_heard = runtime.now()
         return told
 
@@ -182,16 +189,11 @@ class LaunchState:
 
     async def _settle_pins(self) -> None:
         token = self._id.token
-        while self._asked_steps:
-            number = min(self._asked_steps)
+        while self._asked_restores:
+            number = min(self._asked_restores)
             if self._must_wait(number):
                 break
-            step, rewinds, overwrite = (
-                self._asked_steps.pop(number),
-                number in self._rewinds,
-                self._membership.may_overwrite(),
-            )
-            self._rewinds.discard(number)
+            (step, rewinds), overwrite = self._asked_restores.pop(number), self._membership.may_overwrite()
             pin = partial(
                 rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
             )
@@ -205,12 +207,12 @@ class LaunchState:
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
-        launch, now = self._launch, runtime.now()
-        if launch is None or number < launch.restores or number in self._rewinds:
+        launch, asked, now = self._launch, self._asked_restores[number], runtime.now()
+        if launch is None or number < launch.restores or asked.rewinds:
             return False
         if self._rescue is None:
             others = [each for name, each in self._sessions.items() if name.run == self._id.run and each is not self]
-            self._rescue = Rescue([each.saves for each in others], self._asked_steps[number], launch.read_only, now)
+            self._rescue = Rescue([each.saves for each in others], asked.step, launch.read_only, now)
         if self._rescue.is_over(now):
             self._rescue = None
         return self._rescue is not None
