@@ -17,12 +17,13 @@ from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans
 from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
 from shardline.plan.boxes import Ints
+from shardline.storage.backoff import Backoff
 from shardline.storage.buffers import Buffers, carve
 from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
 from shardline.storage.stream import SEAL, FragmentStream, close_all
 from shardline.storage.tally import Tally
 from shardline.wire.client import Client
-from shardline.wire.coordinator_api import NodeSet
+from shardline.wire.coordinator_api import NodeSet, Use
 from shardline.wire.messages import Message, Queued
 from shardline.wire.node_api import Fragment
 from shardline.wire.tasks import in_thread
@@ -64,14 +65,14 @@ class SegmentWriter:
         self._failed: dict[str, ShardlineError] = {}
         self._retry_at: dict[str, float] = {}
         """When each node that has broken a connection gets its one second try. It has probably restarted."""
-        self._slow_until: dict[str, float] = {}
+        self._slow = Backoff(_SHUN_SECONDS)
         self._last_queued: dict[str, float] = {}
         self._began = runtime.now()
         self._hiccup_until: dict[str, float] = {}
 
     def avoid(self, nodes: Iterable[str]) -> None:
         """For a while, and only where the stripe can do without them."""
-        self._slow_until.update(dict.fromkeys(nodes, runtime.now() + _SHUN_SECONDS))
+        self._slow.add(nodes)
 
     async def write_all(self, spans: Ints, number: int) -> list[Written]:
         """Write these bytes as one segment, or as several if nodes are lost on the way."""
@@ -104,7 +105,8 @@ class SegmentWriter:
         """One node that takes the save for dead may be a stray from another store, so it takes two to be believed."""
         if sum(isinstance(error, NotFoundError) for error in self._failed.values()) >= 2:
             return NotSavedError("The leader has aborted the save. Its log and `shardline report --failed` say why.")
-        sick = self._nodes().sick  # the leader's words come first, since they have the nodes' names
+        # The leader's words come first, since they have the nodes' names.
+        sick = {node: row.disk_trouble for node, row in self._nodes().rows.items() if row.disk_trouble}
         troubles = [*sick.values(), *(str(error) for node, error in self._failed.items() if node not in sick)]
         return UnavailableError(
             "; ".join(["Fewer than two storage nodes in different failure domains take writes", *troubles[:3]])
@@ -113,13 +115,14 @@ class SegmentWriter:
     def _candidates(self) -> dict[str, str]:
         """The nodes to write to, with their domains."""
         nodes, now = self._nodes(), runtime.now()
-        for node in [node for node, when in self._retry_at.items() if when <= now and node in nodes.up]:
+        for node in [node for node, when in self._retry_at.items() if when <= now and nodes.offers(node)]:
             self._failed.pop(node, None)
             self._retry_at[node] = math.inf
-        usable = {node: domain for node, domain in nodes.domains_by_node().items() if node not in self._failed}
-        well = {node: domain for node, domain in usable.items() if node not in nodes.sick}
-        trusted = {node: domain for node, domain in well.items() if node not in nodes.avoided}
-        prompt = {node: domain for node, domain in trusted.items() if self._slow_until.get(node, 0) < now}
+        trusted, well, usable = (
+            {node: domain for node, domain in nodes.domains_by_node(use).items() if node not in self._failed}
+            for use in (Use.YES, Use.LAST, Use.LAST_RESORT)
+        )
+        prompt = {node: domain for node, domain in trusted.items() if node not in self._slow}
         # Slow and sick nodes are left out only while that does not narrow the stripe.
         widest = self._stripe_for(usable)
         return next(domains for domains in (prompt, trusted, well, usable) if self._stripe_for(domains) == widest)
@@ -139,12 +142,7 @@ class SegmentWriter:
                 before = len(streams)
                 async with self._encoded(segment, spans, section) as records:
                     checksums.append(checksums_in(segment, records[0]))
-                    if section == 0:
-                        await self._open(segment, stripe, records, number, streams)
-                    else:
-                        streams = await self._send(
-                            {each: records[each.index] for each in streams}, stripe, runtime.now()
-                        )
+                    streams = await self._send_section(segment, stripe, records, number, streams)
                 if len(streams) < max(before, stripe.needed):
                     break
             if len(streams) >= stripe.needed and len(checksums) < segment.sections:
@@ -175,7 +173,7 @@ class SegmentWriter:
         """
         domains, holders = self._candidates(), {each.node for each in durable}
         order = self._placement_order(domains, stripe, number)
-        free = [node for node in order if node not in holders and self._slow_until.get(node, 0) < runtime.now()]
+        free = [node for node in order if node not in holders and node not in self._slow]
         taken = [domain for node, domain in self._nodes().domains_by_node().items() if node in holders]
         streams = self._new_streams(segment, durable, first_with_room(free, domains, stripe.per_domain, taken))
         try:
@@ -198,7 +196,8 @@ class SegmentWriter:
             yield records
 
     def _placement_order(self, domains: dict[str, str], stripe: Stripe, number: int) -> list[str]:
-        return placement_order(domains, self._nodes().weights, stripe, f"{self._save.run} {self._save.serial}", number)
+        seed = f"{self._save.run} {self._save.serial}"
+        return placement_order(domains, self._nodes().weights(), stripe, seed, number)
 
     def _new_streams(self, segment: Segment, others: list[FragmentStream], nodes: list[str]) -> list[FragmentStream]:
         """Give each fragment that the other streams do not carry to one of the nodes, as far as those go."""
@@ -208,19 +207,35 @@ class SegmentWriter:
             for index, node in zip(missing, nodes, strict=False)
         ]
 
-    async def _open(
+    async def _send_section(
         self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int, streams: list[FragmentStream]
-    ) -> None:
-        """Add a stream for each fragment, by sending a node the first section. Another is tried for each that fails."""
+    ) -> list[FragmentStream]:
+        """Return the streams that have taken it. There are none before a segment's first section, which opens them."""
+        if not streams:
+            return await self._open(segment, stripe, records, number)
+        return await self._send({each: records[each.index] for each in streams}, stripe, runtime.now())
+
+    async def _open(
+        self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int
+    ) -> list[FragmentStream]:
+        """Open a stream for each fragment, by sending a node the first section. Try another for each that fails."""
         started, domains, taken = runtime.now(), self._candidates(), list[str]()
-        untried = self._placement_order(domains, stripe, number)
-        while new := self._new_streams(segment, streams, first_with_room(untried, domains, stripe.per_domain, taken)):
-            tried, nodes = {each: records[each.index] for each in new}, {each.node for each in new}
-            untried = [node for node in untried if node not in nodes]
-            streams += (opened := await self._send(tried, stripe, started, len(streams)))
-            taken += [domains[each.node] for each in opened]
-            if len(streams) >= stripe.needed:  # a spare fragment does not wait for each disk of a slow server in turn
-                taken += [domains[each.node] for each in tried if each not in opened and each.node not in self._failed]
+        untried, streams = self._placement_order(domains, stripe, number), list[FragmentStream]()
+        try:
+            while new := self._new_streams(
+                segment, streams, first_with_room(untried, domains, stripe.per_domain, taken)
+            ):
+                tried, nodes = {each: records[each.index] for each in new}, {each.node for each in new}
+                untried = [node for node in untried if node not in nodes]
+                streams += (opened := await self._send(tried, stripe, started, len(streams)))
+                taken += [domains[each.node] for each in opened]
+                if len(streams) >= stripe.needed:  # a spare does not wait for each disk of a slow server in turn
+                    slow = (each.node for each in tried if each not in opened and each.node not in self._failed)
+                    taken += [domains[node] for node in slow]
+        except BaseException:  # the caller has not got the streams yet, so it cannot close them
+            await close_all(streams)
+            raise
+        return streams
 
     async def _send(
         self,
@@ -261,7 +276,7 @@ class SegmentWriter:
                 half_at = half_at or now
                 # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
                 since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
-                are_sick = all(puts[put] in self._nodes().sick for put in pending)
+                are_sick = all(self._nodes().is_sick(puts[put]) for put in pending)
                 seconds_min = _STRAGGLER_SECONDS_MIN if are_sick else _CRAWLER_SECONDS_MIN
                 is_late = now - since > max(seconds_min, 4 * (half_at - started))
                 if is_late and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
@@ -279,11 +294,11 @@ class SegmentWriter:
 
     def _is_alive(self, node: str) -> bool:
         """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
-        return node in self._nodes().up or runtime.now() - self._last_busy(node) < CONTROL_SECONDS
+        return self._nodes().offers(node) or runtime.now() - self._last_busy(node) < CONTROL_SECONDS
 
     def _last_busy(self, node: str) -> float:
         """When the node last said to wait. The queue in front of a sick disk may never move, so it does not count."""
-        return 0 if node in self._nodes().sick else self._last_queued.get(node, 0)
+        return 0 if self._nodes().is_sick(node) else self._last_queued.get(node, 0)
 
     def _hear(self, node: str, message: Message) -> None:
         if isinstance(message, Queued):
