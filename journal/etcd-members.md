@@ -117,8 +117,8 @@ finds a dead or paused member before a write is sent to it. These times are from
 
 ## etcd's own client certificates were tried, and the gate stays
 
-A review proposed to delete the gate, and to let etcd demand the certificate that members already derive from the token. That was built, in the commit
-"Try etcd's own client certificates in place of the gate", and removed in the next. It made src/ about 160 lines shorter. It refused every call without the token, and members rejoined and got through
+A review proposed to delete the gate, and to let etcd demand the certificate that members already derive from the token. That was built in
+4c5aa6c, and removed in the next commit. It made src/ about 160 lines shorter. It refused every call without the token, and members rejoined and got through
 their outages as before. But it does not keep the client port as closed as the gate does.
 
 | On etcd 3.4.23, one member, one run each on a loaded machine | The gate | etcd's certificates |

@@ -10,7 +10,7 @@ drain. Both `ls` and repair work out `tolerates`. A review estimated that one re
 A `Reconciler` kept a `CheckpointStatus` for each checkpoint, with its health, its census, and the versions of the nodes and listings that it came from. Twice a
 second it examined those that had changed, newest first. Repair ran after each round. The collector and drain acted only on a status whose versions were still current.
 
-It worked. 80 seeds of the simulator, with 4,741 faults, found no violation, and the tests of upkeep, repair and the verbs passed. Four unit tests had to be
+The code is in b91173a, and the next commit removes it. It worked. 80 seeds of the simulator, with 4,741 faults, found no violation, and the tests of upkeep, repair and the verbs passed. Four unit tests had to be
 changed to call the reconciler.
 
 | | As it is | With the reconciler |
