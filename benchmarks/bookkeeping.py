@@ -19,16 +19,16 @@ from functools import partial
 import msgspec
 import typer
 
-from shardline.coordinator.census import Census
-from shardline.coordinator.fleet import Fleet, consult
-from shardline.coordinator.needs import assess, list_jobs
-from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.registry import Fleet, consult
+from shardline.coordinator.upkeep.repair_plan import assess, list_jobs
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import SECTION_BYTES
-from shardline.storage.holding import pack_holding
-from shardline.wire.client import Client
-from shardline.wire.tasks import Background, run_all
+from shardline.protocol.listing import pack_holding
+from shardline.rpc.client import Client
+from shardline.runtime.tasks import Background, run_all
 
 SAVE = SaveId("run", 1)
 HOSTS = 384

@@ -25,20 +25,20 @@ from shardline import Shard
 from shardline.bench.figures import Figures
 from shardline.bench.workload import Layout, Model, Workload
 from shardline.cli.options import parse_size
-from shardline.coordinator import exchange
+from shardline.coordinator.launch import owners
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.tables import dump_columns, pack_table, unpack_table
 from shardline.limits import MIB
 from shardline.plan.layout import combine
-from shardline.plan.overlaps import Overlaps
+from shardline.plan.restore.fetches import NO_LOT, plan_trips
+from shardline.plan.restore.overlaps import Overlaps
+from shardline.plan.restore.owners import Lots, no_lots
 from shardline.plan.save import plan_save
-from shardline.plan.sharing import Lots, no_lots
-from shardline.plan.trips import NO_LOT, plan_trips
-from shardline.wire.agent_api import Plan
-from shardline.wire.coordinator_api import Homes, LaunchId, RestoreId, Want
-from shardline.wire.local import SharedMemory
-from shardline.worker.filling import Filling
+from shardline.protocol.agent_api import Plan
+from shardline.protocol.coordinator_api import Homes, LaunchId, RestoreId, Want
+from shardline.rpc.host_channel import SharedMemory
+from shardline.worker.restore import Filling
 
 WORKERS_PER_HOST = 8
 
@@ -91,7 +91,7 @@ def peak_mib() -> float:
 def lead(wants: list[Want]) -> tuple[Figures, dict[int, Homes]]:
     figures: Figures = {}
     with timed(figures, "leader"):
-        answers = exchange.answer(wants)
+        answers = owners.answer(wants)
     return figures | {"leader_peak_mib": peak_mib()}, answers
 
 

@@ -16,7 +16,7 @@ from shardline import Shard
 from shardline.limits import KIB, MIB
 from shardline.plan import fingerprints
 from shardline.torch.tensors import OnDevice
-from shardline.worker.sideline import Sideline
+from shardline.worker.copy_thread import Sideline
 from shardline.worker.staging import Stager
 
 OPTIONS: dict[str, dict[str, float]] = {

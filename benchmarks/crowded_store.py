@@ -26,8 +26,8 @@ import msgspec
 from shardline.admin.client import Admin
 from shardline.catalog import SqliteCatalog
 from shardline.cli.serving import run_server
-from shardline.coordinator import rules
-from shardline.coordinator.reign import Settings
+from shardline.coordinator.leader import Settings
+from shardline.coordinator.records import rules
 from shardline.coordinator.server import Coordinator
 from shardline.format.manifest import Manifest, pack_manifest
 from shardline.format.records import Attempt, Checkpoint, RetentionChange, Run, SaveId
@@ -36,9 +36,9 @@ from shardline.limits import SECTION_BYTES
 from shardline.local.ports import HOST, Ports
 from shardline.node.filesystem import FileSystem
 from shardline.node.server import Node
-from shardline.wire.config import token_from_environment
-from shardline.wire.operator_api import Status
-from shardline.wire.server import listen
+from shardline.protocol.operator_api import Status
+from shardline.rpc.config import token_from_environment
+from shardline.rpc.server import listen
 
 PATIENCE = 600.0
 _KEPT_PREFIX = "kept-"

@@ -17,7 +17,7 @@ import numpy as np
 
 from shardline import Checkpointer, UnavailableError
 from shardline.local import LocalStore
-from shardline.wire.local import stop_agent
+from shardline.rpc.host_channel import stop_agent
 
 NODES, REPEATS, COMMITS, PATIENCE = 12, 3, 200, 30.0
 LEADER = "coordinator-0"

@@ -19,8 +19,8 @@ from shardline import Checkpointer
 from shardline.admin.client import Admin
 from shardline.catalog.gateway import Gateway
 from shardline.local import LocalStore
-from shardline.local.etcd_member import is_serving
-from shardline.wire.local import stop_agent
+from shardline.local.etcd.member import is_serving
+from shardline.rpc.host_channel import stop_agent
 
 REPEATS, REST_SECONDS, PATIENCE = 5, 3.0, 60.0
 

@@ -28,11 +28,11 @@ from shardline.bench.workload import Layout, Model, Workload
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, check, encode, spans_of
 from shardline.limits import SECTION_BYTES
-from shardline.storage.buffers import carve
-from shardline.wire.client import Client
-from shardline.wire.config import token_from_environment
-from shardline.wire.messages import Done
-from shardline.wire.node_api import Fragment, GetRecords, PutFragment
+from shardline.protocol.messages import Done
+from shardline.protocol.node_api import Fragment, GetRecords, PutFragment
+from shardline.rpc.client import Client
+from shardline.rpc.config import token_from_environment
+from shardline.runtime.buffers import carve
 
 GIB = 1 << 30
 USUAL = Settings(Workload(Model.DENSE, 4 * GIB, writers=16), readers=(), saves=4, keep_last=1)

@@ -24,11 +24,11 @@ import typer
 
 from shardline.admin.client import Admin
 from shardline.agent import calls
+from shardline.agent.context import Services
 from shardline.agent.launch import HostLaunch
-from shardline.agent.link import Call, Link
+from shardline.agent.restore.sources import Source, look_up
 from shardline.agent.save.state import Staging
-from shardline.agent.services import Services
-from shardline.agent.source import Source, look_up
+from shardline.agent.worker_channel import Call, Link
 from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import own_store, unwind_on_signals
@@ -37,13 +37,13 @@ from shardline.format.tables import pack_layout
 from shardline.local import LocalStore
 from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
-from shardline.plan.sharing import Wants
-from shardline.wire import agent_api as api
-from shardline.wire.client import Client
-from shardline.wire.config import parse_address, token_from_environment
-from shardline.wire.coordinator_api import IsLeading, LaunchId, Member, RestoreId
-from shardline.wire.local import Arena
-from shardline.wire.messages import Done, Message
+from shardline.plan.restore.owners import Wants
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import IsLeading, LaunchId, Member, RestoreId
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.client import Client
+from shardline.rpc.config import parse_address, token_from_environment
+from shardline.rpc.host_channel import Arena
 
 TENSORS, WORKERS_PER_HOST, PATIENCE = 300, 8, 600.0
 PROCESSES = max(1, (os.cpu_count() or 1) * 3 // 4)

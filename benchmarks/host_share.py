@@ -23,7 +23,7 @@ from shardline import Checkpointer, Shard
 from shardline.admin.client import Admin
 from shardline.limits import MIB
 from shardline.local import LocalStore
-from shardline.wire.local import agent_pid, stop_agent
+from shardline.rpc.host_channel import agent_pid, stop_agent
 
 T = TypeVar("T")
 

@@ -13,8 +13,8 @@ from typing import Any, NamedTuple, Protocol
 from shardline import Checkpointer, Shard
 from shardline.bench import content
 from shardline.bench.workload import Piece
-from shardline.worker.filling import Filling
 from shardline.worker.pinned import Pinned
+from shardline.worker.restore import Filling
 from shardline.worker.state import State
 
 TENSORS, SHAPE = 24, (1020, 1020)

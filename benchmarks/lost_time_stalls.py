@@ -25,8 +25,8 @@ from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
 from torch.distributed.checkpoint.storage import WriteResult
 
 from shardline.bench.job import own_store
+from shardline.rpc.host_channel import stop_agent
 from shardline.torch import Checkpointer
-from shardline.wire.local import stop_agent
 
 logging.disable(logging.WARNING)
 

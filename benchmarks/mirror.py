@@ -37,16 +37,16 @@ from shardline.bench.job import own_store, unwind_on_signals
 from shardline.cli.options import parse_size
 from shardline.format.records import Attempt
 from shardline.limits import MIB
-from shardline.wire.agent_api import Staged
-from shardline.wire.client import Client
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import LaunchId, SnapshotStatus
-from shardline.wire.local import agent_pid, stop_agent
-from shardline.wire.messages import Done
-from shardline.wire.peer_api import BeginMirror, PutMirror
-from shardline.wire.server import listen, serve
-from shardline.wire.tokens import job_token
-from shardline.worker.sideline import Sideline
+from shardline.protocol.agent_api import Staged
+from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
+from shardline.protocol.messages import Done
+from shardline.protocol.peer_api import BeginMirror, PutMirror
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
+from shardline.rpc.host_channel import agent_pid, stop_agent
+from shardline.rpc.server import listen, serve
+from shardline.worker.copy_thread import Sideline
 from shardline.worker.staging import Stager
 
 HOSTS, WORKERS = 2, 8

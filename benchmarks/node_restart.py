@@ -25,9 +25,9 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import SECTION_BYTES
 from shardline.local.ports import HOST, Ports
-from shardline.wire.client import Client
-from shardline.wire.messages import Done
-from shardline.wire.node_api import Fragment, GetRecords, Inventory, Survey
+from shardline.protocol.messages import Done
+from shardline.protocol.node_api import Fragment, GetRecords, Inventory, Survey
+from shardline.rpc.client import Client
 
 SIZE = 59 * SECTION_BYTES
 _OPEN_DISK = "import sys, pathlib, shardline.node.disk as d; d.Disk(pathlib.Path(sys.argv[1]))"

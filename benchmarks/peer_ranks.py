@@ -26,7 +26,7 @@ from torch.distributed.tensor._utils import compute_local_shape_and_global_offse
 
 from shardline import Checkpointer, Save, Shard
 from shardline.local.ports import HOST
-from shardline.wire.local import stop_agent
+from shardline.rpc.host_channel import stop_agent
 
 # DCP would spend time on two warnings for each tensor of each save. Its background processes import this file too.
 logging.disable(logging.WARNING)

@@ -22,7 +22,7 @@ from shardline import Checkpointer, Shard
 from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import own_store, unwind_on_signals
-from shardline.wire.local import agent_pid, stop_agent
+from shardline.rpc.host_channel import agent_pid, stop_agent
 
 COLUMNS, PATIENCE = 1 << 17, 600.0
 """A row is 1 MiB."""

@@ -21,8 +21,8 @@ from peer_ranks import DTYPES, ROW_BYTES, Seconds, State, drop_page_cache, launc
 
 import shardline
 from shardline.bench.job import own_store, unwind_on_signals
+from shardline.rpc.host_channel import stop_agent
 from shardline.torch import Checkpointer, tensors
-from shardline.wire.local import stop_agent
 
 HOSTS, RANKS_PER_HOST = MESH = 4, 4
 WAYS = "shards", "dtensors", "dtensors-by-torch"

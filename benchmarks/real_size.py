@@ -37,10 +37,10 @@ from shardline.bench.job import unwind_on_signals
 from shardline.format.manifest import Manifest, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
 from shardline.limits import MIB, SECTION_BYTES
+from shardline.protocol import coordinator_api as api
+from shardline.protocol.operator_api import LocateAll, Status
+from shardline.rpc.client import Leader
 from shardline.storage.reader import SegmentReader
-from shardline.wire import coordinator_api as api
-from shardline.wire.client import Leader
-from shardline.wire.operator_api import LocateAll, Status
 
 REAL_BYTES, WRITERS, READERS, RUNS = 5 * 10**12, 2048, 3072, 20
 REPEATS = 3

@@ -20,16 +20,16 @@ from unittest import mock
 import typer
 from simulation.loop import Loop
 
-from shardline import runtime
-from shardline.coordinator.fleet import Fleet
-from shardline.coordinator.library import Library, _Summary
-from shardline.coordinator.node_state import SURVEY_SECONDS, NodeState
-from shardline.coordinator.repair import Repair
+from shardline.coordinator.nodes.health import SURVEY_SECONDS, NodeState
+from shardline.coordinator.nodes.manifests import Library, _Summary
+from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.upkeep.repair import Repair
 from shardline.format.records import Checkpoint, Run, SaveId
 from shardline.format.segments import Segment
-from shardline.storage.holding import pack_holding
+from shardline.protocol.listing import pack_holding
+from shardline.protocol.node_api import Rebuild
+from shardline.runtime import clock
 from shardline.storage.placement import Stripe, placement_order
-from shardline.wire.node_api import Rebuild
 
 SERVERS, RUNS, SEGMENTS, SAVE_BYTES = 64, 20, 2560, 5 * 10**12
 STRIPE = Stripe(8, 2, 1)
@@ -71,11 +71,11 @@ class Store:
         uses = [(source, "out", segment.fragment_size) for source in sources]
         for name, way, size in [*uses, (node, "in", segment.k * segment.fragment_size)]:
             link = self.domains[name], way
-            self._free_at[link] = max(self._free_at[link], runtime.now()) + size / LINK_BYTES_PER_SECOND
+            self._free_at[link] = max(self._free_at[link], clock.now()) + size / LINK_BYTES_PER_SECOND
             ends.append(self._free_at[link])
-        await asyncio.sleep(max(ends) - runtime.now())
+        await asyncio.sleep(max(ends) - clock.now())
         self.bytes_read.update(dict.fromkeys(sources, segment.fragment_size))
-        self.finished.append((runtime.now(), request.fragment.save))
+        self.finished.append((clock.now(), request.fragment.save))
         self._unsurveyed.append((node, request))
 
     async def keep_surveying(self) -> None:
@@ -89,7 +89,7 @@ class Store:
 
     def _commit(self, run: Run, serial: int) -> None:
         save, held, stripes = SaveId(run.name, serial), defaultdict(list), self._stripes(run.name)
-        segments = [Segment(runtime.new_id(), SAVE_BYTES // SEGMENTS, STRIPE.k, STRIPE.m) for _ in stripes]
+        segments = [Segment(clock.new_id(), SAVE_BYTES // SEGMENTS, STRIPE.k, STRIPE.m) for _ in stripes]
         for segment, stripe in zip(segments, stripes, strict=True):
             for index, node in enumerate(stripe):
                 held[node].append((segment.id, index, True))
@@ -110,7 +110,7 @@ async def measure(disks: int, kept_per_run: int, seconds: float) -> dict[str, fl
     tasks = [asyncio.create_task(job) for job in (store.repair.run(), store.keep_surveying())]
     await asyncio.sleep(20)
     idle = await cpu_share(20)
-    dead, began = store.fleet.nodes["node0"], runtime.now()
+    dead, began = store.fleet.nodes["node0"], clock.now()
     dead.up = False  # it was last seen long ago, so repair does not wait for it
     working = await cpu_share(seconds)
     reads = [store.bytes_read[name] for name in store.domains if name != dead.name]

@@ -28,13 +28,13 @@ from shardline.format.records import Attempt
 from shardline.format.tables import pack_layout, unpack_layout
 from shardline.plan.boxes import PER_RANK
 from shardline.plan.layout import combine
-from shardline.wire import agent_api as api
-from shardline.wire.config import parse_address, token_from_environment
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import LaunchId
-from shardline.wire.messages import Done
-from shardline.wire.peer_api import BeginMirror, PutMirror
-from shardline.wire.server import listen, reassuring, serve
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.protocol.messages import Done
+from shardline.protocol.peer_api import BeginMirror, PutMirror
+from shardline.rpc.config import parse_address, token_from_environment
+from shardline.rpc.connection import Connection
+from shardline.rpc.server import listen, reassuring, serve
 from shardline.worker.state import Box, layout_of
 
 CPU_LIMIT_SECONDS, HELD_LIMIT_SECONDS = 0.3, 1.0

@@ -35,7 +35,7 @@ from shardline.admin.client import Admin
 from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
 from shardline.catalog.gateway import Gateway, encode
 from shardline.local import LocalStore
-from shardline.wire.local import agent_pid, stop_agent
+from shardline.rpc.host_channel import agent_pid, stop_agent
 
 T = TypeVar("T")
 

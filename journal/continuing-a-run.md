@@ -22,7 +22,7 @@ after its restore needs the store's answer. `commit` and `close` promise `NotSav
 ## Loading with one object and saving with another
 
 A process remembers its last restore or commit in each run. A launch cannot take over that job's age when it joins, because it may yet restore, and then it is a new job.
-So it does that at its first save, which made `Member.follows` and two flags in `torch/launches.py` needless. The memory is an array, which DCP's background process shares.
+So it does that at its first save, which made `Member.follows` and two flags in `torch/dcp/launches.py` needless. The memory is an array, which DCP's background process shares.
 A launch that turns out to be fenced by its inherited age must be recorded as such, or its workers would never hear of it. That is why `rules.accept` returns False there and does not raise.
 
 ## Thinning with age

@@ -10,7 +10,7 @@ like any other, and `shardline etcd-member` has to be one command for every kind
 ## The design
 
 A member relies on its directory only as a last resort. Until it may start, the command listens on the member's peer port and tells the
-others the last (term, index) in its write-ahead log. The rules are in `local/etcd_rules.py`.
+others the last (term, index) in its write-ahead log. The rules are in `local/etcd/rules.py`.
 
 | The others | What the member does |
 |---|---|
@@ -64,7 +64,7 @@ the first and wait in the second. What is left is to make the second history rar
 | Require B's log to reach A's commit index | Not built. It finds most snapshots, but also refuses an intact B that merely died before C did. |
 | **Let the directory show that it is no copy** | Chosen. |
 
-**The mark** (`local/etcd_origin.py`). No tool can copy an inode's change time. A file holds the inode number and change time of an empty file beside it, and
+**The mark** (`local/etcd/origin.py`). No tool can copy an inode's change time. A file holds the inode number and change time of an empty file beside it, and
 the newest log's change time must equal its time of last write, which `rsync` and `cp -a` break. A directory is marked at the founding, when a learner has caught up, or
 by the gate once etcd has served a read through a quorum. A disk that was laid aside and put back is no copy, but its member ID has been removed, and a running member is asked about that.
 

@@ -3,7 +3,7 @@
 **The problem.** A save is open for up to a minute, and the leader may die or stand still at any point in it. A
 leader that only stood still wakes believing that it leads, perhaps with a commit or a deletion half sent.
 
-**The design** (`coordinator/election.py`). The leader is whoever last wrote the leader key, and each of its
+**The design** (`coordinator/election/leadership.py`). The leader is whoever last wrote the leader key, and each of its
 transactions checks that key's revision. There are no leases, so no clock decides what is safe, and a healthy store
 writes nothing. A standby asks the leader twice a second. With no answer it posts a challenge, and takes over 2 s later
 unless the leader has removed it. Agents then tell the new leader all that they told the old one, so uploads that were

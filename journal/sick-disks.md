@@ -11,7 +11,7 @@
 ## Who should notice?
 
 Writers cannot tell a hung disk from a long queue, and 256 hosts would each find out again in every save. The leader cannot either, since its surveys are served from the kernel's cache.
-Only the node sees how long its calls take. So it times them (`node/monitor.py`), reports a fault with each survey, and the leader passes that to writers, repair and `status`. Timing out the
+Only the node sees how long its calls take. So it times them (`node/disk_health.py`), reports a fault with each survey, and the leader passes that to writers, repair and `status`. Timing out the
 calls themselves is no option: a thread that waits for a disk cannot be interrupted, and it still uses its buffer. These alternatives were reasoned about and not built.
 
 **Two thresholds, because a wrong verdict costs so differently.** After 5 s a disk is *slow*. Writers leave it out only where the stripe stays as wide, and no longer believe its queue.

@@ -4,7 +4,7 @@
 that the store was unavailable. Without etcd's majority, all that the coordinators added was that they were standing by.
 
 **The design.** Every coordinator answers `Diagnose` from memory, and the command asks all of them at once. To know about the catalog without waiting for it, a coordinator notes how its
-last calls went (`coordinator/catalog_health.py`); the election reads twice a second anyway. A lost catalog is the exception. A deposed leader also finds the nodes ahead of it, and `recover` is no
+last calls went (`coordinator/status/catalog_health.py`); the election reads twice a second anyway. A lost catalog is the exception. A deposed leader also finds the nodes ahead of it, and `recover` is no
 advice to give by mistake, so that verdict still comes only from a leader that has confirmed its term.
 
 We did not let the command ask etcd and the nodes itself. It would need their addresses, and it would report what the operator's machine reaches, where what matters is what the coordinators reach.

@@ -23,7 +23,7 @@ The alternatives were reasoned about, and not built. They differ in what they ca
 | Let clients ignore "lost" if another coordinator serves. | It is done as well, but does not do alone: the stranger would win during each failover, and would still take `recover`. |
 | **Let the nodes' calls decide.** | Chosen. |
 
-Every node calls every coordinator twice a second already, and now sends its list of coordinators along. That gives two rules (`coordinator/gatekeeper.py`).
+Every node calls every coordinator twice a second already, and now sends its list of coordinators along. That gives two rules (`coordinator/election/identity.py`).
 
 1. A coordinator challenges a leader only after a node of its catalog's store has called it. The price is that a coordinator which the nodes do not list can no longer take over.
 2. A coordinator whose catalog is blank or lost asks the others that most nodes list, and gives way to a better claim (this rule was [replaced later](#coordinators-no-longer-rank-each-other)). An empty SQLite catalog gives way to any coordinator with etcd, even

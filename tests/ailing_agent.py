@@ -10,12 +10,12 @@ import sys
 from functools import partial
 from typing import Any
 
-from shardline.agent.home import Home
+from shardline.agent.restore.peer_server import Home
 from shardline.cli import main
+from shardline.protocol.messages import Queued
+from shardline.protocol.peer_api import GetBlocks, Served
+from shardline.rpc.connection import Connection
 from shardline.storage.reader import SegmentReader
-from shardline.wire.connection import Connection
-from shardline.wire.messages import Queued
-from shardline.wire.peer_api import GetBlocks, Served
 
 ailment = sys.argv.pop(1)
 serve = Home.serve

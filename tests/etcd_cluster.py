@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import Gateway
 from shardline.errors import UnavailableError
-from shardline.local.etcd_member import find_etcd, is_serving
+from shardline.local.etcd.member import find_etcd, is_serving
 from shardline.local.layout import Layout
 from shardline.local.ports import Ports
 from shardline.local.processes import Children

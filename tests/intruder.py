@@ -17,10 +17,10 @@ from msgspec import inspect
 from shardline.agent import server as agent
 from shardline.coordinator import server as coordinator
 from shardline.node import server as node
-from shardline.wire.client import Client
-from shardline.wire.connection import Connection
-from shardline.wire.handshake import greet_server
-from shardline.wire.messages import Message
+from shardline.protocol.messages import Message
+from shardline.rpc.auth.handshake import greet_server
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
 
 REQUESTS = {
     "node": get_args(node.Request),

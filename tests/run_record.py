@@ -3,7 +3,7 @@
 from itertools import count
 from typing import Any
 
-from shardline.coordinator import retention, rules
+from shardline.coordinator.records import retention, rules
 from shardline.format.records import Attempt, Checkpoint, ResumePoint, RetentionChange, Run
 
 _tokens = count()

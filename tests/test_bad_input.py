@@ -23,8 +23,8 @@ from shardline import (
     StagingError,
     UnavailableError,
 )
-from shardline.agent.services import listen_for_peers
-from shardline.wire.local import stop_agent
+from shardline.agent.context import listen_for_peers
+from shardline.rpc.host_channel import stop_agent
 
 SHAPE = tensor_of(1).shape
 

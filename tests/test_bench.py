@@ -22,7 +22,7 @@ from shardline.bench.machines import Machines
 from shardline.bench.rank import Launch, Rank
 from shardline.bench.workload import Layout, Model, Piece, Workload
 from shardline.local import LocalStore
-from shardline.wire.tokens import job_token
+from shardline.rpc.auth.tokens import job_token
 
 GIB = 2**30
 BENCH = (sys.executable, "-m", "shardline", "bench", "--size", "8MiB", "--workers-per-host", "2")

@@ -17,12 +17,12 @@ from msgspec.structs import replace
 from proxy import before_nodes, holding
 
 from shardline.admin.client import Admin
-from shardline.coordinator import lineage, recovery
+from shardline.coordinator.records import lineage, recovery
 from shardline.errors import RefusedError
 from shardline.format.records import TERM_SHIFT, Checkpoint, Note, Quorum, Run, Store, Term
 from shardline.format.segments import Segment
 from shardline.local.ports import Ports
-from shardline.wire.operator_api import Deletion
+from shardline.protocol.operator_api import Deletion
 
 NODES = 5
 

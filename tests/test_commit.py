@@ -7,7 +7,7 @@ from harness import COMMITTED, Cluster, eventually, outcome_of, tensor_of
 from proxy import FIRST_COMMIT, PUT, TRANSACTION, Proxy, before_etcd, before_nodes, holding
 
 from shardline import Outcome
-from shardline.wire.local import stop_agent
+from shardline.rpc.host_channel import stop_agent
 
 
 def save_and_empty(cluster: Cluster, nodes: list[Proxy], emptied: list[str]) -> Outcome:

@@ -19,7 +19,7 @@ from shardline import Checkpointer, InvalidInputError, Outcome, Shard
 from shardline.limits import MIB
 from shardline.plan.fingerprints import BUDGET_BYTES, SMALL_BYTES, differ
 from shardline.torch.tensors import OnDevice
-from shardline.worker.sideline import Sideline
+from shardline.worker.copy_thread import Sideline
 from shardline.worker.staging import Stager
 
 LARGE = (BUDGET_BYTES // 4096 + 1024, 1024)

@@ -10,7 +10,7 @@ from pathlib import Path
 from commands import serving
 from harness import PATIENCE, Cluster, eventually
 
-from shardline.wire.local import agent_pid
+from shardline.rpc.host_channel import agent_pid
 
 FIRST_JOB = Path(__file__).parents[1] / "examples" / "first_job.py"
 

@@ -12,13 +12,13 @@ import pytest
 from test_meanwhile import Shelves
 from test_node import fragment_of, put
 
-from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.repair import Repair
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import DiskError, UnavailableError
 from shardline.limits import DISK_HUNG_SECONDS, MIB
 from shardline.node.disk import Disk
+from shardline.node.disk_health import DiskMonitor
 from shardline.node.filesystem import FileSystem, Usage
-from shardline.node.monitor import DiskMonitor
 
 
 async def let_pass(monitor: DiskMonitor, seconds: float) -> None:

@@ -9,14 +9,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shardline.coordinator import needs
-from shardline.coordinator.census import Census
-from shardline.coordinator.needs import assign
-from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.witnesses import is_commit_witnessed, meets_every_witness, next_quorums
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.records.quorum import is_commit_witnessed, meets_every_witness, next_quorums
+from shardline.coordinator.upkeep import repair_plan
+from shardline.coordinator.upkeep.repair_plan import assign
 from shardline.format.records import STORE_KEY, Note, SaveId, Store
 from shardline.format.segments import Segment
-from shardline.storage.holding import pack_holding
+from shardline.protocol.listing import pack_holding
 from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
 
 NOTE, STORE_NOTE = Note("store", "run.a", 1, b""), Note("store", STORE_KEY, 1, b"")
@@ -62,16 +62,16 @@ def test_repair_shares_a_lost_disk_among_the_others_of_its_domain() -> None:
 
 
 def test_repair_lists_only_its_most_urgent_jobs_and_still_counts_all(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(needs, "_SEGMENTS_AT_ONCE", 2)
-    monkeypatch.setattr(needs, "JOBS_MAX", 5)
+    monkeypatch.setattr(repair_plan, "_SEGMENTS_AT_ONCE", 2)
+    monkeypatch.setattr(repair_plan, "JOBS_MAX", 5)
     save, segments = SaveId("run", 1), [Segment(number, 1, 2, 2) for number in range(1, 21)]
     nodes = [NodeState(name, name, up=True) for name in "abcd"]
     for index, held in enumerate([segments, segments, segments[:-1]]):  # only the last segment has no margin left
         nodes[index].holdings[save] = pack_holding((each.id, index, True) for each in held)
     census = Census.take(nodes, save, segments)
-    jobs, health = needs.list_jobs(save, nodes, nodes, census), needs.assess(nodes, census)
+    jobs, health = repair_plan.list_jobs(save, nodes, nodes, census), repair_plan.assess(nodes, census)
     assert [(job.margin, job.fragment.segment.id) for _, job in jobs] == [(0, 20), (0, 20), (1, 1), (1, 2), (1, 3)]
-    assert health == needs.Health(tolerates=0, lacking=21, homeless=0)
+    assert health == repair_plan.Health(tolerates=0, lacking=21, homeless=0)
 
 
 @given(st.sets(st.tuples(st.integers(0, 5), st.sampled_from(list(disks([3] * 3)))), max_size=10))

@@ -15,10 +15,10 @@ from etcd_cluster import TOKEN, EtcdCluster, etcd_cluster, patiently, wait_for
 
 from shardline.catalog import Entry
 from shardline.catalog.gateway import Gateway
-from shardline.local.etcd_member import find_etcd, is_serving
-from shardline.local.etcd_peers import PeerTls
-from shardline.local.etcd_rules import Running, Verdict, Waiting, decide
-from shardline.local.etcd_wal import EMPTY, Position, read_position
+from shardline.local.etcd.certificate import PeerTls
+from shardline.local.etcd.member import find_etcd, is_serving
+from shardline.local.etcd.rules import Running, Verdict, Waiting, decide
+from shardline.local.etcd.wal import EMPTY, Position, read_position
 
 Disk = Literal["intact", "empty", "old"]
 Seen = Running | Position | None

@@ -17,10 +17,10 @@ from test_etcd_member import EVERYONE, A, B, C, back_up, read, runs_etcd, swap_d
 
 from shardline import CatalogLostError
 from shardline.catalog import EtcdCatalog
-from shardline.local.etcd_member import is_serving
-from shardline.local.etcd_origin import is_intact, mark_intact
-from shardline.local.etcd_rules import GRACE_SECONDS, Running, Sighting, Verdict, Waiting, decide
-from shardline.local.etcd_wal import Position, read_position
+from shardline.local.etcd.member import is_serving
+from shardline.local.etcd.origin import is_intact, mark_intact
+from shardline.local.etcd.rules import GRACE_SECONDS, Running, Sighting, Verdict, Waiting, decide
+from shardline.local.etcd.wal import Position, read_position
 
 
 @pytest.fixture

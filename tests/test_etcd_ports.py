@@ -23,13 +23,13 @@ from proxy import Proxy, tap
 from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import Gateway, encode
 from shardline.errors import UnavailableError
-from shardline.local.etcd_gate import STRANGERS_MAX
-from shardline.local.etcd_member import HANDOVER_SECONDS, find_etcd, is_serving
-from shardline.local.etcd_peers import PeerTls
-from shardline.local.etcd_rules import Verdict
+from shardline.local.etcd.certificate import PeerTls
+from shardline.local.etcd.gate import STRANGERS_MAX
+from shardline.local.etcd.member import HANDOVER_SECONDS, find_etcd, is_serving
+from shardline.local.etcd.rules import Verdict
 from shardline.local.ports import HOST, Ports
 from shardline.local.processes import Children
-from shardline.wire.tokens import job_token
+from shardline.rpc.auth.tokens import job_token
 
 A, B, C = EVERYONE = ("etcd-0", "etcd-1", "etcd-2")
 OTHER_TOKENS = ["", "mistyped", job_token(TOKEN)]

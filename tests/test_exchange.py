@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from shardline.coordinator import exchange
+from shardline.coordinator.launch import owners
 from shardline.format.tables import pack_table
 from shardline.limits import MIB
-from shardline.plan.sharing import Wants
-from shardline.wire.coordinator_api import LaunchId, RestoreId, Want
-from shardline.wire.tasks import Background
+from shardline.plan.restore.owners import Wants
+from shardline.protocol.coordinator_api import LaunchId, RestoreId, Want
+from shardline.runtime.tasks import Background
 
 RESTORE = RestoreId(LaunchId("run", "launch"), 0, 2)
 RUNS = pack_table(Wants(*np.array([[0], [64 * MIB], [MIB]])))
@@ -25,11 +25,11 @@ def test_a_host_that_is_still_planning_is_waited_for_but_not_for_ever(
     monkeypatch: pytest.MonkeyPatch, lingers_late: int, says_so: bool, is_included: bool
 ) -> None:
     clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(exchange, "runtime", SimpleNamespace(now=lambda: clock.now))
+    monkeypatch.setattr(owners, "clock", SimpleNamespace(now=lambda: clock.now))
 
     async def is_given_lots() -> bool:
         background = Background()
-        desk = exchange.Exchange(2, LINGER, background)
+        desk = owners.Exchange(2, LINGER, background)
         await desk.ask(Want(RESTORE, [0], 1, "early:1", RUNS, 0))
         for _ in range(2 * lingers_late):
             clock.now += LINGER / 2

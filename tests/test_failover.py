@@ -13,12 +13,12 @@ from proxy import GET, PUT, TRANSACTION, before_etcd, before_nodes, holding
 
 from shardline import InvalidInputError, UnavailableError
 from shardline.catalog import SqliteCatalog
-from shardline.coordinator.election import campaign
-from shardline.coordinator.reach import Reach
-from shardline.coordinator.reign import Reign, Settings
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import LaunchId, Tell
-from shardline.wire.operator_api import GetStatus
+from shardline.coordinator.election.connectivity import Reach
+from shardline.coordinator.election.leadership import campaign
+from shardline.coordinator.leader import Reign, Settings
+from shardline.protocol.coordinator_api import LaunchId, Tell
+from shardline.protocol.operator_api import GetStatus
+from shardline.rpc.client import Client
 
 killed_or_paused = pytest.mark.parametrize("fate", ["killed", "paused"])
 

@@ -6,8 +6,8 @@ from harness import PATIENCE, Cluster, as_in_a_new_process, in_background, tenso
 from run_record import Writer, steps_of
 
 from shardline import InvalidInputError, NotFoundError, NotSavedError
-from shardline.coordinator import rules
-from shardline.coordinator.ledger import copy_of
+from shardline.coordinator.records import rules
+from shardline.coordinator.records.store import copy_of
 from shardline.format.records import Run
 
 

@@ -12,18 +12,18 @@ from harness import PATIENCE
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shardline.coordinator.census import Census
-from shardline.coordinator.fleet import Fleet
-from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.registry import Fleet
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.node.server import Node
-from shardline.storage.holding import pack_holding
+from shardline.protocol.coordinator_api import NodeRow, NodeSet
+from shardline.protocol.listing import pack_holding
+from shardline.rpc.client import Client
+from shardline.rpc.server import listen
+from shardline.runtime.tasks import Background
 from shardline.storage.writer import SegmentWriter, coding_buffers
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import NodeRow, NodeSet
-from shardline.wire.server import listen
-from shardline.wire.tasks import Background
 
 SAVE = SaveId("run", 1)
 

@@ -26,7 +26,7 @@ from mutants import PATH_TRICKS, bytes_like, table_like
 
 from shardline import InvalidInputError, ShardlineError
 from shardline.bench.meters import peak_memory_bytes
-from shardline.coordinator import exchange
+from shardline.coordinator.launch import owners
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import make_plan
@@ -39,16 +39,16 @@ from shardline.format.timeline import Account, Span
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES, JOB_REQUEST_BYTES_MAX, MIB, WORLD_SIZE_MAX
 from shardline.plan.layout import sizes_of
-from shardline.plan.sharing import Wants
-from shardline.plan.strips import Strips
-from shardline.wire import coordinator_api as api
-from shardline.wire import server
-from shardline.wire.connection import Connection
-from shardline.wire.messages import Done, Message, Payload
-from shardline.wire.node_api import Fragment, GetRecords, Inspect, PutFragment
-from shardline.wire.peer_api import GetBlocks, IsKept, Lot, Segments
-from shardline.wire.tasks import Background
-from shardline.wire.tokens import job_token
+from shardline.plan.restore.owners import Wants
+from shardline.plan.restore.strips import Strips
+from shardline.protocol import coordinator_api as api
+from shardline.protocol.messages import Done, Message, Payload
+from shardline.protocol.node_api import Fragment, GetRecords, Inspect, PutFragment
+from shardline.protocol.peer_api import GetBlocks, IsKept, Lot, Segments
+from shardline.rpc import server
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.connection import Connection
+from shardline.runtime.tasks import Background
 from shardline.worker.state import Box, layout_of
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")  # that is how NumPy tells of an overflow
@@ -160,7 +160,7 @@ def test_strips_that_would_take_hours_to_cut_are_refused() -> None:
 @given(wants)
 def test_one_host_that_wants_nonsense_does_not_spoil_the_sharing_of_others(data: bytes) -> None:
     restore, tables = example_of(api.RestoreId), [pack_table(WANTS), pack_table(WANTS), data]
-    answers = exchange.answer([api.Want(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)])
+    answers = owners.answer([api.Want(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)])
     assert all(answer.is_ready for answer in answers.values())
 
 

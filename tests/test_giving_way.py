@@ -15,13 +15,14 @@ from harness import Cluster, eventually
 from history import isolation
 from proxy import Proxy, holding
 
-from shardline import AuthenticationError, UnavailableError, runtime
+from shardline import AuthenticationError, UnavailableError
 from shardline.admin.client import Admin
-from shardline.coordinator.succession import Connections, Succession, why_give_way
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import Candidacy, Relay, Relayed
-from shardline.wire.operator_api import GetStatus
-from shardline.wire.tokens import job_token
+from shardline.coordinator.election.transfer import Connections, Succession, why_give_way
+from shardline.protocol.coordinator_api import Candidacy, Relay, Relayed
+from shardline.protocol.operator_api import GetStatus
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.client import Client
+from shardline.runtime import clock as runtime
 
 _ALL_CONNECTIONS = [Connections(nodes, nodes >= 5, hosts) for nodes, hosts in product(range(7), range(6))]
 

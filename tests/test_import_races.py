@@ -10,10 +10,10 @@ import pytest
 from harness import PATIENCE, Cluster, eventually, tensor_of
 
 from shardline import UnavailableError
-from shardline.transfer import importing
-from shardline.wire.client import Client, Leader, R
-from shardline.wire.coordinator_api import Tell
-from shardline.wire.messages import Message
+from shardline.admin.transfer import importing
+from shardline.protocol.coordinator_api import Tell
+from shardline.protocol.messages import Message
+from shardline.rpc.client import Client, Leader, R
 from shardline.worker.state import Box
 
 LEASE_SECONDS = 8

@@ -12,14 +12,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shardline.coordinator.fleet import Fleet
-from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.registry import Fleet
 from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment
 from shardline.node import index
 from shardline.node.disk import Disk
 from shardline.node.filesystem import FileSystem
-from shardline.storage.holding import pack_holding
+from shardline.protocol.listing import pack_holding
 
 SEGMENT = Segment(7, 100, 1, 1)
 WHOLE, CUT_SHORT = (pack_holding([(SEGMENT.id, 0, is_intact)]) for is_intact in (True, False))

@@ -14,27 +14,27 @@ import numpy as np
 import pytest
 from harness import PATIENCE
 
-from shardline.agent.home import Home
-from shardline.agent.peers import Peers
+from shardline.agent.context import Services
+from shardline.agent.restore.peer_client import Peers
+from shardline.agent.restore.peer_server import Home
 from shardline.agent.save.warm_cache import WarmCache
-from shardline.agent.services import Services
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, checksums_in, encode, spans_of
 from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS, SECTION_BYTES
-from shardline.node.turnstile import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
-from shardline.plan.overlaps import Fetch
-from shardline.plan.trips import Trip
-from shardline.storage.buffers import Buffers
+from shardline.node.admission import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
+from shardline.plan.restore.fetches import Trip
+from shardline.plan.restore.overlaps import Fetch
+from shardline.protocol.agent_api import AgentTraffic
+from shardline.protocol.coordinator_api import NodeRow, NodeSet, Placement
+from shardline.protocol.messages import Done, Message, Queued
+from shardline.protocol.peer_api import GetBlocks, Lot, Segments, Served
+from shardline.rpc.client import Client, Leader
+from shardline.rpc.connection import Connection
+from shardline.runtime.buffers import Buffers
 from shardline.storage.reader import SegmentReader
-from shardline.storage.tally import Tally
+from shardline.storage.stats import Tally
 from shardline.storage.writer import SECTIONS_AT_ONCE, SegmentWriter, coding_buffers
-from shardline.wire.agent_api import AgentTraffic
-from shardline.wire.client import Client, Leader
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import NodeRow, NodeSet, Placement
-from shardline.wire.messages import Done, Message, Queued
-from shardline.wire.peer_api import GetBlocks, Lot, Segments, Served
 
 Run = Callable[[Coroutine[Any, Any, Any]], Any]
 Heard = Callable[[Message], None]

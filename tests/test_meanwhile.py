@@ -4,15 +4,15 @@ import asyncio
 from collections.abc import Callable
 from unittest import mock
 
-from shardline.coordinator.census import Census
-from shardline.coordinator.drain import Drain
-from shardline.coordinator.fleet import Fleet
-from shardline.coordinator.needs import Health
-from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.repair import Repair
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.upkeep.drain import Drain
+from shardline.coordinator.upkeep.repair import Repair
+from shardline.coordinator.upkeep.repair_plan import Health
 from shardline.format.records import SaveId, Store
 from shardline.format.segments import Segment
-from shardline.storage.holding import pack_holding
+from shardline.protocol.listing import pack_holding
 
 SEGMENT = Segment(7, 1, 2, 1)
 

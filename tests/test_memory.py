@@ -18,9 +18,9 @@ from harness import COMMITTED, PATIENCE, Cluster, eventually
 
 from shardline import Checkpointer, StagingError
 from shardline.limits import MIB
-from shardline.memory import available_bytes
+from shardline.runtime.memory import available_bytes
 from shardline.worker import arenas, staging
-from shardline.worker.sideline import Sideline
+from shardline.worker.copy_thread import Sideline
 
 LIMIT = 400 * MIB
 

@@ -11,11 +11,11 @@ from shardline.agent.save.mirror import Mirrors
 from shardline.format.records import Attempt
 from shardline.limits import ARENAS
 from shardline.native.library import crc64
-from shardline.wire.agent_api import Staged
-from shardline.wire.coordinator_api import LaunchId, SnapshotStatus
-from shardline.wire.local import Arena
-from shardline.wire.peer_api import BeginMirror, PutMirror
-from shardline.worker.sideline import Sideline
+from shardline.protocol.agent_api import Staged
+from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
+from shardline.protocol.peer_api import BeginMirror, PutMirror
+from shardline.rpc.host_channel import Arena
+from shardline.worker.copy_thread import Sideline
 from shardline.worker.staging import Stager
 
 LAUNCH, SIZE = LaunchId("run", "only"), 4096

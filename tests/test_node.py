@@ -17,17 +17,17 @@ from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.node.disk import Disk, Draft
-from shardline.storage.buffers import Buffers
-from shardline.storage.holding import DAMAGED, unpack_holdings
+from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.listing import DAMAGED, unpack_holdings
+from shardline.protocol.messages import Done
+from shardline.protocol.node_api import Fragment, GetRecords
+from shardline.rpc.auth import handshake
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
+from shardline.rpc.server import reassuring, serve
+from shardline.runtime.buffers import Buffers
+from shardline.runtime.tasks import Background
 from shardline.storage.reader import SegmentReader
-from shardline.wire import handshake
-from shardline.wire.client import Client
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Placement
-from shardline.wire.messages import Done
-from shardline.wire.node_api import Fragment, GetRecords
-from shardline.wire.server import reassuring, serve
-from shardline.wire.tasks import Background
 
 
 def fragment_of(serial: int) -> tuple[Fragment, memoryview]:

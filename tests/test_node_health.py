@@ -6,11 +6,11 @@ from unittest import mock
 import msgspec
 import pytest
 
-from shardline.coordinator.fleet import Fleet
-from shardline.coordinator.node_state import Evidence, NodeState, conclude_health
-from shardline.coordinator.suspects import Suspicion
-from shardline.wire.coordinator_api import NodeSet, Use
-from shardline.wire.node_api import DiskFault, DiskFaultKind
+from shardline.coordinator.nodes.health import Evidence, NodeState, conclude_health
+from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.nodes.suspects import Suspicion
+from shardline.protocol.coordinator_api import NodeSet, Use
+from shardline.protocol.node_api import DiskFault, DiskFaultKind
 
 BLAMED = {"blame": "Node n was outrun.", "saves_to_sit_out": 4}
 QUIET = {"has_missed_polls": True, "most_keep_answering": True}

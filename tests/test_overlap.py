@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, in_background, outcome_of, split, tensor_of
 
-from shardline.worker.sideline import Sideline
+from shardline.worker.copy_thread import Sideline
 from shardline.worker.staging import Copy
 
 ENDINGS = {

@@ -6,8 +6,8 @@ from unittest import mock
 
 import pytest
 
-from shardline.coordinator.fleet import Fleet
-from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.registry import Fleet
 from shardline.storage.placement import Stripe, placement_order
 
 

@@ -22,18 +22,18 @@ from shardline.format.manifest import Index, build_index
 from shardline.format.strips import Cutter
 from shardline.format.tables import dump_columns, unpack_layout
 from shardline.limits import MIB, SECTION_BYTES
-from shardline.plan import overlaps, sharing
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
-from shardline.plan.overlaps import Overlaps
+from shardline.plan.restore import overlaps, owners
+from shardline.plan.restore.fetches import by_section, plan_trips
+from shardline.plan.restore.overlaps import Overlaps
+from shardline.plan.restore.owners import no_lots, share_out
 from shardline.plan.save import compare_copies, plan_save
-from shardline.plan.sharing import no_lots, share_out
 from shardline.plan.tiling import find_flaw
-from shardline.plan.trips import by_section, plan_trips
-from shardline.wire.agent_api import Fill, Placed, Plan
-from shardline.wire.local import SharedMemory
-from shardline.worker.filling import Filling
-from shardline.worker.sideline import Sideline
+from shardline.protocol.agent_api import Fill, Placed, Plan
+from shardline.rpc.host_channel import SharedMemory
+from shardline.worker.copy_thread import Sideline
+from shardline.worker.restore import Filling
 from shardline.worker.staging import Stager
 from shardline.worker.state import Box, layout_of
 
@@ -169,7 +169,7 @@ def test_strips_of_many_hosts_rows_come_end_to_end_and_fill_each_worker_s_column
 ) -> None:
     """Lots begin and end in the middle of chunks and of rows, and reach from one host's section into the next."""
     monkeypatch.setattr(overlaps, "PIECES_AT_ONCE", pieces_at_once)
-    monkeypatch.setattr(sharing, "WIDE_LOT_BYTES_MIN", 0)
+    monkeypatch.setattr(owners, "WIDE_LOT_BYTES_MIN", 0)
     whole = np.arange(11 * 300 * 67 * 3).reshape(-1, 67, 3)
     writers = [{"w": Shard(whole[row : row + 300], whole.shape, (row, 0, 0))} for row in range(0, len(whole), 300)]
     shards = [Shard(np.zeros_like(whole[:, :1]), whole.shape, (0, column, 0)) for column in columns]

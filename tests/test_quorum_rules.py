@@ -1,4 +1,6 @@
-"""The rules of coordinator/witnesses.py, under random lives of a store, against a rollback to every moment of each."""
+"""The rules of coordinator/records/quorum.py, under random lives of a store, against a rollback to every moment of
+each.
+"""
 
 import random
 from unittest import mock
@@ -6,8 +8,8 @@ from unittest import mock
 import msgspec
 import pytest
 
-from shardline.coordinator import witnesses
-from shardline.coordinator.node_state import NodeState
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.records import quorum as witnesses
 from shardline.format.records import STORE_KEY, Note, Store
 
 RUN_KEY = "run.a"

@@ -7,14 +7,14 @@ from unittest import mock
 import pytest
 from simulation.loop import Loop
 
-from shardline import runtime
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.node import rebuild, scrub
 from shardline.node.disk import Draft
-from shardline.wire.coordinator_api import Placement
-from shardline.wire.node_api import Fragment
+from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.node_api import Fragment
+from shardline.runtime import clock
 
 SEGMENT = Segment(1, 64 * SECTION_BYTES, 8, 2)
 
@@ -39,15 +39,15 @@ class Bench:
         assert self.written == list(range(SEGMENT.sections))
 
     async def _read(self, *_: Any) -> None:
-        self.read_at.append(runtime.now())
+        self.read_at.append(clock.now())
         self.reading += 1
         self.most_reading = max(self.most_reading, self.reading)
-        await asyncio.sleep(self._read_seconds * runtime.random().uniform(0.5, 1.5))
+        await asyncio.sleep(self._read_seconds * clock.random().uniform(0.5, 1.5))
         self.reading -= 1
 
     async def _write(self, _: str, __: object, draft: Draft, records: memoryview) -> None:
         self.writes_beside_reads += bool(self.reading)
-        await asyncio.sleep(runtime.random().uniform(0, 0.01))
+        await asyncio.sleep(clock.random().uniform(0, 0.01))
         self.written.append(records[0])
         draft.sections += 1
 

@@ -13,7 +13,7 @@ from msgspec.msgpack import encode
 
 from shardline import CatalogLostError, UnavailableError
 from shardline.admin.client import Admin
-from shardline.wire.operator_api import Recover
+from shardline.protocol.operator_api import Recover
 
 
 def catalog_holders(cluster: Cluster) -> list[str]:

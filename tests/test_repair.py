@@ -13,7 +13,7 @@ import pytest
 from harness import PATIENCE, Cluster, eventually, in_background, tensor_of
 
 from shardline import DataLossError
-from shardline.coordinator.needs import assign
+from shardline.coordinator.upkeep.repair_plan import assign
 from shardline.format.segments import Segment
 
 WHOLE = tensor_of(1, (2048, 5000))  # two hosts of one segment each

@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from run_record import Writer, reasons_of, steps_of
 
-from shardline.coordinator import rules
+from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.format.records import Checkpoint, Retention, Run
 

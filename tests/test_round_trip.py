@@ -19,8 +19,8 @@ from shardline.admin.client import Admin
 from shardline.bench.meters import peak_memory_bytes
 from shardline.format.records import SaveId
 from shardline.limits import JOB_REQUEST_BYTES_MAX, MIB
-from shardline.wire.manifests import KEYS_AT_ONCE, get_listings
-from shardline.wire.tokens import job_token
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.manifests import KEYS_AT_ONCE, get_listings
 
 
 @settings(max_examples=60)

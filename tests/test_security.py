@@ -35,12 +35,12 @@ from shardline.cli.coordinator import coordinator
 from shardline.cli.node import node
 from shardline.format.records import Note, SaveId
 from shardline.format.segments import Segment, encode, spans_of
-from shardline.wire import handshake
-from shardline.wire.agent_api import GetTraffic
-from shardline.wire.local import agent_address, unix_socket
-from shardline.wire.messages import Done
-from shardline.wire.node_api import Fragment, PutFragment
-from shardline.wire.tokens import job_token
+from shardline.protocol.agent_api import GetTraffic
+from shardline.protocol.messages import Done
+from shardline.protocol.node_api import Fragment, PutFragment
+from shardline.rpc.auth import handshake
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.host_channel import agent_address, unix_socket
 
 FOR_JOBS = {
     "coordinator": {

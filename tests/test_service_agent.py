@@ -17,7 +17,7 @@ from commands import serving
 from harness import COMMITTED, PATIENCE, Cluster, eventually, outcome_of
 
 from shardline import Checkpointer, InvalidInputError, UnavailableError
-from shardline.wire.local import agent_pid, stop_agent
+from shardline.rpc.host_channel import agent_pid, stop_agent
 
 REQUIRE = "SHARDLINE_REQUIRE_SERVICE"
 SAVE_AND_DIE = """

@@ -17,9 +17,9 @@ from hypothesis import strategies as st
 from shardline import Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB
-from shardline.plan.sharing import STRIPS_FRACTION_MAX, Wants, share_out, wants_of
-from shardline.plan.trips import NO_LOT, Trip, plan_trips, size_of
-from shardline.wire.local import agent_pid, agent_traffic
+from shardline.plan.restore.fetches import NO_LOT, Trip, plan_trips, size_of
+from shardline.plan.restore.owners import STRIPS_FRACTION_MAX, Wants, share_out, wants_of
+from shardline.rpc.host_channel import agent_pid, agent_traffic
 
 WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
 HOSTS = 8

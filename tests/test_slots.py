@@ -15,9 +15,9 @@ from test_memory import arenas_of
 from shardline import PerRank, StagingError
 from shardline.format.values import unpack_value
 from shardline.limits import MIB
-from shardline.wire.local import Arena
+from shardline.rpc.host_channel import Arena
 from shardline.worker import arenas
-from shardline.worker.sideline import Sideline
+from shardline.worker.copy_thread import Sideline
 from shardline.worker.staging import Stager
 
 

@@ -11,7 +11,7 @@ from harness import Cluster, tensor_of
 from proxy import Proxy
 
 from shardline.catalog import Entry
-from shardline.coordinator import election
+from shardline.coordinator.election import leadership
 from shardline.errors import UnavailableError
 
 
@@ -35,9 +35,9 @@ def test_the_store_serves_though_every_write_is_slow(tmp_path: Path, least: floa
 
 
 def test_a_leader_steps_down_only_after_three_reads_in_a_row_have_failed(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(election, "_CATALOG_SILENCE_SECONDS", 0.01)  # as if each had taken long
+    monkeypatch.setattr(leadership, "_CATALOG_SILENCE_SECONDS", 0.01)  # as if each had taken long
     miss, ours = UnavailableError("timed out"), Entry(b"here:1", 7)
     answers = [miss, miss, ours, ours, None, miss, miss, miss]  # a good round reads two keys and the challenge
     catalog = mock.Mock(**{"get.side_effect": answers})
-    asyncio.run(election.Mandate(catalog, ours.revision).defend(mock.Mock()))
+    asyncio.run(leadership.Mandate(catalog, ours.revision).defend(mock.Mock()))
     assert catalog.get.call_count == len(answers)

@@ -6,10 +6,11 @@ from typing import Any, cast
 
 import pytest
 
-from shardline import UnavailableError, runtime
-from shardline.wire.client import Client, Leader
-from shardline.wire.coordinator_api import IsLeading
-from shardline.wire.messages import Done
+from shardline import UnavailableError
+from shardline.protocol.coordinator_api import IsLeading
+from shardline.protocol.messages import Done
+from shardline.rpc.client import Client, Leader
+from shardline.runtime import clock as runtime
 
 
 def waits_for(monkeypatch: pytest.MonkeyPatch, answer_seconds: float, refusals: int = 0) -> list[float]:

@@ -14,7 +14,7 @@ from harness import COMMITTED, PATIENCE, Cluster, Job, eventually, outcome_of, s
 from test_service_agent import has_exited
 
 from shardline import Checkpointer, InvalidInputError, NotSavedError, Save, Shard
-from shardline.wire.local import stop_agent
+from shardline.rpc.host_channel import stop_agent
 
 
 def begin(job: Job, step: int, **options: Any) -> list[Save]:

@@ -18,10 +18,10 @@ from harness import PATIENCE, Cluster, eventually, tensor_of
 from proxy import TRANSACTION, before_etcd, holding
 
 from shardline.catalog import SqliteCatalog
+from shardline.format.checksums import seal, unseal
 from shardline.format.records import Note
-from shardline.format.seals import seal, unseal
-from shardline.wire.operator_api import ProblemCode
-from shardline.wire.tokens import job_token
+from shardline.protocol.operator_api import ProblemCode
+from shardline.rpc.auth.tokens import job_token
 
 _STATES = {0: "serving", 7: "unreadable", 9: "no_saves"}
 _KEYS = {"state", "problems", "coordinators", "leader", "nodes", "saves", "pins", "repair"}

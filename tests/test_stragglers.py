@@ -14,9 +14,9 @@ from proxy import GET, PUT, Proxy, before_nodes, holding
 from trainer import Trainer
 
 from shardline import Outcome
-from shardline.wire.agent_api import Fill
-from shardline.wire.local import stop_agent
-from shardline.worker.filling import Filling
+from shardline.protocol.agent_api import Fill
+from shardline.rpc.host_channel import stop_agent
+from shardline.worker.restore import Filling
 
 LARGE = (4096, 5000)
 """Three segments, and more than a restore's window."""

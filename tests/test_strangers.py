@@ -20,15 +20,15 @@ from harness import PATIENCE, Cluster, eventually, in_background
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.admin.client import Admin
 from shardline.catalog import SqliteCatalog
-from shardline.coordinator.election import campaign
-from shardline.coordinator.gatekeeper import why_wrong_catalog
-from shardline.coordinator.reign import Settings
-from shardline.local.etcd_member import find_etcd
+from shardline.coordinator.election.identity import why_wrong_catalog
+from shardline.coordinator.election.leadership import campaign
+from shardline.coordinator.leader import Settings
+from shardline.local.etcd.member import find_etcd
 from shardline.local.ports import Ports
-from shardline.wire.client import Client, Leader
-from shardline.wire.coordinator_api import Announce, Checkpoints, ListCheckpoints
-from shardline.wire.local import stop_agent
-from shardline.wire.node_api import Origin
+from shardline.protocol.coordinator_api import Announce, Checkpoints, ListCheckpoints
+from shardline.protocol.node_api import Origin
+from shardline.rpc.client import Client, Leader
+from shardline.rpc.host_channel import stop_agent
 
 
 def changed(argv: list[str], **options: object) -> list[str]:

@@ -8,11 +8,11 @@ from commands import shardline, shardline_json
 from harness import Cluster
 from proxy import PUT, before_nodes, holding
 
-from shardline.coordinator.chronicle import Chronicle
-from shardline.coordinator.node_state import NodeState
-from shardline.coordinator.suspects import Suspects
+from shardline.admin.report.stragglers import find_stragglers
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.suspects import Suspects
+from shardline.coordinator.status.traces import Chronicle
 from shardline.format.timeline import TALLY, Account, NodeLane, Span, Timeline
-from shardline.report.stragglers import find_stragglers
 
 NAMES = [f"node-{number:02}" for number in range(16)]
 

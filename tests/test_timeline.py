@@ -15,20 +15,20 @@ from harness import PATIENCE, Cluster, State, eventually, in_background, outcome
 from proxy import GET, PUT, before_nodes, holding
 
 from shardline.admin.client import Admin
-from shardline.coordinator.chronicle import Chronicle, Diary
+from shardline.admin.report.page import draw_page
+from shardline.admin.report.stragglers import Straggler, headline
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import LeaderSave
+from shardline.coordinator.status.traces import Chronicle, Diary
 from shardline.errors import UnavailableError
 from shardline.format import FORMAT_VERSION
 from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
 from shardline.format.records import Attempt, Checkpoint, SaveId
 from shardline.format.timeline import TALLY, Account, Doing, NodeLane, Span, Timeline, pack_timeline, unpack_timeline
-from shardline.report.page import draw_page
-from shardline.report.stragglers import Straggler, headline
-from shardline.wire.client import Leader
-from shardline.wire.coordinator_api import HostSave, LaunchId, Occasion, Report, SlowHost, Upload
-from shardline.wire.manifests import list_tensors, look_at
+from shardline.protocol.coordinator_api import HostSave, LaunchId, Occasion, Report, SlowHost, Upload
+from shardline.rpc.client import Leader
+from shardline.rpc.manifests import list_tensors, look_at
 
 NOT_FOUND = 5
 ATTEMPT = Attempt(1, 0)

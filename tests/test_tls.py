@@ -23,17 +23,17 @@ from proxy import before_nodes, tap
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.catalog.gateway import Gateway
 from shardline.local import LocalStore
-from shardline.local.etcd_member import is_serving
-from shardline.wire.client import Client
-from shardline.wire.connection import Connection
-from shardline.wire.handshake import greet_server
-from shardline.wire.local import agent_traffic
-from shardline.wire.messages import Done, Failure, Message
-from shardline.wire.peer_api import IsKept, Kept
-from shardline.wire.server import serve
-from shardline.wire.tasks import Background
-from shardline.wire.tls import tls_from_environment
-from shardline.wire.tokens import job_token
+from shardline.local.etcd.member import is_serving
+from shardline.protocol.messages import Done, Failure, Message
+from shardline.protocol.peer_api import IsKept, Kept
+from shardline.rpc.auth.handshake import greet_server
+from shardline.rpc.auth.tls import tls_from_environment
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
+from shardline.rpc.host_channel import agent_traffic
+from shardline.rpc.server import serve
+from shardline.runtime.tasks import Background
 
 PAGE = (Path(__file__).parents[1] / "docs/security.md").read_text()
 MAKE_AUTHORITY, MAKE_FOLDER = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
@@ -113,7 +113,7 @@ def test_any_size_crosses_and_one_connection_serves_for_all(folders: dict[str, s
                 assert back.tobytes() == sent.tobytes()
                 await asyncio.sleep(0.01)
 
-    spy = mock.patch("shardline.wire.client.greet_server", wraps=greet_server)
+    spy = mock.patch("shardline.rpc.client.greet_server", wraps=greet_server)
     with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]), spy as greetings:
         with_echo_server(folders["server"], talk)
     assert greetings.call_count == 1

@@ -17,7 +17,7 @@ from shardline import Outcome, Shard
 from shardline.limits import KIB
 from shardline.torch import Checkpointer, tensors
 from shardline.torch.tensors import OnDevice
-from shardline.worker.sideline import Sideline
+from shardline.worker.copy_thread import Sideline
 from shardline.worker.staging import Stager
 
 ITEMS = 64 * KIB

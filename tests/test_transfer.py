@@ -24,11 +24,11 @@ from torch.distributed.tensor import Shard
 from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
 from shardline import Outcome
+from shardline.admin.transfer.exporting import cut_into_slabs
 from shardline.cli.export import export
 from shardline.limits import MIB
 from shardline.plan.boxes import Tensor
 from shardline.torch import Checkpointer, PerRank
-from shardline.transfer.exporting import cut_into_slabs
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 

@@ -12,7 +12,7 @@ from commands import argv
 from harness import COMMITTED, PATIENCE, Cluster, eventually, in_background, outcome_of, tensor_of
 
 from shardline import InternalError
-from shardline.wire.local import agent_pid, stop_agent
+from shardline.rpc.host_channel import agent_pid, stop_agent
 
 BUGGY = Path(__file__).with_name("buggy.py")
 CAUSE = "RuntimeError: a planted bug"
@@ -63,7 +63,7 @@ def fails_and_then_commits(cluster: Cluster, run: str, switch: Path) -> None:
 @pytest.mark.parametrize(
     "function",
     [
-        "wire.local:Arena.of",
+        "rpc.host_channel:Arena.of",
         "agent.save.host_layout:HostLayout.__init__",
         "agent.save.host_layout:HostLayout.segments",
         "agent.save.state:HostSaveState.describe",
@@ -81,7 +81,7 @@ def test_in_an_agent_it_fails_the_save(healthy: Cluster, tmp_path: Path, functio
     [
         "coordinator.launch.saves:Saves.hear",
         "coordinator.launch.saves:Saves.advance",
-        "coordinator.library:Library.store",
+        "coordinator.nodes.manifests:Library.store",
     ],
 )
 def test_in_the_leader_it_fails_the_save(cluster: Cluster, tmp_path: Path, function: str) -> None:
@@ -91,13 +91,18 @@ def test_in_the_leader_it_fails_the_save(cluster: Cluster, tmp_path: Path, funct
 
 def test_after_the_catalog_has_the_commit_it_does_not_fail_the_save(cluster: Cluster, tmp_path: Path) -> None:
     switch = tmp_path / "on"
-    with buggy_coordinator(cluster, "coordinator.fleet:Fleet.until_all_hold", switch), cluster.launch("run", 2) as job:
+    with (
+        buggy_coordinator(cluster, "coordinator.nodes.registry:Fleet.until_all_hold", switch),
+        cluster.launch("run", 2) as job,
+    ):
         switch.touch()
         assert job.save_tensor(1) == COMMITTED
         cluster.assert_restores("run", 1)
 
 
-@pytest.mark.parametrize("function", ["agent.source:Source.fetch", "agent.restore:Reader.__init__"])
+@pytest.mark.parametrize(
+    "function", ["agent.restore.sources:Source.fetch", "agent.restore.host_restore:Reader.__init__"]
+)
 def test_in_an_agent_it_fails_the_restore(healthy: Cluster, tmp_path: Path, function: str) -> None:
     run, switch = "bug-" + function.partition(":")[2].lower(), tmp_path / "on"
     with buggy_agent(healthy, function, switch), healthy.launch(run, 1, site="buggy", **NEVER) as job:
@@ -110,7 +115,7 @@ def test_in_an_agent_it_fails_the_restore(healthy: Cluster, tmp_path: Path, func
 
 
 def test_in_a_handler_it_reaches_the_client(cluster: Cluster, tmp_path: Path) -> None:
-    with buggy_coordinator(cluster, "coordinator.desk:Desk._list", tmp_path / "on"):
+    with buggy_coordinator(cluster, "coordinator.handlers:Desk._list", tmp_path / "on"):
         (tmp_path / "on").touch()
         with pytest.raises(InternalError, match=CAUSE):
             cluster.steps("run")

@@ -15,7 +15,7 @@ from harness import PATIENCE, Cluster
 import shardline.torch
 from shardline import InvalidInputError, NotFoundError, Outcome, PerRank
 from shardline.format.values import pack_value, unpack_value
-from shardline.torch.launches import job_of
+from shardline.torch.dcp.launches import job_of
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 

@@ -15,7 +15,7 @@ from proxy import PUT, before_nodes, holding
 from run_record import Writer, steps_of
 
 from shardline import Outcome
-from shardline.coordinator import rules
+from shardline.coordinator.records import rules
 from shardline.format.records import Run
 from shardline.local.ports import Ports
 

@@ -18,8 +18,8 @@ from shardline.agent.save import warm_cache as keeper_module
 from shardline.agent.save.warm_cache import StagedSegment, WarmCache
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
-from shardline.wire.coordinator_api import LaunchId
-from shardline.wire.local import Arena, agent_traffic, stop_agent
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.rpc.host_channel import Arena, agent_traffic, stop_agent
 from shardline.worker import arenas
 
 WHOLE = tensor_of(1, (3000, 4000))

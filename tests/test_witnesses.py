@@ -15,8 +15,8 @@ from test_repair import WHOLE
 
 from shardline import UnavailableError
 from shardline.admin.client import Admin
-from shardline.wire.client import Client
-from shardline.wire.diagnosis import diagnose
+from shardline.admin.diagnosis import diagnose
+from shardline.rpc.client import Client
 
 LEADER = "coordinator-0"
 

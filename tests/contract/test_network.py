@@ -15,12 +15,12 @@ from simulation.network import Listener, Network
 
 from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
 from shardline.limits import JOB_REQUEST_BYTES_MAX
-from shardline.wire.client import Client
-from shardline.wire.connection import Connection
-from shardline.wire.messages import Done, Message
-from shardline.wire.server import listen, reassuring, serve
-from shardline.wire.tasks import cancel_all
-from shardline.wire.tokens import job_token
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
+from shardline.rpc.server import listen, reassuring, serve
+from shardline.runtime.tasks import cancel_all
 
 TOKEN = "token"
 

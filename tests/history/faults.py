@@ -18,7 +18,7 @@ from history.check import CATALOG_FAULTS
 from history.conductor import Conductor, happens
 from history.isolation import Isolation
 from history.roles import HOSTS, Roles, Supervisor, children, role_of, send
-from shardline.local.etcd_member import is_serving
+from shardline.local.etcd.member import is_serving
 
 _PASSING = {"kill": 20, "pause": 20, "kill all": 1, "partition": 10, "one-way partition": 10, "full disk": 6}
 """Faults that leave no damage, by weight."""

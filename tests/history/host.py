@@ -14,8 +14,8 @@ from history.programs import SlippingRank
 from history.ranks import TICK_SECONDS, Rank, WarmRank
 from history.record import SLIPS, SNAP, WARM, Launch, Line, sort_of
 from history.snapshots import SnapshotRank
-from shardline.wire.agent_api import AgentTraffic
-from shardline.wire.local import agent_traffic
+from shardline.protocol.agent_api import AgentTraffic
+from shardline.rpc.host_channel import agent_traffic
 
 _PR_SET_CHILD_SUBREAPER = 36
 _RANKS = {"": Rank, WARM: WarmRank, SLIPS: SlippingRank, SNAP: SnapshotRank}

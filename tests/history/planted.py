@@ -32,10 +32,10 @@ class WarmCache:"""
 BUGS = {
     "no-fencing": Bug(
         "fence",
-        "coordinator/rules.py",
+        "coordinator/records/rules.py",
         {"if not launch.read_only and _seniority(launch) <": "if False and _seniority(launch) <"},
     ),
-    "no-pin": Bug("pin", "coordinator/rules.py", {"in (*run.checkpoints, *pinned)}": "in run.checkpoints}"}),
+    "no-pin": Bug("pin", "coordinator/records/rules.py", {"in (*run.checkpoints, *pinned)}": "in run.checkpoints}"}),
     "no-checksum": Bug(
         "bytes",
         "format/segments.py",
@@ -77,7 +77,7 @@ BUGS = {
     "copies-only-warn": Bug("copies", "plan/save.py", {"if arrays := [": "if arrays := [] and ["}),
     "fence-at-joining": Bug(
         "bystander",
-        "coordinator/rules.py",
+        "coordinator/records/rules.py",
         {
             "    _unfenced(run, token).roster = roster\n": """    (launch := _unfenced(run, token)).roster = roster
     if not launch.read_only:
@@ -87,16 +87,18 @@ BUGS = {
     ),
     "no-fresh-start-guard": Bug("fresh", "format/resuming.py", {"    if any(not": "    if not points or any(not"}),
     "any-restore-will-do": Bug("fresh", "format/resuming.py", {"each.step <= step": "True"}),
-    "stale-job-takes-over": Bug("fresh", "coordinator/rules.py", {"commits >= STALE_COMMITS or": ""}),
+    "stale-job-takes-over": Bug("fresh", "coordinator/records/rules.py", {"commits >= STALE_COMMITS or": ""}),
     "retention-of-each-launch": Bug(
-        "kept", "coordinator/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
+        "kept", "coordinator/records/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
     ),
     "rewind-not-durable": Bug(
         "rewind",
-        "coordinator/rules.py",
+        "coordinator/records/rules.py",
         {"run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]": "pass"},
     ),
-    "rewind-at-every-start": Bug("rewind", "coordinator/rules.py", {"if progress and not overwrite:": "if False:"}),
+    "rewind-at-every-start": Bug(
+        "rewind", "coordinator/records/rules.py", {"if progress and not overwrite:": "if False:"}
+    ),
     "silent-close": Bug(
         "told", "worker/checkpointer.py", {"error := self._close(waits=True):": "self._close(True) and False:"}
     ),
@@ -112,7 +114,7 @@ BUGS = {
     "held-without-a-mirror": Bug("rescue", "coordinator/launch/snapshots.py", {"min(2, len(barrier.parts))": "1"}),
     "rollback-keeps-snapshots": Bug(
         "rollback",
-        "coordinator/rules.py",
+        "coordinator/records/rules.py",
         {"if attempt.is_snapshot and attempt.restores < launch.restores:": "if False:"},
         {"agent/calls.py": {"not launch.has_unaccepted_save(worker)": "True"}},
     ),
@@ -136,8 +138,8 @@ BUGS = {
 
 
 LOW_LIMITS = {
-    "plan/overlaps.py": {"PIECES_AT_ONCE = ": "PIECES_AT_ONCE = 4  # "},
-    "coordinator/fleet.py": {"_SEGMENTS_ON_THE_LOOP_MAX = ": "_SEGMENTS_ON_THE_LOOP_MAX = 0  # "},
+    "plan/restore/overlaps.py": {"PIECES_AT_ONCE = ": "PIECES_AT_ONCE = 4  # "},
+    "coordinator/nodes/registry.py": {"_SEGMENTS_ON_THE_LOOP_MAX = ": "_SEGMENTS_ON_THE_LOOP_MAX = 0  # "},
 }
 """These are no bugs. They send the checker's small states down the paths that only large ones take."""
 

@@ -15,7 +15,7 @@ from history.ranks import FAILURES_BORNE, GiveUpError, Rank, status_of
 from history.record import SNAP, Copying, Launch, Line
 from history.roles import children, send
 from shardline import Checkpointer, NotSavedError, Save
-from shardline.wire.local import agent_pid
+from shardline.rpc.host_channel import agent_pid
 
 _BURST = 4
 """One more snapshot than a rank has arenas."""

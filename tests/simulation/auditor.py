@@ -19,9 +19,9 @@ from shardline.errors import VersionError
 from shardline.format.manifest import unpack_manifest
 from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId, Store
 from shardline.format.segments import M_MAX, Segment, check, decode
-from shardline.wire.coordinator_api import Announce
-from shardline.wire.messages import Failure, Message
-from shardline.wire.node_api import GetRecords, Inventory, PutFragment, Survey
+from shardline.protocol.coordinator_api import Announce
+from shardline.protocol.messages import Failure, Message
+from shardline.protocol.node_api import GetRecords, Inventory, PutFragment, Survey
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import File, Mount
 from simulation.doubts import Doubts

@@ -5,9 +5,9 @@ from random import Random
 import msgspec
 from msgspec.msgpack import decode, encode
 
-from shardline.coordinator import lineage
+from shardline.coordinator.records import lineage
+from shardline.format.checksums import seal, unseal
 from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, Run, Term
-from shardline.format.seals import seal, unseal
 from simulation.cluster import ROOT
 from simulation.disk import Folder
 

@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from shardline.format.records import STORE_KEY, Note, Store, Term
 from shardline.limits import TRANSFER_SECONDS
-from shardline.wire.coordinator_api import Announce
-from shardline.wire.node_api import Inventory
+from shardline.protocol.coordinator_api import Announce
+from shardline.protocol.node_api import Inventory
 from simulation.cluster import Cluster
 from simulation.copies import COPY
 from simulation.witnesses import durable_note, note_in

@@ -15,10 +15,10 @@ from shardline.agent.launch import SNAPSHOT_KEPT_SECONDS
 from shardline.agent.save.state import State
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
-from shardline.wire.client import Client, Leader
-from shardline.wire.messages import Message
-from shardline.wire.node_api import PutFragment
-from shardline.wire.peer_api import BeginMirror
+from shardline.protocol.messages import Message
+from shardline.protocol.node_api import PutFragment
+from shardline.protocol.peer_api import BeginMirror
+from shardline.rpc.client import Client, Leader
 from simulation.cluster import TOKEN, Cluster
 from simulation.faults import among, next_message, rot_snapshot
 from simulation.history import History

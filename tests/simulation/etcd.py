@@ -9,10 +9,10 @@ from base64 import b64decode
 from collections.abc import Callable
 from typing import Any
 
-from shardline import runtime
 from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import Gateway, encode
-from shardline.wire.config import parse_address
+from shardline.rpc.config import parse_address
+from shardline.runtime import clock
 from simulation.loop import Loop
 from simulation.network import Network
 
@@ -108,7 +108,7 @@ class _Http:
         if seconds > self.timeout or not network.passes(self._member, self._machine):
             self._time_out()
         if body:
-            runtime.sleep(seconds + 1e-5)
+            clock.sleep(seconds + 1e-5)
         ((self.status, self._reply),) = answers
 
     def getresponse(self) -> "_Http":
@@ -124,7 +124,7 @@ class _Http:
         pass
 
     def _time_out(self) -> None:
-        runtime.sleep(self.timeout)
+        clock.sleep(self.timeout)
         raise TimeoutError("timed out")
 
 

@@ -18,13 +18,13 @@ import numpy as np
 import typer
 
 from shardline import Shard
-from shardline.agent import shelf
+from shardline.agent.restore import cache
 from shardline.limits import BLOCK_BYTES
-from shardline.plan import sharing
+from shardline.plan.restore import owners
+from shardline.protocol.messages import Message
+from shardline.protocol.node_api import GetRecords
+from shardline.protocol.peer_api import GetBlocks
 from shardline.storage.reader import EXTENTS_AT_ONCE
-from shardline.wire.messages import Message
-from shardline.wire.node_api import GetRecords
-from shardline.wire.peer_api import GetBlocks
 from simulation.cluster import Cluster, Shape
 from simulation.faults import next_message
 from simulation.history import History, box_of
@@ -72,8 +72,8 @@ class _Matrix(Model):
 @contextlib.contextmanager
 def _lots_of_one_block() -> Iterator[None]:
     with (
-        patch.multiple(sharing, LOT_BYTES=BLOCK_BYTES, WIDE_LOT_BYTES_MIN=0),
-        patch.multiple(shelf, LOT_BYTES=BLOCK_BYTES, HELD_BYTES_MAX=int(LOTS_HELD * BLOCK_BYTES)),
+        patch.multiple(owners, LOT_BYTES=BLOCK_BYTES, WIDE_LOT_BYTES_MIN=0),
+        patch.multiple(cache, LOT_BYTES=BLOCK_BYTES, HELD_BYTES_MAX=int(LOTS_HELD * BLOCK_BYTES)),
     ):
         yield
 

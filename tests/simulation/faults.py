@@ -10,9 +10,9 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
-from shardline.wire.messages import Done, Message
-from shardline.wire.node_api import Fragment, KeepNotes, PutFragment
-from shardline.wire.tasks import wait_for_event
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.node_api import Fragment, KeepNotes, PutFragment
+from shardline.runtime.tasks import wait_for_event
 from simulation.auditor import Auditor, Copy
 from simulation.cluster import ROOT, TOKEN, Cluster
 from simulation.copies import COPY, rehearsed

@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
-from shardline.wire.messages import Message
-from shardline.wire.node_api import PutFragment
-from shardline.wire.tasks import wait_for_event
+from shardline.protocol.messages import Message
+from shardline.protocol.node_api import PutFragment
+from shardline.runtime.tasks import wait_for_event
 from simulation import scale
 from simulation.etcd import MEMBERS
 from simulation.faults import among, next_message

@@ -14,7 +14,7 @@ from collections.abc import Callable, Coroutine
 from random import Random
 from typing import Any, TypeVar
 
-from shardline import runtime
+from shardline.runtime import clock
 
 T = TypeVar("T")
 
@@ -46,7 +46,7 @@ class _Task(asyncio.Task[Any]):
 
     def __init__(self, job: Coroutine[Any, Any, Any], loop: Any, number: int) -> None:
         self._number = number
-        self.process = runtime.CURRENT.get()
+        self.process = clock.CURRENT.get()
         super().__init__(job, loop=loop)
 
     def __hash__(self) -> int:
@@ -147,7 +147,7 @@ class Loop:
         self._idle_threads.pop().begin(future, function, arguments)
 
     def _turn(self) -> None:
-        ready, timers, process_of = self._ready, self._timers, runtime.CURRENT
+        ready, timers, process_of = self._ready, self._timers, clock.CURRENT
         if not ready:
             self.now, _, call = heapq.heappop(timers)
             ready.append(call)
@@ -264,7 +264,7 @@ class _Lock:
             self._process.loop.call_soon(self._waiting.popleft().run)
 
 
-class Process(runtime.Runtime):
+class Process(clock.Runtime):
     """Owns every task, timer and thread that is started inside it. A killed one runs no further line of code."""
 
     def __init__(self, loop: Loop, name: str, machine: str = "", clock_offset: float = 0) -> None:
@@ -275,7 +275,7 @@ class Process(runtime.Runtime):
         """What came due while it was paused."""
         self.on_death: list[Callable[[], None]] = []
         self.context = contextvars.Context()
-        self.context.run(runtime.CURRENT.set, self)
+        self.context.run(clock.CURRENT.set, self)
         self._clock_offset = clock_offset
         loop._processes.append(self)
 

@@ -20,8 +20,8 @@ from unittest import mock
 import msgspec
 import typer
 
-from shardline.coordinator import collector
-from shardline.wire.messages import Message
+from shardline.coordinator.upkeep import garbage
+from shardline.protocol.messages import Message
 from simulation.cluster import ROOT, Cluster, Shape
 from simulation.disk import Folder
 from simulation.faults import next_message
@@ -153,7 +153,7 @@ def _size_of(roots: Sequence[object]) -> int:
 
 
 def main(days: int = 60, every: int = 10) -> None:
-    with mock.patch.object(collector, "CALM_SECONDS", 10):
+    with mock.patch.object(garbage, "CALM_SECONDS", 10):
         costs = play(partial(live, days=days), SHAPE)
     shown = costs[every - 1 :: every]
     for number, name in enumerate(costs[0]):

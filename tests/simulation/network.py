@@ -12,12 +12,12 @@ import msgspec
 from shardline.errors import AuthenticationError
 from shardline.format.parsing import parse
 from shardline.limits import MESSAGE_BYTES_MAX, TRANSFER_SECONDS
-from shardline.wire.config import parse_address
-from shardline.wire.connection import KEEPALIVE_SECONDS, Connection
-from shardline.wire.messages import Message
-from shardline.wire.tasks import Background
-from shardline.wire.tokens import is_job_token, job_token
-from shardline.wire.transport import TRANSPORT
+from shardline.protocol.messages import Message
+from shardline.rpc.auth.tokens import is_job_token, job_token
+from shardline.rpc.config import parse_address
+from shardline.rpc.connection import KEEPALIVE_SECONDS, Connection
+from shardline.rpc.transport import TRANSPORT
+from shardline.runtime.tasks import Background
 from simulation.loop import Loop, Process
 
 M = TypeVar("M")

@@ -14,12 +14,12 @@ import numpy as np
 
 from shardline.admin import verification
 from shardline.admin.client import until_committed
+from shardline.admin.diagnosis import diagnose
+from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.errors import CatalogLostError, NotFoundError, NotSavedError, RefusedError, ShardlineError
 from shardline.format.records import SaveId
-from shardline.transfer.importing import Importer, Incoming
-from shardline.wire import operator_api as api
-from shardline.wire.client import Client, Leader
-from shardline.wire.coordinator_api import (
+from shardline.protocol import operator_api as api
+from shardline.protocol.coordinator_api import (
     CheckpointInfo,
     Checkpoints,
     Describe,
@@ -30,9 +30,9 @@ from shardline.wire.coordinator_api import (
     Recall,
     Recalled,
 )
-from shardline.wire.diagnosis import diagnose
-from shardline.wire.manifests import list_tensors, look_at
-from shardline.wire.messages import Done, Message
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.client import Client, Leader
+from shardline.rpc.manifests import list_tensors, look_at
 from shardline.worker.state import Flat
 from simulation.auditor import Auditor
 from simulation.cluster import TOKEN, Cluster

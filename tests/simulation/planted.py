@@ -28,45 +28,49 @@ BUGS = {
     "manifest-not-checked": Bug(
         "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest])": "segments)"}
     ),
-    "stale-surveys-trusted": Bug("unsafe commit", "coordinator/fleet.py", {"if job.done() and node.up": "if node.up"}),
+    "stale-surveys-trusted": Bug(
+        "unsafe commit", "coordinator/nodes/registry.py", {"if job.done() and node.up": "if node.up"}
+    ),
     "no-witnesses-awaited": Bug(
         "unwitnessed commit",
-        "coordinator/ledger.py",
+        "coordinator/records/store.py",
         {"await self._until(witnesses.is_commit_witnessed, note, None)": "pass"},
     ),
     "two-witnesses-always-enough": Bug(
         "unwitnessed commit",
-        "coordinator/witnesses.py",
+        "coordinator/records/quorum.py",
         {"return is_spread and all(": "return is_spread or all("},
     ),
     "inherited-commit-not-witnessed": Bug(
-        "unwitnessed commit", "coordinator/ledger.py", {"until(are_witnessed, seconds)": "until(lambda: True, seconds)"}
+        "unwitnessed commit",
+        "coordinator/records/store.py",
+        {"until(are_witnessed, seconds)": "until(lambda: True, seconds)"},
     ),
     "deleted-before-settled": Bug(
-        "wrong deletion", "coordinator/ledger.py", {"live = tuple(sorted({*live, *old.live_serials}))": "pass"}
+        "wrong deletion", "coordinator/records/store.py", {"live = tuple(sorted({*live, *old.live_serials}))": "pass"}
     ),
     "leader-hears-too-few": Bug(
         "deaf leader",
-        "coordinator/witnesses.py",
+        "coordinator/records/quorum.py",
         {"len(unknown) <= store.quorum.silent_max": "len(unknown) <= store.quorum.silent_max + 1"},
     ),
     "emptied-witness-counts": Bug(
         "deaf leader",
-        "coordinator/witnesses.py",
+        "coordinator/records/quorum.py",
         {" for node in heard if STORE_KEY in node.note_versions}": " for node in heard}"},
     ),
     "former-quorum-forgotten": Bug(
-        "unsafe quorum", "coordinator/witnesses.py", {"return (wanted, current) if": "return (wanted, None) if"}
+        "unsafe quorum", "coordinator/records/quorum.py", {"return (wanted, current) if": "return (wanted, None) if"}
     ),
     "former-quorum-let-go-early": Bug(
         "unsafe quorum",
-        "coordinator/witnesses.py",
+        "coordinator/records/quorum.py",
         {" or (former and not _can_replace(former, _holders(notes[STORE_KEY], nodes)))": ""},
     ),
-    "kept-steps-retired": Bug("retention", "coordinator/retention.py", {"set(run.kept_steps)": "set[int]()"}),
+    "kept-steps-retired": Bug("retention", "coordinator/records/retention.py", {"set(run.kept_steps)": "set[int]()"}),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",
-        "coordinator/ledger.py",
+        "coordinator/records/store.py",
         {
             "await self._write(note)\n        self._fleet.publish(note)": (
                 "self._fleet.publish(note)\n        await self._write(note)"
@@ -75,16 +79,18 @@ BUGS = {
     ),
     "copy-believed": Bug(
         "wrong deletion|false catalog loss",
-        "coordinator/admission.py",
+        "coordinator/nodes/admission.py",
         {"return lineage.outside(self.lineage, origin.terms)": "return []"},
     ),
     "any-restore-will-do": Bug("first save", "format/resuming.py", {"each.step <= step": "True"}),
-    "stale-job-takes-over": Bug("first save", "coordinator/rules.py", {"commits >= STALE_COMMITS or": ""}),
-    "age-not-taken-over": Bug("^fence", "coordinator/rules.py", {"for each in points if each.job)": "for each in ())"}),
-    "retention-of-each-launch": Bug(
-        "retention", "coordinator/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
+    "stale-job-takes-over": Bug("first save", "coordinator/records/rules.py", {"commits >= STALE_COMMITS or": ""}),
+    "age-not-taken-over": Bug(
+        "^fence", "coordinator/records/rules.py", {"for each in points if each.job)": "for each in ())"}
     ),
-    "stranger-elected": Bug("stranger", "coordinator/election.py", {"if not may_challenge():": "if False:"}),
+    "retention-of-each-launch": Bug(
+        "retention", "coordinator/records/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
+    ),
+    "stranger-elected": Bug("stranger", "coordinator/election/leadership.py", {"if not may_challenge():": "if False:"}),
     "unread-failure": planted.BUGS["unread-failure"]._replace(breaks="silent failure"),
     "blend-after-rollback": Bug(
         "one step|final outcome", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}
@@ -121,12 +127,12 @@ _SNAPSHOT_BUGS = {
     ),
     "rescue-retires": Bug(
         "retention",
-        "coordinator/retention.py",
+        "coordinator/records/retention.py",
         {"if not each.is_rescue]": "]", " or (latest.is_rescue and not each.is_rescue)": ""},
     ),
     "rollback-keeps-snapshots": Bug(
         "rollback",
-        "coordinator/rules.py",
+        "coordinator/records/rules.py",
         {
             "if attempt.is_snapshot and attempt.restores < launch.restores": "if False",
         },

@@ -40,8 +40,8 @@ def _units(section_blocks: int) -> dict[str, float]:
         "HELD_BYTES_MAX": int(3.2 * lot),
         "RESERVED_BYTES": RESERVED_BYTES,
         "CALM_SECONDS": CALM_SECONDS,
-        "coordinator.collector._PAUSE_SECONDS": 1.0,
-        "coordinator.repair._AWAY_SECONDS": 2.0,
+        "coordinator.upkeep.garbage._PAUSE_SECONDS": 1.0,
+        "coordinator.upkeep.repair._AWAY_SECONDS": 2.0,
     }
 
 

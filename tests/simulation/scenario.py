@@ -12,7 +12,7 @@ from random import Random
 from typing import TypeVar
 
 from shardline.node.index import PAGE_SAVES
-from shardline.wire.tasks import cancel_all
+from shardline.runtime.tasks import cancel_all
 from simulation.auditor import Auditor
 from simulation.cluster import Cluster, Shape, TraceHandler, Violation, format_trace
 from simulation.disk import Folder

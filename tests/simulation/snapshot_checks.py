@@ -10,8 +10,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import State
 from shardline.format.records import Attempt, Run, Store
-from shardline.wire.coordinator_api import Relay, Tell
-from shardline.wire.messages import Message
+from shardline.protocol.coordinator_api import Relay, Tell
+from shardline.protocol.messages import Message
 from simulation.cluster import Cluster
 from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
 from simulation.loop import Process

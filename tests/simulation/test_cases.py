@@ -6,8 +6,8 @@ from typing import Literal
 
 import pytest
 
-from shardline.wire.client import Client
-from shardline.wire.node_api import GetNotes, Notes
+from shardline.protocol.node_api import GetNotes, Notes
+from shardline.rpc.client import Client
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder, Mount

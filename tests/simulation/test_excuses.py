@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from shardline.errors import CatalogLostError, ShardlineError
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import Checkpoints, ListCheckpoints
+from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
+from shardline.rpc.client import Client
 from simulation.auditor import Auditor
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.copies import COPY, rehearsed

@@ -6,12 +6,12 @@ from typing import Any
 import pytest
 
 from shardline.errors import UnavailableError
-from shardline.wire import coordinator_api as api
-from shardline.wire.client import Client, Leader, R
-from shardline.wire.messages import Done, Message
-from shardline.wire.node_api import GetRecords, Rebuild
-from shardline.wire.operator_api import GetStatus, Keep, Status
-from shardline.wire.tasks import cancel_all
+from shardline.protocol import coordinator_api as api
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.node_api import GetRecords, Rebuild
+from shardline.protocol.operator_api import GetStatus, Keep, Status
+from shardline.rpc.client import Client, Leader, R
+from shardline.runtime.tasks import cancel_all
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.history import History
 from simulation.programs import Action, Job, Program

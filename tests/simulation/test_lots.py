@@ -6,13 +6,13 @@ from dataclasses import dataclass
 
 import pytest
 
-from shardline.agent import shelf
-from shardline.coordinator.exchange import SILENT_SECONDS_MAX
+from shardline.agent.restore import cache
+from shardline.coordinator.launch.owners import SILENT_SECONDS_MAX
 from shardline.limits import BLOCK_BYTES
-from shardline.plan import overlaps, sharing
-from shardline.wire.messages import Message
-from shardline.wire.node_api import GetRecords
-from shardline.wire.peer_api import GetBlocks
+from shardline.plan.restore import overlaps, owners
+from shardline.protocol.messages import Message
+from shardline.protocol.node_api import GetRecords
+from shardline.protocol.peer_api import GetBlocks
 from simulation import fan_in
 from simulation.cluster import Cluster, Shape
 from simulation.faults import next_message
@@ -39,10 +39,10 @@ class Seen:
 
 @pytest.fixture(autouse=True)
 def small_lots(monkeypatch: pytest.MonkeyPatch) -> None:
-    for module in (sharing, shelf):
+    for module in (owners, cache):
         monkeypatch.setattr(module, "LOT_BYTES", 5 * BLOCK_BYTES)
-    monkeypatch.setattr(sharing, "WIDE_LOT_BYTES_MIN", 0)
-    monkeypatch.setattr(shelf, "HELD_BYTES_MAX", HELD_BYTES_MAX)
+    monkeypatch.setattr(owners, "WIDE_LOT_BYTES_MIN", 0)
+    monkeypatch.setattr(cache, "HELD_BYTES_MAX", HELD_BYTES_MAX)
 
 
 def restore_with(fault: Fault, seed: int = 0, is_warm: bool = False) -> Seen:
@@ -128,7 +128,7 @@ def test_readers_that_are_gone_are_waited_for_once(seed: int) -> None:
 
     seen = restore_with(kill_one_host_s_workers, seed)
     assert seen.restored == RANKS - 2
-    assert seen.seconds < 1.5 * shelf.KEEP_SECONDS
+    assert seen.seconds < 1.5 * cache.KEEP_SECONDS
     assert seen.checkpoints_read < 1.1
 
 

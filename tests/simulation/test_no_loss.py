@@ -6,16 +6,16 @@ from pathlib import Path
 
 import pytest
 
-from shardline.coordinator import collector
-from shardline.coordinator.ledger import RECORDS_PREFIX
+from shardline.coordinator.records.store import RECORDS_PREFIX
+from shardline.coordinator.upkeep import garbage
 from shardline.errors import CatalogLostError, UnavailableError
 from shardline.limits import RESERVED_BYTES
 from shardline.node.filesystem import Usage
 from shardline.plan import save as save_plan
-from shardline.wire.coordinator_api import Checkpoints, ListCheckpoints
-from shardline.wire.messages import Continue, Message
-from shardline.wire.node_api import PutFragment
-from shardline.wire.operator_api import GetStatus, Recover, Recovered, Status
+from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
+from shardline.protocol.messages import Continue, Message
+from shardline.protocol.node_api import PutFragment
+from shardline.protocol.operator_api import GetStatus, Recover, Recovered, Status
 from simulation.auditor import Auditor
 from simulation.cluster import Cluster, Shape
 from simulation.copies import COPY, rehearsed
@@ -177,7 +177,7 @@ def test_repair_and_the_collector_leave_each_fragment_of_a_stripe_on_its_own_dis
         assert len({(node, segment) for node, segment, _ in held}) == len(held), "a disk has two of a stripe"
         assert len({(segment, index) for _, segment, index in held}) == len(held) == 6 * len(segments)
 
-    monkeypatch.setattr(collector, "CALM_SECONDS", 30)
+    monkeypatch.setattr(garbage, "CALM_SECONDS", 30)
     play(script, Shape(domains=3, disks=3))
 
 

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 
 import pytest
 
-from shardline.wire.messages import Message
-from shardline.wire.node_api import GetRecords, PutFragment, Rebuild
-from shardline.wire.peer_api import GetBlocks
+from shardline.protocol.messages import Message
+from shardline.protocol.node_api import GetRecords, PutFragment, Rebuild
+from shardline.protocol.peer_api import GetBlocks
 from simulation.cluster import Cluster, Shape
 from simulation.disk import Folder
 from simulation.faults import next_message

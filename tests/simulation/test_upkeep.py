@@ -7,13 +7,13 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from shardline.coordinator import collector
+from shardline.coordinator.upkeep import garbage
 from shardline.errors import RefusedError
 from shardline.format.records import SaveId
 from shardline.node.disk import Disk
-from shardline.wire.client import Client
-from shardline.wire.messages import Done, Message
-from shardline.wire.node_api import DropStrays, DropSurplus, Fragment, GetRecords, KeepNotes, Rebuild, Survey
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.node_api import DropStrays, DropSurplus, Fragment, GetRecords, KeepNotes, Rebuild, Survey
+from shardline.rpc.client import Client
 from simulation import months
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Folder, Mount
@@ -201,7 +201,7 @@ def test_surplus_copies_go_once_the_nodes_have_been_calm(monkeypatch: pytest.Mon
         await asyncio.sleep(40)
         assert {len(holders_of(cluster, path)) for path in paths} == {1} and await ls(cluster) == [2] * 4
 
-    monkeypatch.setattr(collector, "CALM_SECONDS", 60)
+    monkeypatch.setattr(garbage, "CALM_SECONDS", 60)
     play(script, Shape(domains=7, spares=1))
 
 

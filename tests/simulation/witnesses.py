@@ -1,6 +1,6 @@
 """Checks that every commit would be found again if the catalog were lost, by looking at the notes on the disks.
 
-It uses none of the leader's own rules (coordinator/witnesses.py), and takes its numbers from docs/promises.md.
+It uses none of the leader's own rules (coordinator/records/quorum.py), and takes its numbers from docs/promises.md.
 """
 
 import math
@@ -8,9 +8,9 @@ from collections import Counter, defaultdict
 
 import msgspec
 
+from shardline.format.checksums import unseal
 from shardline.format.records import STORE_KEY, Note, Quorum, Store
-from shardline.format.seals import unseal
-from shardline.wire.node_api import Inventory
+from shardline.protocol.node_api import Inventory
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import File, Folder
 

@@ -10,20 +10,20 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from shardline import runtime
-from shardline.agent.link import Link
+from shardline.agent.worker_channel import Link
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import Attempt, Verdict
 from shardline.format.tables import pack_layout
-from shardline.wire import agent_api as api
-from shardline.wire.coordinator_api import LaunchId, Member
-from shardline.wire.local import SharedMemory
-from shardline.wire.messages import Failure, Message
-from shardline.wire.tasks import Pulse
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, Member
+from shardline.protocol.messages import Failure, Message
+from shardline.rpc.host_channel import SharedMemory
+from shardline.runtime import clock
+from shardline.runtime.tasks import Pulse
 from shardline.worker.continuity import ProcessMemory
-from shardline.worker.filling import Filling
 from shardline.worker.outcome import Save
 from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.restore import Filling
 from shardline.worker.staging import Stager
 from shardline.worker.state import State
 from simulation.cluster import Cluster
@@ -46,13 +46,13 @@ class _AgentEnd(Link):
     is_backed_up = False
 
     def __init__(self) -> None:
-        self.last_heard, self.is_open = runtime.now(), True
+        self.last_heard, self.is_open = clock.now(), True
         self.to_agent: _Packets = asyncio.Queue()
         self.to_worker: _Packets = asyncio.Queue()
 
     async def messages(self) -> AsyncIterator[tuple[api.FromWorker, SharedMemory | None]]:
         while packet := await self.to_agent.get():
-            self.last_heard = runtime.now()
+            self.last_heard = clock.now()
             yield _FROM_WORKER.decode(packet[0]), packet[1]
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> None:
@@ -109,7 +109,7 @@ class Worker:
     async def save(
         self, save: Save, state: State, deadline_seconds: float, overruns: bool, is_snapshot: bool = False
     ) -> Attempt:
-        started = runtime.now()
+        started = clock.now()
         if isinstance(flight := self.protocol.begin_save(save, is_snapshot), Verdict):
             return flight.attempt
         copy = self._stager.plan(state, save.step, slot=flight.slot)
@@ -119,7 +119,7 @@ class Worker:
         if overruns:
             self.protocol.give_up(Verdict(flight.attempt, "failed", "The copy overran.", is_invalid=True))
         else:
-            copied = started, runtime.now()
+            copied = started, clock.now()
             self.protocol.stage(flight, copy.layout, samples, copy.arena, started + deadline_seconds, copied)
         return flight.attempt
 
@@ -196,7 +196,7 @@ class Worker:
                 if isinstance(message := _FROM_AGENT.decode(packet[0]), api.Answer):
                     self._answers.put_nowait((message, packet[1], link))
                 elif not isinstance(message, api.Greeting):
-                    self.protocol.hear(message, runtime.calendar_time())
+                    self.protocol.hear(message, clock.calendar_time())
                     self.on_news()
                     self._news.fire()
             self._link = None

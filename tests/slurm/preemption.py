@@ -19,7 +19,7 @@ from commands import serving
 from harness import PATIENCE, Cluster, eventually
 from proxy import PUT, before_nodes, holding
 
-from shardline.wire.local import agent_pid
+from shardline.rpc.host_channel import agent_pid
 
 ROOT = Path(__file__).parents[2]
 NODES = "n1", "n2"

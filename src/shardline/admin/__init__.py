@@ -1,1 +1,1 @@
-"""What an operator can ask of a store. The verbs of `shardline` and Python programs both use `client.Admin`."""
+"""What an operator's commands do to a store, apart from parsing options and printing."""

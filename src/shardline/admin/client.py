@@ -7,15 +7,12 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal, TypeVar
 
-from shardline.admin import description, verification
+from shardline.admin import description, diagnosis, verification
 from shardline.errors import AuthenticationError, NotFoundError, NotSavedError, RefusedError
 from shardline.format.records import Checkpoint, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
 from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
-from shardline.wire import diagnosis
-from shardline.wire.client import Client, Leader, R
-from shardline.wire.config import token_from_environment
-from shardline.wire.coordinator_api import (
+from shardline.protocol.coordinator_api import (
     CheckpointInfo,
     Checkpoints,
     Describe,
@@ -26,9 +23,8 @@ from shardline.wire.coordinator_api import (
     Recall,
     Recalled,
 )
-from shardline.wire.manifests import look_at
-from shardline.wire.messages import Done, Message
-from shardline.wire.operator_api import (
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.operator_api import (
     Deletion,
     Drain,
     Flush,
@@ -41,6 +37,9 @@ from shardline.wire.operator_api import (
     Rewind,
     Status,
 )
+from shardline.rpc.client import Client, Leader, R
+from shardline.rpc.config import token_from_environment
+from shardline.rpc.manifests import look_at
 
 T = TypeVar("T")
 

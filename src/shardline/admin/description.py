@@ -4,13 +4,13 @@ from collections.abc import Callable
 
 import msgspec
 
+from shardline.admin.report.contents import Entry, list_entries
+from shardline.admin.report.stragglers import headline, slowest_hosts
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.timeline import HostLane, Timeline, unpack_timeline
-from shardline.report.contents import Entry, list_entries
-from shardline.report.stragglers import headline, slowest_hosts
-from shardline.wire.client import Leader
-from shardline.wire.coordinator_api import Describe, Described
-from shardline.wire.manifests import look_at
+from shardline.protocol.coordinator_api import Describe, Described
+from shardline.rpc.client import Leader
+from shardline.rpc.manifests import look_at
 
 _SLOWEST = 3
 

@@ -8,16 +8,16 @@ from functools import lru_cache
 import msgspec
 import numpy as np
 
+from shardline.admin.agentless import Solo
 from shardline.errors import NotFoundError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import TRANSFER_SECONDS
+from shardline.protocol.coordinator_api import Find, Found, Placement, Placements
+from shardline.protocol.node_api import Fragment, Inspect, Inspected
+from shardline.protocol.operator_api import GetStatus, LocateAll, Status
+from shardline.rpc.client import Client, Leader
+from shardline.runtime.tasks import run_all
 from shardline.storage.redundancy import tolerated_losses
-from shardline.wire.client import Client, Leader
-from shardline.wire.coordinator_api import Find, Found, Placement, Placements
-from shardline.wire.node_api import Fragment, Inspect, Inspected
-from shardline.wire.operator_api import GetStatus, LocateAll, Status
-from shardline.wire.solo import Solo
-from shardline.wire.tasks import run_all
 
 _SEGMENTS_AT_ONCE = 32
 

@@ -4,19 +4,19 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from shardline import runtime
+from shardline.agent.context import Services
 from shardline.agent.launch import HostLaunch, Worker
-from shardline.agent.link import Call
-from shardline.agent.restore import Delivery, Reader
-from shardline.agent.services import Services
-from shardline.agent.stopwatch import Stopwatch
+from shardline.agent.restore.host_restore import Delivery, Reader
+from shardline.agent.tracing import Stopwatch
+from shardline.agent.worker_channel import Call
 from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS
-from shardline.wire.agent_api import Admitted, Contents, Resolve, Resolved
-from shardline.wire.coordinator_api import ListSteps, Occasion, Recount, RestoreId, Steps
-from shardline.wire.manifests import list_tensors
-from shardline.wire.tasks import Background, Pulse
+from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
+from shardline.protocol.coordinator_api import ListSteps, Occasion, Recount, RestoreId, Steps
+from shardline.rpc.manifests import list_tensors
+from shardline.runtime import clock
+from shardline.runtime.tasks import Background, Pulse
 
 T = TypeVar("T")
 
@@ -29,11 +29,11 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
     def is_answered() -> bool:
         return bool(worker.member.epoch or worker.refusal)
 
-    ask_at, last_said = runtime.now(), ""
+    ask_at, last_said = clock.now(), ""
     while not await launch.changed.until(is_answered, min(_LOOK_SECONDS, timeout / 8)):
-        if runtime.now() >= ask_at:
+        if clock.now() >= ask_at:
             launch.tell(urgently=False, asking_who_is_absent=True)
-            ask_at = runtime.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
+            ask_at = clock.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
         absent = f"Launch {launch.id.token!r} is missing {launch.absent or 'some ranks'}, which did not join in time."
         why = _passing_trouble(launch) or LaunchError(absent)
         if str(why) != last_said:
@@ -134,8 +134,8 @@ class Batches:
         stopwatch.begin("gathering")
         await self._grown.until(lambda: len(readers) >= len(launch.present()), _BATCH_SECONDS)
         # A worker that has its step is on its way, however long it takes to describe a large state.
-        give_up = runtime.now() + _BATCH_SECONDS_MAX
-        while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and runtime.now() < give_up:
+        give_up = clock.now() + _BATCH_SECONDS_MAX
+        while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and clock.now() < give_up:
             for reader in readers:
                 reader.call.still_waiting(None)
         ranks, pins = {reader.rank for reader in readers}, launch.view.pins if launch.view else []

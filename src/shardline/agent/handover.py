@@ -13,8 +13,8 @@ import msgspec
 
 from shardline.agent.launch import HostLaunch
 from shardline.limits import CONTROL_SECONDS
-from shardline.wire import agent_api as api
-from shardline.wire.local import Channel, SharedMemory, unix_socket
+from shardline.protocol import agent_api as api
+from shardline.rpc.host_channel import Channel, SharedMemory, unix_socket
 
 _DECODER = msgspec.msgpack.Decoder(api.AgentTraffic)
 

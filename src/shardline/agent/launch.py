@@ -3,19 +3,19 @@
 import asyncio
 from dataclasses import dataclass, field
 
-from shardline import runtime
-from shardline.agent.link import Link
+from shardline.agent.context import Services
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
-from shardline.agent.services import Services
+from shardline.agent.worker_channel import Link
 from shardline.errors import InternalError, ShardlineError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import RETRY_SECONDS
-from shardline.wire.agent_api import Decided, Fenced, LaunchNews, Resolve
-from shardline.wire.coordinator_api import LaunchId, Member, Tell, Told, View, Watch, Watched
-from shardline.wire.messages import Failure, as_shardline_error
-from shardline.wire.tasks import Background, Pulse, wait_for_event
+from shardline.protocol.agent_api import Decided, Fenced, LaunchNews, Resolve
+from shardline.protocol.coordinator_api import LaunchId, Member, Tell, Told, View, Watch, Watched
+from shardline.protocol.messages import Failure, as_shardline_error
+from shardline.runtime import clock
+from shardline.runtime.tasks import Background, Pulse, wait_for_event
 
 _LINGER_SECONDS = 0.25
 """How long news of some workers waits for the same news of the others, to go in one message."""
@@ -60,18 +60,18 @@ class HostLaunch:
         self.run_has_checkpoints = False
         self.changed = Pulse()
         self._services = services
-        self._agent_id = runtime.new_id()
+        self._agent_id = clock.new_id()
         self.saves = HostSaves(launch, services, self._admitted, self.tell)
         self._background = Background()
         self._partner = ""
-        self._last_commit_at = runtime.now()
+        self._last_commit_at = clock.now()
         self._refusals_told = 0
         self._must_repeat_refusals = False
         self._told = Told(session=0, epoch=0)
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
         self._is_telling = False
-        self._last_worker_left = runtime.now()
+        self._last_worker_left = clock.now()
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -103,7 +103,7 @@ class HostLaunch:
 
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
-        self._last_worker_left = runtime.now()
+        self._last_worker_left = clock.now()
         self.tell(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -189,7 +189,7 @@ class HostLaunch:
             host=self._services.host[:NAME_LENGTH_MAX],
             agent=self._agent_id,
             address=self._services.peer_address,
-            seconds_since_commit=runtime.now() - self._last_commit_at,
+            seconds_since_commit=clock.now() - self._last_commit_at,
         )
 
     def _admitted(self) -> list[Member]:
@@ -198,7 +198,7 @@ class HostLaunch:
     async def _keep_watching(self) -> None:
         while True:
             old, hold = self.view, self._hold_seconds()
-            silence = {each.member.rank: runtime.now() - each.link.last_heard for each in self.present()}
+            silence = {each.member.rank: clock.now() - each.link.last_heard for each in self.present()}
             are_alive = any(seconds < _ALIVE_SECONDS for seconds in silence.values())
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence)
@@ -232,7 +232,7 @@ class HostLaunch:
             if verdict is None or (old and (verdict in old.verdicts or verdict == old.snapshot_commit)):
                 continue
             if verdict.point:
-                self._last_commit_at = runtime.now()
+                self._last_commit_at = clock.now()
                 self._services.keeper.settle(SaveId(self.id.run, verdict.point.serial), verdict, bool(view.successor))
             elif verdict.overdue:  # the ranks that missed this attempt must not use its number
                 part = self.saves.own.get(verdict.attempt)
@@ -259,7 +259,7 @@ class HostLaunch:
 
     def _fail_stranded_saves(self) -> None:
         def reason(attempt: Attempt) -> str:
-            is_overdue = runtime.now() > self.saves.own[attempt].deadline
+            is_overdue = clock.now() > self.saves.own[attempt].deadline
             return f"Step {attempt.step} passed its deadline. {self.trouble}" if is_overdue else ""
 
         if self.trouble:
@@ -273,4 +273,4 @@ class HostLaunch:
         patience = max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
         last_hope = max([left, *(left + patience if part.attempt.is_snapshot else part.deadline for part in parts)])
         is_settled = not parts and not self._has_news.is_set() and not self._is_telling
-        return is_settled or runtime.now() > last_hope + _ABANDON_SECONDS
+        return is_settled or clock.now() > last_hope + _ABANDON_SECONDS

@@ -9,26 +9,26 @@ import socket
 from collections import deque
 from collections.abc import Iterator
 
-from shardline import runtime
 from shardline.agent import calls, handover
+from shardline.agent.context import Services
 from shardline.agent.launch import HostLaunch, Worker
-from shardline.agent.link import Call, Link, Messages
-from shardline.agent.restore import Reader
+from shardline.agent.restore.host_restore import Reader
 from shardline.agent.save.state import Staging
-from shardline.agent.services import Services
+from shardline.agent.worker_channel import Call, Link, Messages
 from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
-from shardline.wire import agent_api as api
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import LaunchId, RestoreId
-from shardline.wire.local import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
-from shardline.wire.messages import Done, Failure, Message, as_shardline_error
-from shardline.wire.metrics import Metric
-from shardline.wire.peer_api import BeginMirror, GetBlocks, IsKept, Kept, PutMirror
-from shardline.wire.server import accept_forever, admit, serve
-from shardline.wire.service import service_address
-from shardline.wire.tasks import Background, Pulse
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, RestoreId
+from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
+from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsKept, Kept, PutMirror
+from shardline.rpc.connection import Connection
+from shardline.rpc.host_address import service_address
+from shardline.rpc.host_channel import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
+from shardline.rpc.metrics import Metric
+from shardline.rpc.server import accept_forever, admit, serve
+from shardline.runtime import clock
+from shardline.runtime.tasks import Background, Pulse
 
 log = logging.getLogger(__name__)
 
@@ -65,7 +65,7 @@ class Agent:
         self._batches = calls.Batches(self._services)
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = Background()
-        self._last_busy = runtime.now()
+        self._last_busy = clock.now()
         self._stop_by: float | None = None
         self._stopping = Pulse()
         self._services.others_hold_memory = lambda own: any(
@@ -75,7 +75,7 @@ class Agent:
     def stop(self) -> None:
         """Have `run` return once nothing would be lost. The newest snapshot is committed first."""
         log.info("Stopping, as soon as the saves and snapshots of this host are committed")
-        self._stop_by = self._stop_by or runtime.now() + _STOP_SECONDS
+        self._stop_by = self._stop_by or clock.now() + _STOP_SECONDS
         self._drain_if_leaving()
         self._stopping.fire()
 
@@ -87,7 +87,7 @@ class Agent:
             self._background.spawn(self._take_host() if stays else self._yield_to_service())
         if self._peer_listener:
             self._background.spawn(serve(self._peer_listener, self._token, Request, self._serve_peer, for_jobs=Request))
-        while stays or self._launches or (runtime.now() - self._last_busy < idle_seconds and not self._is_relieved):
+        while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._stopping.until(self._may_stop, 1):
                 break
             self._services.home.forget_idle()
@@ -105,7 +105,7 @@ class Agent:
     def _may_stop(self) -> bool:
         if self._stop_by is None:
             return False
-        return runtime.now() > self._stop_by or not any(launch.saves.parts() for launch in self._launches.values())
+        return clock.now() > self._stop_by or not any(launch.saves.parts() for launch in self._launches.values())
 
     def _drain_if_leaving(self) -> None:
         for launch in self._launches.values():
@@ -183,7 +183,7 @@ class Agent:
             finally:
                 del self._launches[name]
                 self._services.keeper.orphan(name)
-                self._last_busy = runtime.now()
+                self._last_busy = clock.now()
                 await launch.close()
 
         if name not in self._launches:

@@ -18,7 +18,7 @@ from shardline.bench.machines import Machines
 from shardline.bench.rank import Launch, Rank
 from shardline.bench.workload import Layout, Workload
 from shardline.local import LocalStore
-from shardline.wire.local import agent_pid, stop_agent
+from shardline.rpc.host_channel import agent_pid, stop_agent
 
 
 class Trainer(StrEnum):

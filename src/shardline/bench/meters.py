@@ -12,7 +12,7 @@ import numpy as np
 from shardline.admin.client import Admin
 from shardline.bench.figures import Figures
 from shardline.local import LocalStore
-from shardline.wire.local import agent_traffic
+from shardline.rpc.host_channel import agent_traffic
 
 STATUS_LAG_SECONDS = 0.7  # the coordinator polls the nodes every half second
 STATUS_READS_MAX = 6  # a store that others are using never comes to rest

@@ -4,10 +4,10 @@ from base64 import b64decode
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from shardline import runtime
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
 from shardline.catalog.interface import Entry
 from shardline.errors import InvalidInputError, UnavailableError
+from shardline.runtime import clock
 
 PREFIX = "shardline/"
 
@@ -66,7 +66,7 @@ class EtcdCatalog:
         }
 
     def _call(self, method: str, request: dict[str, Any], *, repeatable: bool) -> Any:
-        deadline = runtime.now() + RETRY_SECONDS
+        deadline = clock.now() + RETRY_SECONDS
         while True:
             chosen, sent = self._preferred, False
             try:
@@ -77,9 +77,9 @@ class EtcdCatalog:
                     return gateway.call(method, request)
             except UnavailableError:
                 self._preferred = (chosen + 1) % len(self._endpoints)
-                if (sent and not repeatable) or runtime.now() > deadline:
+                if (sent and not repeatable) or clock.now() > deadline:
                     raise
-            runtime.sleep(RETRY_PAUSE_SECONDS)
+            clock.sleep(RETRY_PAUSE_SECONDS)
 
 
 def _comparison(key: str, revision: int) -> dict[str, Any]:

@@ -13,7 +13,7 @@ from typing import Any, Self
 from urllib.parse import urlsplit
 
 from shardline.errors import InvalidInputError, UnavailableError, VersionError
-from shardline.wire.tls import etcd_context, etcd_tls_folder
+from shardline.rpc.auth.tls import etcd_context, etcd_tls_folder
 
 ATTEMPT_SECONDS = 1.0
 """A paused member accepts connections and never answers, so every wait needs an end."""

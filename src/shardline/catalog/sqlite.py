@@ -8,7 +8,7 @@ from pathlib import Path
 
 from shardline.catalog.interface import ABSENT, Entry
 from shardline.errors import UnavailableError
-from shardline.files import make_durable_directory, sync_directory
+from shardline.runtime.files import make_durable_directory, sync_directory
 
 LOCK_WAIT_SECONDS = 3.0
 

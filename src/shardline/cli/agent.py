@@ -8,13 +8,13 @@ from typing import Annotated
 
 import typer
 
+from shardline.agent.context import listen_for_peers
 from shardline.agent.server import Agent, claim_host
-from shardline.agent.services import listen_for_peers
 from shardline.cli.options import Store
 from shardline.cli.serving import LogFormat, Logs, Metrics, begin_logging, run_server
 from shardline.errors import UnavailableError
-from shardline.wire.config import token_from_environment
-from shardline.wire.tokens import job_token
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.config import token_from_environment
 
 
 def agent(

@@ -15,7 +15,7 @@ from shardline.bench.machines import Machines
 from shardline.bench.workload import Layout, Model, Workload
 from shardline.cli.options import Json, parse_size
 from shardline.errors import AuthenticationError
-from shardline.wire.tokens import is_job_token
+from shardline.rpc.auth.tokens import is_job_token
 
 READERS_HELP = (
     "A restore for each count, such as 12,24:transposed,4:weights. With ':weights' it reads no optimizer "

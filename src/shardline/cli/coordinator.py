@@ -8,10 +8,10 @@ import typer
 
 from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
 from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
-from shardline.coordinator.reign import Settings
+from shardline.coordinator.leader import Settings
 from shardline.coordinator.server import Coordinator
-from shardline.wire import server
-from shardline.wire.tokens import server_token_from_environment
+from shardline.rpc import server
+from shardline.rpc.auth.tokens import server_token_from_environment
 
 
 def coordinator(

@@ -6,8 +6,8 @@ from typing import Annotated
 
 import typer
 
-from shardline.local.etcd_member import Member, become_member, find_etcd
-from shardline.wire.tokens import server_token_from_environment
+from shardline.local.etcd.member import Member, become_member, find_etcd
+from shardline.rpc.auth.tokens import server_token_from_environment
 
 
 def etcd_member(

@@ -7,12 +7,12 @@ from typing import Annotated
 import typer
 
 from shardline.admin.client import Admin
+from shardline.admin.transfer import safetensors
+from shardline.admin.transfer.exporting import exporting
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches, parse_size
 from shardline.cli.output import progress_bar, say
 from shardline.errors import InvalidInputError, NotFoundError
-from shardline.files import make_durable_directory, sync_directory
-from shardline.transfer import safetensors
-from shardline.transfer.exporting import exporting
+from shardline.runtime.files import make_durable_directory, sync_directory
 
 
 class Format(StrEnum):
@@ -48,7 +48,7 @@ def export(
             raise InvalidInputError(f"Without {strip_prefix!r}, two tensors have the same name. Narrow --match.")
         make_durable_directory(folder)
         if format is Format.DCP:
-            from shardline.torch.folders import write_folder
+            from shardline.torch.dcp.folders import write_folder
 
             left_out = write_folder(exporter, chosen, folder)
         else:

@@ -7,11 +7,11 @@ import typer
 from rich.filesize import decimal
 
 from shardline.admin.client import Admin
+from shardline.admin.transfer import safetensors
+from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.cli.options import STEP_BOUNDS, Json, Run, Store, Timeout
 from shardline.cli.output import progress_bar, say
 from shardline.errors import InvalidInputError
-from shardline.transfer import safetensors
-from shardline.transfer.importing import Importer, Incoming
 
 
 def import_(
@@ -44,6 +44,6 @@ def _read(source: Path, trust_pickle: bool) -> list[Incoming]:
         raise InvalidInputError(f"{source} has neither DCP's .metadata nor any .safetensors file.")
     if not trust_pickle:
         raise InvalidInputError(f"{source} holds pickles, which can run any code. If you trust it, add --trust-pickle.")
-    from shardline.torch.folders import read_folder
+    from shardline.torch.dcp.folders import read_folder
 
     return read_folder(source)

@@ -10,9 +10,9 @@ from shardline.cli.options import Store
 from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
 from shardline.errors import InvalidInputError
 from shardline.node.server import Node
-from shardline.wire import server
-from shardline.wire.config import parse_store
-from shardline.wire.tokens import server_token_from_environment
+from shardline.rpc import server
+from shardline.rpc.auth.tokens import server_token_from_environment
+from shardline.rpc.config import parse_store
 
 
 def node(

@@ -10,7 +10,7 @@ from shardline.admin.client import Admin
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
 from shardline.errors import RefusedError
-from shardline.wire.operator_api import Recovered
+from shardline.protocol.operator_api import Recovered
 
 
 def recover(

@@ -6,11 +6,11 @@ from typing import Annotated
 import typer
 
 from shardline.admin.client import Admin
+from shardline.admin.report.page import draw_page
+from shardline.admin.report.stragglers import find_stragglers, headline
 from shardline.cli.options import Json, Run, Step, Store, Timeout
 from shardline.cli.output import say
 from shardline.errors import InvalidInputError
-from shardline.report.page import draw_page
-from shardline.report.stragglers import find_stragglers, headline
 
 
 def report(

@@ -17,9 +17,9 @@ from typing import Annotated, Any
 import typer
 
 from shardline.native.library import isal
-from shardline.wire.config import parse_address
-from shardline.wire.metrics import Metric, serve_metrics
-from shardline.wire.server import listen
+from shardline.rpc.config import parse_address
+from shardline.rpc.metrics import Metric, serve_metrics
+from shardline.rpc.server import listen
 
 log = logging.getLogger(__name__)
 

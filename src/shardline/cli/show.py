@@ -6,12 +6,12 @@ from rich.table import Table
 
 from shardline.admin.client import Admin
 from shardline.admin.description import Shown
+from shardline.admin.report.contents import Entry
+from shardline.admin.report.stragglers import name_host, ready_at, transfer_seconds
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches
 from shardline.cli.output import say
 from shardline.errors import NotFoundError
 from shardline.format.timeline import name_seconds
-from shardline.report.contents import Entry
-from shardline.report.stragglers import name_host, ready_at, transfer_seconds
 
 
 def show(

@@ -10,10 +10,10 @@ from rich.table import Table
 from rich.text import Text
 
 from shardline.admin.client import Admin
+from shardline.admin.diagnosis import Findings
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
-from shardline.wire.diagnosis import Findings
-from shardline.wire.operator_api import ProblemCode, RepairInfo, RunInfo, Status
+from shardline.protocol.operator_api import ProblemCode, RepairInfo, RunInfo, Status
 
 _NO_STATUS = Status("", [], 0, [], [], RepairInfo(0, 0, 0, None), [], [], [])
 """So that the JSON has the same keys whatever the state."""

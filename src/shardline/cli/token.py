@@ -2,8 +2,8 @@
 
 import typer
 
-from shardline.wire.config import token_from_environment
-from shardline.wire.tokens import job_token
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.config import token_from_environment
 
 
 def token() -> None:

@@ -8,11 +8,11 @@ import numpy as np
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.manifest import Outline, read_tensor_pages
 from shardline.plan.boxes import PER_RANK, Boxes, Ints
-from shardline.plan.hulls import Hulls
 from shardline.plan.index import Bucketing
 from shardline.plan.layout import Layout
-from shardline.plan.overlaps import Overlaps
-from shardline.plan.restore import Pieces, WantedBoxes, match_tensors
+from shardline.plan.restore.merged_boxes import Hulls
+from shardline.plan.restore.overlaps import Overlaps
+from shardline.plan.restore.pieces import Pieces, WantedBoxes, match_tensors
 
 _PAGES_AT_ONCE = 16
 

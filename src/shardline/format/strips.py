@@ -13,9 +13,9 @@ from shardline.limits import EXTENT_BYTES, SECTION_BYTES
 from shardline.native.copy import Copies
 from shardline.native.library import isal, pointer_to
 from shardline.plan.boxes import c_strides, starts_of
-from shardline.plan.sharing import ADDRESS_MAX
-from shardline.plan.strips import Strips
-from shardline.plan.trips import Run
+from shardline.plan.restore.fetches import Run
+from shardline.plan.restore.owners import ADDRESS_MAX
+from shardline.plan.restore.strips import Strips
 
 _TABLE_BYTES_MAX = 2 * SECTION_BYTES
 

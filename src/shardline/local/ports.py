@@ -12,7 +12,7 @@ from itertools import chain
 from pathlib import Path
 
 from shardline.errors import UnavailableError
-from shardline.wire.config import family_of
+from shardline.rpc.config import family_of
 
 HOST = "127.0.0.1"
 LOWEST_PORT = 10_000

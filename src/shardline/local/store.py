@@ -12,13 +12,13 @@ from typing import Any, Self
 
 from shardline.admin.client import Admin
 from shardline.errors import CatalogLostError, InvalidInputError, UnavailableError
-from shardline.files import sync_directory
-from shardline.local.etcd_member import find_etcd, is_serving, member_scheme
+from shardline.local.etcd.member import find_etcd, is_serving, member_scheme
 from shardline.local.layout import Layout
 from shardline.local.ports import HOST, Ports, await_free
 from shardline.local.processes import Children, Process
-from shardline.wire.tls import tls_environment
-from shardline.wire.tokens import job_token
+from shardline.rpc.auth.tls import tls_environment
+from shardline.rpc.auth.tokens import job_token
+from shardline.runtime.files import sync_directory
 
 STATUS_SECONDS = 1.0
 GATE_END_SECONDS = 2.0

@@ -12,8 +12,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from shardline.files import sync_directory
-from shardline.node.direct import read_ranges, write_all
+from shardline.node.direct_io import read_ranges, write_all
+from shardline.runtime.files import sync_directory
 
 
 class Usage(NamedTuple):

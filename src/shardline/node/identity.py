@@ -12,10 +12,10 @@ from pathlib import Path
 
 import msgspec
 
-from shardline import runtime
 from shardline.errors import InvalidInputError
-from shardline.format.seals import seal, unseal
+from shardline.format.checksums import seal, unseal
 from shardline.node.filesystem import FileSystem
+from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
 
@@ -41,14 +41,14 @@ class IdentityFile:
         self._root = root
         self._files = files
         self._has_valid_data = has_valid_data
-        self._lock = runtime.lock()
+        self._lock = clock.lock()
         found = self._read()
         if found is None and (stray := self._find_stray_entry()) and not has_valid_data():
             raise InvalidInputError(
                 f"{root} is not a storage node's folder: it holds {stray!r}, and no identity, note or fragment that "
                 "is valid. Nothing in it was changed. Give --dir an empty folder, or one that a node has used."
             )
-        self._disk_id = found.disk_id if found else runtime.new_name(8)
+        self._disk_id = found.disk_id if found else clock.new_name(8)
 
     def check(self) -> Identity | None:
         """Return what the file says, if it is there. Raise if the folder has been swapped under the running node."""

@@ -12,10 +12,10 @@ from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
-from shardline import runtime
 from shardline.format.records import SaveId
 from shardline.node.filesystem import FileSystem
-from shardline.wire.node_api import Cursor, Page, Shelf
+from shardline.protocol.node_api import Cursor, Page, Shelf
+from shardline.runtime import clock
 
 PAGE_SAVES = 64
 """The most changes in a page, and how many folders are checked for each page."""
@@ -38,8 +38,8 @@ class SaveIndex:
         self._files = files
         self._list_save = list_save
         self._page_saves = page_saves
-        self._lock = runtime.lock()
-        self._id = runtime.new_id()
+        self._lock = clock.lock()
+        self._id = clock.new_id()
         self._changes: dict[SaveId, _Change] = {}
         """Each save's last, in order of number."""
         self._last_number = self._last_forgotten = 0
@@ -50,7 +50,7 @@ class SaveIndex:
         """When each folder had last changed before it was listed."""
         self._to_check: list[SaveId] = []
         self._to_audit: list[SaveId] = []
-        self._audited_at = runtime.now()
+        self._audited_at = clock.now()
 
     def mark_changed(self, save: SaveId) -> None:
         """This does not block. A folder's time is too coarse to tell of the node's own changes."""
@@ -78,8 +78,8 @@ class SaveIndex:
             )
 
     def _find_changes(self, wanted: Collection[SaveId]) -> None:
-        if runtime.now() - self._audited_at > _AUDIT_SECONDS:
-            self._audited_at, self._run_times = runtime.now(), dict.fromkeys(self._run_times, -1)
+        if clock.now() - self._audited_at > _AUDIT_SECONDS:
+            self._audited_at, self._run_times = clock.now(), dict.fromkeys(self._run_times, -1)
             self._to_audit = self._to_audit or list(self._save_times)
             self._stale.update(_take(self._to_audit, 1))
         for run in sorted({*self._run_times, *self._files.entries(self._root)}):
@@ -98,7 +98,7 @@ class SaveIndex:
 
     def _list_changed(self, uploading: Collection[SaveId], wanted: Collection[SaveId]) -> bool:
         """Return whether there was time for all."""
-        stop, stale = runtime.now() + _LISTING_SECONDS, self._stale.copy()
+        stop, stale = clock.now() + _LISTING_SECONDS, self._stale.copy()
         for save in filter(stale.__contains__, wanted):
             self._list(save)
         for save in uploading:  # it stays stale, but a drain must know that it is here
@@ -106,7 +106,7 @@ class SaveIndex:
                 self._record(save, b"")
                 self._stale.add(save)
         for number, save in enumerate(newest_first(stale - {*uploading, *wanted})):
-            if number and runtime.now() > stop:
+            if number and clock.now() > stop:
                 return False
             self._list(save)
         return True

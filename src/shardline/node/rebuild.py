@@ -8,16 +8,16 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from shardline import runtime
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, encode, spans_of
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.node.disk import Disk, Draft
-from shardline.node.monitor import DiskMonitor
-from shardline.storage.buffers import Buffers, carve
+from shardline.node.disk_health import DiskMonitor
+from shardline.protocol.coordinator_api import Placement
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.buffers import Buffers, carve
+from shardline.runtime.tasks import Pulse, in_thread, run_all
 from shardline.storage.reader import SegmentReader
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import Placement
-from shardline.wire.tasks import Pulse, in_thread, run_all
 
 IDLE_SECONDS = 1.0
 """How long buffers and connections outlast a rebuild."""
@@ -47,15 +47,15 @@ class Throttle:
     async def reading(self, size: int) -> AsyncIterator[None]:
         async with self._queue:
             await self._changed.until(self._has_room, None)
-            await self._changed.until(lambda: not self._is_store_busy, self._rests_until - runtime.now())
+            await self._changed.until(lambda: not self._is_store_busy, self._rests_until - clock.now())
         self._reads += 1
-        began = runtime.now()
+        began = clock.now()
         try:
             yield
-            seconds = runtime.now() - began
+            seconds = clock.now() - began
             # A rate alone is no limit on a link that is slower still, so repair also gets only a share of the time.
             pause = max(size / _BUSY_BYTES_PER_SECOND - seconds, min(_BUSY_PAUSE_RATIO * seconds, _PAUSE_SECONDS_MAX))
-            self._is_brisk, self._rests_until = seconds < _BRISK_SECONDS, runtime.now() + pause
+            self._is_brisk, self._rests_until = seconds < _BRISK_SECONDS, clock.now() + pause
         finally:
             self._reads -= 1
             self._changed.fire()

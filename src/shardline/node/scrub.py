@@ -9,13 +9,13 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 from copy import copy
 
-from shardline import runtime
 from shardline.errors import DiskError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import MIB
 from shardline.node.disk import Disk
-from shardline.wire.node_api import Fragment, Traffic
-from shardline.wire.tasks import in_thread
+from shardline.protocol.node_api import Fragment, Traffic
+from shardline.runtime import clock
+from shardline.runtime.tasks import in_thread
 
 _PASS_SECONDS = 3 * 24 * 3600
 _BYTES_PER_SECOND_MIN = 32 * MIB
@@ -38,7 +38,7 @@ class Scrub:
         self._traffic_before = copy(traffic)
         self._inspect = inspect
         self._bookmark: Fragment | None = None
-        self._marked_at = runtime.now()
+        self._marked_at = clock.now()
 
     async def run(self) -> None:
         self._bookmark = await in_thread(self._disk.read_bookmark)
@@ -48,7 +48,7 @@ class Scrub:
                 await self._finish_pass()
 
     async def _finish_pass(self) -> None:
-        self._traffic_before, self._marked_at = copy(self._traffic), runtime.now()
+        self._traffic_before, self._marked_at = copy(self._traffic), clock.now()
         start = self._bookmark
         for save in sorted(await in_thread(self._disk.saves), key=_save_order):
             if start and _save_order(save) < _save_order(start.save):
@@ -58,7 +58,7 @@ class Scrub:
                 for fragment in sorted(await in_thread(self._disk.fragments, save), key=_order):
                     if start is None or _order(fragment) > _order(start):
                         await self._check(fragment, used_bytes)
-                        if runtime.now() - self._marked_at > _BOOKMARK_SECONDS:
+                        if clock.now() - self._marked_at > _BOOKMARK_SECONDS:
                             await self._mark(fragment)
         if self._bookmark:
             await self._mark(None)
@@ -67,16 +67,16 @@ class Scrub:
         segment = fragment.segment
         for section in range(segment.sections):
             is_busy, self._traffic_before = self._traffic_before != self._traffic, copy(self._traffic)
-            began = runtime.now()
+            began = clock.now()
             if not self._disk.is_live(fragment.save) or not await self._inspect(fragment, [section]):
                 return
             share = segment.records_size(segment.section(section)) / bytes_per_second(used_bytes, is_busy)
             # A disk that cannot keep up still gets some rest.
-            await asyncio.sleep(max(share - (runtime.now() - began), share / 2))
+            await asyncio.sleep(max(share - (clock.now() - began), share / 2))
 
     async def _mark(self, fragment: Fragment | None) -> None:
         """A disk that takes no writes is scrubbed all the same."""
-        self._bookmark, self._marked_at = fragment, runtime.now()
+        self._bookmark, self._marked_at = fragment, clock.now()
         with contextlib.suppress(DiskError):
             await in_thread(self._disk.write_bookmark, fragment)
 

@@ -7,28 +7,28 @@ import socket
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from shardline import runtime
 from shardline.errors import DiskError, InvalidInputError, RefusedError, ShardlineError, UnavailableError
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
 from shardline.limits import TRANSFER_SECONDS
 from shardline.node import rebuild
-from shardline.node.direct import ALIGNMENT, round_up
+from shardline.node.admission import Turnstile
+from shardline.node.direct_io import ALIGNMENT, round_up
 from shardline.node.disk import Disk, Draft
+from shardline.node.disk_health import DiskMonitor
 from shardline.node.filesystem import FileSystem
 from shardline.node.index import PAGE_SAVES
-from shardline.node.monitor import DiskMonitor
 from shardline.node.scrub import Scrub
-from shardline.node.turnstile import Turnstile
-from shardline.storage.buffers import Buffers
-from shardline.wire import node_api as api
-from shardline.wire.client import Client
-from shardline.wire.config import parse_store
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Announce, Announced, Placement
-from shardline.wire.messages import Done, Message
-from shardline.wire.metrics import Metric
-from shardline.wire.server import reassuring, serve
-from shardline.wire.tasks import in_thread, wait_for_event
+from shardline.protocol import node_api as api
+from shardline.protocol.coordinator_api import Announce, Announced, Placement
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.client import Client
+from shardline.rpc.config import parse_store
+from shardline.rpc.connection import Connection
+from shardline.rpc.metrics import Metric
+from shardline.rpc.server import reassuring, serve
+from shardline.runtime import clock
+from shardline.runtime.buffers import Buffers
+from shardline.runtime.tasks import in_thread, wait_for_event
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +60,7 @@ class Node:
         self._name = name
         self._domain = domain or name
         self._address = ""
-        self._process_id = runtime.new_id()
+        self._process_id = clock.new_id()
         self._token = token
         self._client = Client(token)
         self._disk = Disk(folder, files, page_saves)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from shardline import runtime
+from shardline.runtime import clock
 
 
 class Backoff:
@@ -14,9 +14,9 @@ class Backoff:
 
     def add(self, addresses: Iterable[str]) -> None:
         """This also forgets those whose time is over, so that a process that runs for years does not collect them."""
-        now = runtime.now()
+        now = clock.now()
         self._until = {address: until for address, until in self._until.items() if until > now}
         self._until.update(dict.fromkeys(addresses, now + self._seconds))
 
     def __contains__(self, address: str) -> bool:
-        return address in self._until and self._until[address] > runtime.now()
+        return address in self._until and self._until[address] > clock.now()

@@ -9,19 +9,19 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline import runtime
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, TRANSFER_SECONDS
+from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.node_api import Fragment, GetRecords, Inspect, Inspected
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.buffers import IDLE_SECONDS, Buffers, carve
+from shardline.runtime.tasks import Background, cancel_all, maybe_in_thread
 from shardline.storage.backoff import Backoff
-from shardline.storage.buffers import IDLE_SECONDS, Buffers, carve
-from shardline.storage.tally import Tally
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import Placement
-from shardline.wire.messages import Done, Message
-from shardline.wire.node_api import Fragment, GetRecords, Inspect, Inspected
-from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
+from shardline.storage.stats import Tally
 
 EXTENTS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 0.5
@@ -130,7 +130,7 @@ class _Fetch:
 
     async def gather(self, enough: int) -> bool:
         """Get records from `enough` fragments, asking a further one whenever one fails or lags."""
-        started = last_change = runtime.now()
+        started = last_change = clock.now()
         spares, patience = 0, None
         while len(self.records) < enough:
             while len(self.records) + len(self._pending) < enough + spares and self._ask_another():
@@ -141,7 +141,7 @@ class _Fetch:
             done, _ = await asyncio.wait(
                 self._pending.values(), timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
-            now = runtime.now()
+            now = clock.now()
             if done:
                 last_change = now
                 # Until half have come there is nothing to call slow against, and only silence or a long queue counts.
@@ -166,7 +166,7 @@ class _Fetch:
 
     def _has_stalled(self, index: int) -> bool:
         """After a long queue, patience is long too. A reply that has begun is judged by its fellows, of equal size."""
-        seconds = runtime.now() - self._last_heard[index]
+        seconds = clock.now() - self._last_heard[index]
         if index in self._replying and seconds < _TIMES_FELLOWS * statistics.median(self._reply_seconds or [math.inf]):
             return False
         return seconds >= _SILENT_SECONDS
@@ -175,7 +175,7 @@ class _Fetch:
         for index, node in self._untried:
             if index not in self.records and index not in self._pending:
                 self._untried.remove((index, node))
-                self.sources[index], self._last_heard[index] = node, runtime.now()
+                self.sources[index], self._last_heard[index] = node, clock.now()
                 self._pending[index] = asyncio.create_task(self._get(index, node))
                 return True
         return False
@@ -185,7 +185,7 @@ class _Fetch:
         room = self._room[index]
 
         def heard(message: Message) -> None:
-            self._last_heard[index] = self._reader.last_heard = runtime.now()
+            self._last_heard[index] = self._reader.last_heard = clock.now()
             if isinstance(message, Done):
                 self._replying.add(index)
 
@@ -194,7 +194,7 @@ class _Fetch:
                 await self._client.call(
                     node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard
                 )
-            self._reply_seconds.append(runtime.now() - self._last_heard[index])
+            self._reply_seconds.append(clock.now() - self._last_heard[index])
             self.records[index] = room
         except ShardlineError as error:
             self.errors.append(error)

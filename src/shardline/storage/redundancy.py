@@ -12,7 +12,7 @@ import numpy as np
 
 from shardline.format.segments import M_MAX
 from shardline.plan.boxes import Ints
-from shardline.storage.holding import Bits
+from shardline.protocol.listing import Bits
 
 _SINK = object()
 

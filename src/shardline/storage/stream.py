@@ -6,10 +6,10 @@ from functools import partial
 from typing import Any
 
 from shardline.limits import TRANSFER_SECONDS
-from shardline.wire.client import Client
-from shardline.wire.messages import Done, Message
-from shardline.wire.node_api import Fragment, PutFragment
-from shardline.wire.tasks import cancel_all
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.node_api import Fragment, PutFragment
+from shardline.rpc.client import Client
+from shardline.runtime.tasks import cancel_all
 
 SEAL = memoryview(b"")
 """Sent in place of a section, this ends the fragment early."""

@@ -11,22 +11,22 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline import runtime
 from shardline.errors import NotFoundError, NotSavedError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans
 from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
 from shardline.plan.boxes import Ints
+from shardline.protocol.coordinator_api import NodeSet, Use
+from shardline.protocol.messages import Message, Queued
+from shardline.protocol.node_api import Fragment
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.buffers import Buffers, carve
+from shardline.runtime.tasks import in_thread
 from shardline.storage.backoff import Backoff
-from shardline.storage.buffers import Buffers, carve
 from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
+from shardline.storage.stats import Tally
 from shardline.storage.stream import SEAL, FragmentStream, close_all
-from shardline.storage.tally import Tally
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import NodeSet, Use
-from shardline.wire.messages import Message, Queued
-from shardline.wire.node_api import Fragment
-from shardline.wire.tasks import in_thread
 
 SECTIONS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 1.0
@@ -67,7 +67,7 @@ class SegmentWriter:
         """When each node that has broken a connection gets its one second try. It has probably restarted."""
         self._slow = Backoff(_SHUN_SECONDS)
         self._last_queued: dict[str, float] = {}
-        self._began = runtime.now()
+        self._began = clock.now()
         self._hiccup_until: dict[str, float] = {}
 
     def avoid(self, nodes: Iterable[str]) -> None:
@@ -90,15 +90,15 @@ class SegmentWriter:
         give_up = None
         while True:
             if (stripe := self._stripe_for(self._candidates())).k >= 1:
-                segment = Segment(runtime.new_id(), int(spans[:, 1].sum()), stripe.k, stripe.m)
+                segment = Segment(clock.new_id(), int(spans[:, 1].sum()), stripe.k, stripe.m)
                 if written := await self._stream(segment, stripe, spans, number):
                     return written
                 continue  # with fewer nodes than before
-            give_up = give_up or runtime.now() + _OUTAGE_SECONDS
-            if runtime.now() > give_up:
+            give_up = give_up or clock.now() + _OUTAGE_SECONDS
+            if clock.now() > give_up:
                 raise self._why_too_few()
             await asyncio.sleep(4 * _LOOK_SECONDS)
-            if runtime.now() < give_up:
+            if clock.now() < give_up:
                 self._failed.clear()
 
     def _why_too_few(self) -> ShardlineError:
@@ -114,7 +114,7 @@ class SegmentWriter:
 
     def _candidates(self) -> dict[str, str]:
         """The nodes to write to, with their domains."""
-        nodes, now = self._nodes(), runtime.now()
+        nodes, now = self._nodes(), clock.now()
         for node in [node for node, when in self._retry_at.items() if when <= now and nodes.offers(node)]:
             self._failed.pop(node, None)
             self._retry_at[node] = math.inf
@@ -136,7 +136,7 @@ class SegmentWriter:
         After losing a node, the segment is sealed as soon as it can be. The rest of its bytes then get a whole stripe
         elsewhere, and a second loss cannot make the host send gigabytes again.
         """
-        streams, checksums, before, began = list[FragmentStream](), [], 0, runtime.now()
+        streams, checksums, before, began = list[FragmentStream](), [], 0, clock.now()
         try:
             for section in range(segment.sections):
                 before = len(streams)
@@ -146,14 +146,14 @@ class SegmentWriter:
                 if len(streams) < max(before, stripe.needed):
                     break
             if len(streams) >= stripe.needed and len(checksums) < segment.sections:
-                streams = await self._send(dict.fromkeys(streams, SEAL), stripe, runtime.now())
+                streams = await self._send(dict.fromkeys(streams, SEAL), stripe, clock.now())
         finally:
             await close_all(streams)
         if len(streams) < stripe.needed:
             return None
         segment = segment.sealed_at(len(checksums))
         if len(streams) < before:
-            await self._top_up(segment, stripe, spans, number, streams, (runtime.now() - began) / segment.sections)
+            await self._top_up(segment, stripe, spans, number, streams, (clock.now() - began) / segment.sections)
         return Written(segment, slice_spans(spans, 0, segment.size), np.concatenate(checksums))
 
     async def _top_up(
@@ -182,7 +182,7 @@ class SegmentWriter:
                     return
                 async with self._encoded(segment, spans, section) as records:
                     parts = {each: records[each.index] for each in streams}
-                    streams = await self._send(parts, stripe, runtime.now() - 2 * section_seconds, len(durable))
+                    streams = await self._send(parts, stripe, clock.now() - 2 * section_seconds, len(durable))
         finally:
             await close_all(streams)
 
@@ -213,13 +213,13 @@ class SegmentWriter:
         """Return the streams that have taken it. There are none before a segment's first section, which opens them."""
         if not streams:
             return await self._open(segment, stripe, records, number)
-        return await self._send({each: records[each.index] for each in streams}, stripe, runtime.now())
+        return await self._send({each: records[each.index] for each in streams}, stripe, clock.now())
 
     async def _open(
         self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int
     ) -> list[FragmentStream]:
         """Open a stream for each fragment, by sending a node the first section. Try another for each that fails."""
-        started, domains, taken = runtime.now(), self._candidates(), list[str]()
+        started, domains, taken = clock.now(), self._candidates(), list[str]()
         untried, streams = self._placement_order(domains, stripe, number), list[FragmentStream]()
         try:
             while new := self._new_streams(
@@ -259,11 +259,11 @@ class SegmentWriter:
         self, puts: dict[asyncio.Task[bool], str], stripe: Stripe, section_started: float, sent_before: int
     ) -> None:
         """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
-        started, half_at, enough_at, pending = runtime.now(), None, None, set(puts)
+        started, half_at, enough_at, pending = clock.now(), None, None, set(puts)
         while pending:
             await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
             pending = {put for put, node in puts.items() if not put.done() and self._is_alive(node)}
-            now = runtime.now()
+            now = clock.now()
             sent = sent_before + sum(put.done() and put.result() for put in puts)
             if sent >= stripe.needed:
                 enough_at = enough_at or now
@@ -286,7 +286,7 @@ class SegmentWriter:
     def _may_be_a_hiccup(self, node: str, section_started: float) -> bool:
         """A node that is given up in mid-stream loses all that it has taken, so once in a save it gets more time."""
         seconds = min(_HICCUP_FRACTION * (section_started - self._began), _HICCUP_SECONDS_MAX)
-        return runtime.now() < self._hiccup_until.setdefault(node, runtime.now() + seconds)
+        return clock.now() < self._hiccup_until.setdefault(node, clock.now() + seconds)
 
     def _can_spare(self, nodes: set[str]) -> bool:
         """One prompt node is a poor measure of the others, so it counts only if the segment can go elsewhere."""
@@ -294,7 +294,7 @@ class SegmentWriter:
 
     def _is_alive(self, node: str) -> bool:
         """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
-        return self._nodes().offers(node) or runtime.now() - self._last_busy(node) < CONTROL_SECONDS
+        return self._nodes().offers(node) or clock.now() - self._last_busy(node) < CONTROL_SECONDS
 
     def _last_busy(self, node: str) -> float:
         """When the node last said to wait. The queue in front of a sick disk may never move, so it does not count."""
@@ -302,7 +302,7 @@ class SegmentWriter:
 
     def _hear(self, node: str, message: Message) -> None:
         if isinstance(message, Queued):
-            self._last_queued[node] = runtime.now()
+            self._last_queued[node] = clock.now()
 
     async def _put(self, stream: FragmentStream, records: memoryview) -> bool:
         try:
@@ -311,6 +311,6 @@ class SegmentWriter:
         except ShardlineError as error:
             self._failed[stream.node] = error
             if isinstance(error.__cause__, ConnectionError):
-                self._retry_at.setdefault(stream.node, runtime.now() + _OUTAGE_SECONDS)
+                self._retry_at.setdefault(stream.node, clock.now() + _OUTAGE_SECONDS)
             return False
         return True

@@ -10,10 +10,10 @@ import numpy as np
 
 from shardline.errors import StagingError
 from shardline.limits import MIB
-from shardline.memory import available_bytes
-from shardline.wire.local import Arena
-from shardline.worker.foreign import PageLocker
-from shardline.worker.sideline import Sideline
+from shardline.rpc.host_channel import Arena
+from shardline.runtime.memory import available_bytes
+from shardline.worker.copy_thread import Sideline
+from shardline.worker.devices import PageLocker
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
 """Lets plain values grow."""

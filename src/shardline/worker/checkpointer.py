@@ -24,21 +24,21 @@ from shardline.errors import (
 )
 from shardline.format.records import Verdict, check_run_name
 from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
-from shardline.wire import agent_api as api
-from shardline.wire.config import parse_store, token_from_environment
-from shardline.wire.coordinator_api import LaunchId, Member, Steps
-from shardline.wire.messages import Done
-from shardline.wire.tls import tls_from_environment
-from shardline.wire.tokens import job_token
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, Member, Steps
+from shardline.protocol.messages import Done
+from shardline.rpc.auth.tls import tls_from_environment
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.config import parse_store, token_from_environment
+from shardline.worker.agent_client import AgentLink
 from shardline.worker.continuity import InvalidSaveError
+from shardline.worker.copy_thread import Sideline
 from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress
-from shardline.worker.filling import Filling
 from shardline.worker.flights import Flight
-from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
 from shardline.worker.patterns import Patterns
 from shardline.worker.pinned import Pinned
-from shardline.worker.sideline import Sideline
+from shardline.worker.restore import Filling
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
 
@@ -274,7 +274,7 @@ class Checkpointer:
         else:
             self._finish(error)
 
-    # The next five are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
+    # The next five are not for training loops, but `shardline.torch` and `shardline.admin.transfer` build on them.
 
     def _prepare_if_possible(self, state: State) -> None:
         try:

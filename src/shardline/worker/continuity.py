@@ -8,7 +8,7 @@ import numpy as np
 from shardline.errors import InvalidInputError, NotSavedError
 from shardline.format.records import ResumePoint, Verdict
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
-from shardline.wire.config import parse_store
+from shardline.rpc.config import parse_store
 
 
 class InvalidSaveError(NotSavedError, InvalidInputError):

@@ -10,9 +10,9 @@ from numpy.typing import NDArray
 from shardline.native.copy import HASH_GATHERED_SAMPLE, HASH_SAMPLE, HASH_WHOLE, Copies, sampled_positions
 from shardline.plan.boxes import Ints, padded
 from shardline.plan.layout import Holdings, sizes_of
-from shardline.wire.local import Arena
+from shardline.rpc.host_channel import Arena
 from shardline.worker.arenas import lock_pages_once
-from shardline.worker.foreign import DeviceArray, Index, Read, Transfer
+from shardline.worker.devices import DeviceArray, Index, Read, Transfer
 from shardline.worker.state import Array, locate
 
 Hashed = dict[int, tuple[Array, int]]

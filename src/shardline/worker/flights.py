@@ -6,10 +6,10 @@ from typing import Protocol
 
 from shardline.format.records import Attempt
 from shardline.limits import ARENAS
+from shardline.protocol.agent_api import Staged
+from shardline.protocol.coordinator_api import SnapshotStatus, Successor
+from shardline.rpc.host_channel import Arena
 from shardline.states import transition
-from shardline.wire.agent_api import Staged
-from shardline.wire.coordinator_api import SnapshotStatus, Successor
-from shardline.wire.local import Arena
 from shardline.worker.outcome import Save
 
 

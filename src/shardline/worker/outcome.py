@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
 from shardline.format.records import Status, Verdict
-from shardline.worker.sideline import Latch
+from shardline.worker.copy_thread import Latch
 
 log = logging.getLogger("shardline")
 

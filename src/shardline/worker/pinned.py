@@ -7,9 +7,9 @@ from typing import Any
 from shardline.format.records import Checkpoint
 from shardline.format.tables import pack_layout
 from shardline.plan.boxes import Tensor
-from shardline.wire import agent_api as api
-from shardline.worker.filling import Filling
-from shardline.worker.link import AgentLink
+from shardline.protocol import agent_api as api
+from shardline.worker.agent_client import AgentLink
+from shardline.worker.restore import Filling
 from shardline.worker.state import require_saved_keys
 
 

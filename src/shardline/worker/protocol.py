@@ -11,10 +11,10 @@ import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
 from shardline.format.records import ResumePoint, Verdict
-from shardline.wire import agent_api as api
-from shardline.wire.coordinator_api import LaunchId, Member, SnapshotStatus
-from shardline.wire.local import Arena, SharedMemory
-from shardline.wire.messages import Message
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, Member, SnapshotStatus
+from shardline.protocol.messages import Message
+from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.attempts import Attempts
 from shardline.worker.continuity import Continuity, ProcessMemory
 from shardline.worker.flights import Arenas, Flight, Flights, State

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from shardline.worker.foreign import DeviceArray
+from shardline.worker.devices import DeviceArray
 from shardline.worker.state import Array, Box, Flat
 
 

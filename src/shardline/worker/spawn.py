@@ -13,9 +13,9 @@ from pathlib import Path
 from urllib.parse import quote
 
 from shardline.errors import InvalidInputError
-from shardline.wire.local import LISTENER_VARIABLE, agent_address, unix_socket
-from shardline.wire.service import describe_nearest_service, service_address
-from shardline.wire.tls import tls_environment
+from shardline.rpc.auth.tls import tls_environment
+from shardline.rpc.host_address import describe_nearest_service, service_address
+from shardline.rpc.host_channel import LISTENER_VARIABLE, agent_address, unix_socket
 
 log = logging.getLogger("shardline")
 

@@ -14,7 +14,7 @@ from shardline.errors import InvalidInputError
 from shardline.limits import DIMENSIONS_MAX
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor, padded
 from shardline.plan.layout import Holdings, Layout
-from shardline.worker.foreign import DeviceArray, Typed
+from shardline.worker.devices import DeviceArray, Typed
 
 State = Mapping[Any, Any]
 Array = NDArray[Any]

@@ -15,7 +15,7 @@ from shardline.plan.boxes import Ints, Mask, starts_of
 from shardline.plan.fingerprints import hashed_by_agent
 from shardline.plan.layout import Layout, arena_offsets, combine, owned_parts, packing_order, sizes_of
 from shardline.plan.save import segment_starts
-from shardline.wire.local import Arena
+from shardline.rpc.host_channel import Arena
 
 
 class HostLayout:

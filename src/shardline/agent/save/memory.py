@@ -2,7 +2,7 @@
 
 from shardline.errors import StagingError
 from shardline.limits import ARENAS, MIB
-from shardline.memory import available_bytes
+from shardline.runtime.memory import available_bytes
 
 _RESERVE_BYTES = 64 * MIB
 

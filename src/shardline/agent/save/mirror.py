@@ -8,21 +8,21 @@ from collections import Counter
 
 import msgspec
 
-from shardline import runtime
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.memory import require_room
 from shardline.agent.save.state import HostSaveState, Piece, Staging, State
 from shardline.errors import DataLossError, NotFoundError, UnavailableError
 from shardline.limits import ARENAS, MIB, QUEUED_SECONDS
 from shardline.native.library import crc64
-from shardline.wire.client import Client
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import LaunchId
-from shardline.wire.local import Arena
-from shardline.wire.messages import Done
-from shardline.wire.peer_api import BeginMirror, PutMirror
-from shardline.wire.server import reassuring
-from shardline.wire.tasks import Pulse, maybe_in_thread, run_all
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.protocol.messages import Done
+from shardline.protocol.peer_api import BeginMirror, PutMirror
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
+from shardline.rpc.host_channel import Arena
+from shardline.rpc.server import reassuring
+from shardline.runtime import clock
+from shardline.runtime.tasks import Pulse, maybe_in_thread, run_all
 
 PIECE_BYTES = 128 * MIB
 """Each piece costs two round trips and four hand-overs to a thread. At 8 MiB, those took a fifth of the CPU."""
@@ -97,7 +97,7 @@ class Mirrors:
         for rank, arena in zip(ranks, self._take_arenas(layout.arena_sizes), strict=True):
             arena.begin_overwriting()
             # The source's times mean nothing on this host's clock.
-            changes = {"generation": arena.generation, "copied": None, "deadline": runtime.now()}
+            changes = {"generation": arena.generation, "copied": None, "deadline": clock.now()}
             part.stagings[rank] = Staging(None, msgspec.structs.replace(request.ranks[rank], **changes), arena)
         part.status = request.status
         self.parts.append(part)

@@ -5,19 +5,19 @@ from collections.abc import Callable
 
 import msgspec
 
+from shardline.agent.context import Services
 from shardline.agent.save import mirror
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.state import HostSaveState, Staging, State
 from shardline.agent.save.upload import Uploader
-from shardline.agent.services import Services
 from shardline.errors import DataLossError, ShardlineError, StagingError
 from shardline.format.records import Attempt, SaveId, Status, Verdict
 from shardline.format.timeline import Account
 from shardline.limits import ARENAS
 from shardline.plan.ranks import name_ranks
-from shardline.wire.agent_api import Decided
-from shardline.wire.coordinator_api import (
+from shardline.protocol.agent_api import Decided
+from shardline.protocol.coordinator_api import (
     HostSave,
     LaunchId,
     Member,
@@ -28,8 +28,8 @@ from shardline.wire.coordinator_api import (
     Upload,
     View,
 )
-from shardline.wire.messages import as_shardline_error
-from shardline.wire.tasks import Background
+from shardline.protocol.messages import as_shardline_error
+from shardline.runtime.tasks import Background
 
 log = logging.getLogger(__name__)
 

@@ -4,16 +4,16 @@ import asyncio
 from enum import Enum, auto
 from typing import NamedTuple
 
-from shardline import runtime
-from shardline.agent.link import Link
 from shardline.agent.save.host_layout import HostLayout
-from shardline.agent.stopwatch import Stopwatch
+from shardline.agent.tracing import Stopwatch
+from shardline.agent.worker_channel import Link
 from shardline.format.records import Attempt
 from shardline.format.timeline import Account
+from shardline.protocol.agent_api import Staged, Whole
+from shardline.protocol.coordinator_api import HostSave, PartFailure, Report, SnapshotStatus, Upload
+from shardline.rpc.host_channel import Arena
+from shardline.runtime import clock
 from shardline.states import transition
-from shardline.wire.agent_api import Staged, Whole
-from shardline.wire.coordinator_api import HostSave, PartFailure, Report, SnapshotStatus, Upload
-from shardline.wire.local import Arena
 
 
 class State(Enum):
@@ -144,7 +144,7 @@ class HostSaveState:
         return HostSave(
             self.attempt,
             list(self.stagings),
-            self.deadline - runtime.now(),
+            self.deadline - clock.now(),
             latecomers=sum(each.late for each in everyone),
             resumed=list(dict.fromkeys(each.resumed for each in everyone)),
             layout_digest=self.layout.digest if self.layout is not None and self.state is not State.STAGING else None,

@@ -7,18 +7,18 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline.agent.context import Services
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.state import HostSaveState
 from shardline.agent.save.warm_cache import StagedSegment
-from shardline.agent.services import Services
 from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS, SEGMENTS_AT_ONCE
 from shardline.plan.boxes import Ints, Mask
+from shardline.protocol.coordinator_api import GetShare, HostShare, LaunchId, NodeSet, Report, Upload
+from shardline.rpc.host_channel import Arena
+from shardline.runtime.tasks import maybe_in_thread, run_all
 from shardline.storage.writer import SegmentWriter
-from shardline.wire.coordinator_api import GetShare, HostShare, LaunchId, NodeSet, Report, Upload
-from shardline.wire.local import Arena
-from shardline.wire.tasks import maybe_in_thread, run_all
 
 
 class Uploader:

@@ -7,14 +7,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline import runtime
 from shardline.format.records import SaveId, Verdict
 from shardline.format.segments import Blocks, Segment, gather
-from shardline.memory import available_bytes
 from shardline.plan.boxes import Ints
-from shardline.wire.coordinator_api import LaunchId
-from shardline.wire.local import Arena
-from shardline.wire.tasks import maybe_in_thread
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.rpc.host_channel import Arena
+from shardline.runtime import clock
+from shardline.runtime.memory import available_bytes
+from shardline.runtime.tasks import maybe_in_thread
 
 
 class StagedSegment(NamedTuple):
@@ -74,7 +74,7 @@ class WarmCache:
         """While its workers lived, a save cost no memory. From now on it must not be what another launch lacks."""
         for kept in self._kept.values():
             if kept.launch == launch:
-                kept.orphaned_at = runtime.now()
+                kept.orphaned_at = clock.now()
 
     def forget_orphans(self) -> None:
         self._kept = {save: kept for save, kept in self._kept.items() if kept.orphaned_at is None}
@@ -84,6 +84,6 @@ class WarmCache:
             if kept.orphaned_at is None:
                 return False
             size = sum(arena.capacity for arena in kept.generations)
-            return runtime.now() - kept.orphaned_at > orphan_seconds or available_bytes() < 2 * size
+            return clock.now() - kept.orphaned_at > orphan_seconds or available_bytes() < 2 * size
 
         self._kept = {save: kept for save, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}

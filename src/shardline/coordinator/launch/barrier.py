@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from shardline.coordinator.chronicle import Chronicle
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.status.traces import Chronicle
 from shardline.format.records import Attempt, ResumePoint, Verdict
 from shardline.plan.ranks import name_absent, name_ranks
-from shardline.wire.coordinator_api import HostSave, PartFailure, Report, SlowHost, Upload
+from shardline.protocol.coordinator_api import HostSave, PartFailure, Report, SlowHost, Upload
 
 LOST_HOST_SECONDS = 10.0
 """A host that says nothing for this long is taken to be lost, by those who would otherwise wait for its upload."""

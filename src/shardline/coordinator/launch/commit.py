@@ -6,10 +6,9 @@ from collections.abc import Callable
 
 import numpy as np
 
-from shardline import runtime
+from shardline.coordinator.context import Services
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, State
-from shardline.coordinator.services import Services
 from shardline.errors import DataLossError, NotSavedError
 from shardline.format.manifest import Manifest, head_size
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
@@ -17,7 +16,8 @@ from shardline.format.segments import Segment
 from shardline.format.timeline import pack_timeline
 from shardline.limits import SECTION_BYTES
 from shardline.plan.save import compare_copies
-from shardline.wire.coordinator_api import Report
+from shardline.protocol.coordinator_api import Report
+from shardline.runtime import clock
 
 _CONFIRM_SECONDS = 10.0
 """Long enough for a node to restart."""
@@ -52,7 +52,7 @@ async def commit(
         launch.world_size,
         sum(share.size for share in plan.shares.values()),
         manifest,
-        runtime.calendar_time(),
+        clock.calendar_time(),
         head_size(segments),
     )
     # This is the commit point. The call returns once a quorum of nodes has a copy of the record.
@@ -90,7 +90,7 @@ def _learn_from_timeline(services: Services, barrier: SaveBarrier) -> bytes:
 async def _require_redundancy(services: Services, save: SaveId, segments: list[Segment]) -> None:
     fleet, give_up = services.fleet, math.inf
     while not await fleet.confirm(save, segments):
-        if runtime.now() > (give_up := min(give_up, runtime.now() + _CONFIRM_SECONDS)):
+        if clock.now() > (give_up := min(give_up, clock.now() + _CONFIRM_SECONDS)):
             down = ", ".join(sorted(name for name, node in fleet.nodes.items() if not node.up)[:_NAMES_MAX])
             raise DataLossError(
                 "Storage nodes were lost during the save, and it could not survive the loss of another failure "

@@ -4,10 +4,10 @@ import math
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
-from shardline.coordinator.rules import Intent
+from shardline.coordinator.records.rules import Intent
 from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.plan.ranks import name_absent
-from shardline.wire.coordinator_api import Member, Watch
+from shardline.protocol.coordinator_api import Member, Watch
 
 _STALL_SECONDS = 1.0
 _SILENT_WORKER_SECONDS = 3.0

@@ -6,7 +6,7 @@ from shardline.coordinator.launch.save import CachedPlan, LeaderSave
 from shardline.format.manifest import build_index
 from shardline.format.tables import unpack_layout
 from shardline.plan.save import plan_save
-from shardline.wire.tasks import in_thread
+from shardline.runtime.tasks import in_thread
 
 
 class Planner:

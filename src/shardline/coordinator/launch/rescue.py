@@ -8,17 +8,17 @@ import asyncio
 import logging
 from collections.abc import Iterable, Mapping
 
-from shardline import runtime
-from shardline.coordinator import rules
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
 from shardline.coordinator.launch.save import LeaderSave, State
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_lost
+from shardline.coordinator.records import rules
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run
 from shardline.limits import RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
-from shardline.wire.operator_api import Flush, Flushed
+from shardline.protocol.operator_api import Flush, Flushed
+from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
 
@@ -105,8 +105,8 @@ class _Wait:
 
 async def await_rescue(launches: Iterable[Saves], step: int | None) -> Flushed:
     """For a reader that must know a checkpoint's names before it joins a launch, as `dcp.load` must."""
-    rescue, until = Rescue(launches, step, True, runtime.now()), runtime.now() + _HOLD_SECONDS
-    while not (is_over := rescue.is_over(runtime.now())) and runtime.now() < until:
+    rescue, until = Rescue(launches, step, True, clock.now()), clock.now() + _HOLD_SECONDS
+    while not (is_over := rescue.is_over(clock.now())) and clock.now() < until:
         await asyncio.sleep(RETRY_SECONDS)
     return Flushed(is_over)
 

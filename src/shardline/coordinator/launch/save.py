@@ -19,8 +19,8 @@ from shardline.format.records import Attempt, Verdict
 from shardline.plan.boxes import Tensor
 from shardline.plan.ranks import name_ranks
 from shardline.plan.save import Share, Twins
+from shardline.protocol.coordinator_api import SlowHost, SnapshotOutcome, Upload
 from shardline.states import transition
-from shardline.wire.coordinator_api import SlowHost, SnapshotOutcome, Upload
 
 _IN_TOUCH_SECONDS = 2.0
 

@@ -9,19 +9,18 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from shardline import runtime
-from shardline.coordinator import rules
+from shardline.coordinator.context import Services
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
 from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, State
-from shardline.coordinator.services import Services
+from shardline.coordinator.records import rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, Verdict
 from shardline.plan.ranks import name_ranks
-from shardline.wire.coordinator_api import (
+from shardline.protocol.coordinator_api import (
     CommitFailure,
     GetShare,
     HostSave,
@@ -33,7 +32,8 @@ from shardline.wire.coordinator_api import (
     Tell,
     Upload,
 )
-from shardline.wire.messages import as_shardline_error
+from shardline.protocol.messages import as_shardline_error
+from shardline.runtime import clock
 
 T = TypeVar("T")
 
@@ -49,7 +49,7 @@ class Saves:
         self.live: dict[Attempt, LeaderSave] = {}
         self.membership = membership
         self.mirroring = snapshots.Mirroring(membership)
-        self.schedule = snapshots.Schedule(membership, runtime.now())
+        self.schedule = snapshots.Schedule(membership, clock.now())
         self.commit_failure: CommitFailure | None = None
         self._hosts_due = -math.inf
         self._launch = launch
@@ -69,7 +69,7 @@ class Saves:
 
     def resume(self) -> None:
         """Take over a launch that began under an earlier leader. Its hosts will tell the rest."""
-        now = runtime.now()
+        now = clock.now()
         if rules.may_have_staged_work(self._ledger.run(self._launch.run), self.record):
             self._hosts_due = now + LOST_HOST_SECONDS
         if opened := self.record.open:
@@ -81,7 +81,7 @@ class Saves:
 
     def hear(self, tell: Tell) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
-        now, decided = runtime.now(), {verdict.attempt for verdict in rules.verdicts(self.record)}
+        now, decided = clock.now(), {verdict.attempt for verdict in rules.verdicts(self.record)}
         self._planner.layouts.update(tell.layouts)
         if not self._is_accepted:  # a new leader goes on with its predecessor's clock
             self.schedule.last_commit = min(self.schedule.last_commit, now - tell.seconds_since_commit)
@@ -183,7 +183,7 @@ class Saves:
             if not (fenced or save.is_snapshot):
                 return Verdict(save.attempt, "failed", reason)
             self._end(save, Verdict(save.attempt, "failed", reason))  # the record that says so has also closed it
-        elif verdict := save.why_not_to_wait(self.membership, runtime.now()):
+        elif verdict := save.why_not_to_wait(self.membership, clock.now()):
             save.is_given_up = True
             return verdict
         elif save.state is State.COLLECTING:
@@ -197,7 +197,7 @@ class Saves:
         return None
 
     async def _collect(self, save: LeaderSave) -> Verdict | None:
-        barrier, now = save.barrier, runtime.now()
+        barrier, now = save.barrier, clock.now()
         if verdict := save.refusal or barrier.failure:
             return verdict
         if not await self._planner.plan(save, self.live.values()):
@@ -224,15 +224,15 @@ class Saves:
         if not (plan := await self._planner.plan(save, self.live.values())):
             return None
         if save.is_snapshot and not self._is_open(save):
-            save.upload_deadline = runtime.now() + self.membership.save_deadline
+            save.upload_deadline = clock.now() + self.membership.save_deadline
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
-        attempt, seconds = save.attempt, save.deadline - runtime.now()
+        attempt, seconds = save.attempt, save.deadline - clock.now()
         is_rescue = save.is_snapshot and self.schedule.is_rescue
         if serial := await self._update(
             lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
         ):
             self._is_accepted, save.upload = True, Upload(save.attempt, serial, plan.digest)
-            save.upload_began = runtime.now()
+            save.upload_began = clock.now()
             save.move(State.UPLOADING)
             self._wake()
         return None
@@ -248,7 +248,7 @@ class Saves:
         return self._why_upload_fails(save)
 
     def _why_upload_fails(self, save: LeaderSave) -> Verdict | None:
-        barrier, now = save.barrier, runtime.now()
+        barrier, now = save.barrier, clock.now()
         if verdict := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
             return verdict
         # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
@@ -280,7 +280,7 @@ class Saves:
     def _note_commit(self, save: LeaderSave) -> None:
         self.schedule.note_commit(save.sequence, save.upload_began)
         self._figures.saves["committed"] += 1
-        self._figures.commit_seconds = runtime.now() - (save.upload_began if save.is_snapshot else save.barrier.began)
+        self._figures.commit_seconds = clock.now() - (save.upload_began if save.is_snapshot else save.barrier.began)
         log.info("Run %r committed step %d", self._launch.run, save.attempt.step)
         if not save.is_snapshot:  # its hosts read the verdict in the run's record
             save.move(State.ENDED)
@@ -293,7 +293,7 @@ class Saves:
             del self.live[save.attempt]
 
     async def _advance_snapshots(self) -> None:
-        now, whole, opened = runtime.now(), self.snapshots(), self.opened()
+        now, whole, opened = clock.now(), self.snapshots(), self.opened()
         for snapshot in self.mirroring.advance(whole, now):
             self._figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         if self.mirroring.attempt and not self.mirroring.partners:
@@ -325,8 +325,8 @@ class Saves:
             save.move(State.STAGED)
         self._note_failure(save, verdict)
         self._figures.saves["failed"] += 1
-        self.schedule.note_failure(runtime.now())
-        self.commit_failure = CommitFailure(runtime.new_id(), verdict)
+        self.schedule.note_failure(clock.now())
+        self.commit_failure = CommitFailure(clock.new_id(), verdict)
         save.is_given_up |= verdict.is_invalid  # the same bytes would fail in the same way
 
     def _end(self, save: LeaderSave, verdict: Verdict) -> None:
@@ -343,7 +343,7 @@ class Saves:
     def _note_failure(self, save: LeaderSave, verdict: Verdict) -> None:
         attempt = save.attempt
         log.warning("Run %r aborted step %d: %s", self._launch.run, attempt.step, verdict.reason)
-        save.barrier.chronicle.fail(verdict.reason, self.membership.hosts, runtime.now())
+        save.barrier.chronicle.fail(verdict.reason, self.membership.hosts, clock.now())
         occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
         self._services.diary.keep(occasion, save.barrier.chronicle)
 

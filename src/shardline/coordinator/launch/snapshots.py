@@ -10,7 +10,7 @@ from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import LeaderSave, State
 from shardline.format.records import Attempt
-from shardline.wire.coordinator_api import SnapshotOutcome
+from shardline.protocol.coordinator_api import SnapshotOutcome
 
 FALLBACK_SECONDS = 2.0
 """After this silence a host's partner uploads in its place. If the host was only slow, its part is sent twice."""

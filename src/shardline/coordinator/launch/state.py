@@ -8,18 +8,17 @@ from typing import NamedTuple
 
 import msgspec
 
-from shardline import runtime
-from shardline.coordinator import rules
-from shardline.coordinator.exchange import Exchange, linger_seconds
+from shardline.coordinator.context import Services
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.owners import Exchange, linger_seconds
 from shardline.coordinator.launch.rescue import Rescue
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import fallbacks
-from shardline.coordinator.services import Services
+from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
 from shardline.format.records import Launch
-from shardline.plan.sharing import DUE_MAX
-from shardline.wire.coordinator_api import (
+from shardline.plan.restore.owners import DUE_MAX
+from shardline.protocol.coordinator_api import (
     Homes,
     LaunchId,
     Progress,
@@ -32,8 +31,9 @@ from shardline.wire.coordinator_api import (
     Watched,
     Watermark,
 )
-from shardline.wire.messages import Failure
-from shardline.wire.tasks import Background, Pulse, wait_for_event
+from shardline.protocol.messages import Failure
+from shardline.runtime import clock
+from shardline.runtime.tasks import Background, Pulse, wait_for_event
 
 _TICK_SECONDS = 0.1
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
@@ -66,21 +66,21 @@ class LaunchState:
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
-        self._agents_heard = self._workers_heard = runtime.now()
+        self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Pulse()
         self._partners: dict[int, str] = {}
         if self._launch:
             self.saves.resume()
-        self._view = self._look(runtime.new_id(), 0)
+        self._view = self._look(clock.new_id(), 0)
 
     @property
     def _launch(self) -> Launch | None:
         return rules.find_launch(self._ledger.run(self._id.run), self._id.token)
 
     async def tell(self, tell: Tell) -> Told:
-        self._agents_heard = runtime.now()
+        self._agents_heard = clock.now()
         if not self._launch and not tell.epoch and tell.members:
             token, first = self._id.token, tell.members[0]
             active = {other.token for other in self._sessions if other.run == self._id.run}
@@ -90,7 +90,7 @@ class LaunchState:
             )
         self._is_known_to_hosts = True
         self._has_news.set()
-        launch, fenced, now = self._launch, self._why_fenced(), runtime.now()
+        launch, fenced, now = self._launch, self._why_fenced(), clock.now()
         self._membership.hear_agent(tell.agent, now, tell.address)
         told = Told(self._view.session, launch.epoch if launch else tell.epoch)
         told.run_has_checkpoints = bool(self._ledger.run(self._id.run).checkpoints)
@@ -111,11 +111,11 @@ class LaunchState:
         if tell.restores:
             for number, step in tell.restores.items():
                 self._asked_restores.setdefault(number, _AskedRestore(step, number in tell.rewinds))
-            self._workers_heard = runtime.now()
+            self._workers_heard = clock.now()
         return told
 
     async def watch(self, watch: Watch) -> Watched:
-        self._agents_heard = runtime.now()
+        self._agents_heard = clock.now()
         if watch.workers_are_alive:
             self._workers_heard = self._agents_heard
         hold = min(watch.hold_seconds, _HOLD_SECONDS_MAX)
@@ -126,7 +126,7 @@ class LaunchState:
             return (self._view.session, self._view.version) != (watch.session, watch.version)
 
         has_changed = await self._changed.until(differs, hold)
-        self._membership.hear_agent(watch.agent, runtime.now())
+        self._membership.hear_agent(watch.agent, clock.now())
         return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""))
 
     async def want(self, want: Want) -> Homes:
@@ -153,7 +153,7 @@ class LaunchState:
         while not (self._is_idle() and is_end_recorded):
             await wait_for_event(self._has_news, _TICK_SECONDS)
             self._has_news.clear()
-            self._membership.stalled_seconds(runtime.now())
+            self._membership.stalled_seconds(clock.now())
             await self._finish_joining()
             await self._settle_pins()
             if len(self._membership.members) > len(self._membership.departed):
@@ -199,7 +199,7 @@ class LaunchState:
             )
             await self._ledger.update(self._id.run, pin)
         if launch := self._launch:
-            are_gone = runtime.now() - self._workers_heard > self._pin_seconds
+            are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
             self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
@@ -207,7 +207,7 @@ class LaunchState:
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
-        launch, asked, now = self._launch, self._asked_restores[number], runtime.now()
+        launch, asked, now = self._launch, self._asked_restores[number], clock.now()
         if launch is None or number < launch.restores or asked.rewinds:
             return False
         if self._rescue is None:
@@ -219,9 +219,9 @@ class LaunchState:
 
     def _absent(self, launch: Launch) -> str:
         """Listing the ranks takes longer the more there are, and so many more hosts ask. So reuse the answer."""
-        if runtime.now() >= self._absent_until:
+        if clock.now() >= self._absent_until:
             self._absent_ranks = self._membership.absent(launch)
-            self._absent_until = runtime.now() + launch.world_size / _RANKS_LISTED_PER_SECOND
+            self._absent_until = clock.now() + launch.world_size / _RANKS_LISTED_PER_SECOND
         return self._absent_ranks
 
     def _why_fenced(self) -> str:
@@ -235,7 +235,7 @@ class LaunchState:
         if is_saving or self._rescue or (launch and (launch.pins or launch.open)):
             return False
         have_all_left = launch is not None and len(self._membership.departed) == launch.world_size
-        return (have_all_left and not self.saves.live) or runtime.now() - self._agents_heard > _IDLE_SECONDS
+        return (have_all_left and not self.saves.live) or clock.now() - self._agents_heard > _IDLE_SECONDS
 
     def _successor(self, launch: Launch) -> Successor | None:
         newer = [] if launch.read_only else rules.successors(self._ledger.run(self._id.run), launch)
@@ -259,7 +259,7 @@ class LaunchState:
             awaits_upload=self._rescue is not None,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
-            fallbacks=fallbacks(opened, self._membership, runtime.now())
+            fallbacks=fallbacks(opened, self._membership, clock.now())
             if opened and upload and opened.is_snapshot
             else [],
             snapshot_commit=launch.last_snapshot_commit,

@@ -1,0 +1,64 @@
+"""A launch of one rank that speaks to the leader itself, with no agent. For commands that must pin or commit."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any, TypeVar
+
+from shardline.errors import ShardlineError
+from shardline.format.records import check_run_name
+from shardline.protocol.coordinator_api import LaunchId, Member, NodeSet, Tell, Told, View, Watch, Watched
+from shardline.rpc.client import Leader
+from shardline.runtime import clock
+from shardline.runtime.tasks import cancel_all
+
+T = TypeVar("T")
+
+_HOLD_SECONDS = 0.2
+
+
+class Solo:
+    """Put what is true in `news`, and keep calling `exchange`."""
+
+    def __init__(self, leader: Leader, run: str, read_only: bool, overwrite: bool = False) -> None:
+        self._member = Member(clock.new_id(), 0, 1, read_only, overwrite=overwrite, is_import=not read_only)
+        self.news = Tell(LaunchId(check_run_name(run), clock.new_name(8)), 0, [self._member])
+        self.unknown_layouts: list[bytes] = []
+        self._leader = leader
+        self._view: View | None = None
+
+    async def exchange(self) -> View:
+        told = await self._leader.call(self.news, Told)
+        for refusal in told.refused.values():
+            raise refusal.error()
+        if told.admitted:
+            self.news.epoch = self._member.epoch = told.epoch
+        self.unknown_layouts, old = told.unknown_layouts, self._view
+        watch = Watch(self.news.launch, old.session if old else 0, old.version if old else 0, _HOLD_SECONDS, True)
+        self._view = view = (await self._leader.call(watch, Watched, _HOLD_SECONDS)).view or old
+        assert view is not None
+        return view
+
+    def nodes(self) -> NodeSet:
+        return self._view.nodes if self._view else NodeSet({}, 0)
+
+    async def during(self, job: Coroutine[Any, Any, T]) -> T:
+        """Stay in touch while the job runs."""
+        task = asyncio.create_task(job)
+        try:
+            while not task.done():
+                await self.exchange()
+            return task.result()
+        finally:
+            await cancel_all([task])
+
+    @contextlib.asynccontextmanager
+    async def joined(self) -> AsyncIterator[None]:
+        while not self._member.epoch:
+            await self.exchange()
+        try:
+            yield
+        finally:
+            self._member.left = True
+            with contextlib.suppress(ShardlineError):  # pins and open saves also expire
+                await self._leader.call(self.news, Told)

@@ -1,0 +1,215 @@
+"""Streams a checkpoint's blocks through a fixed window to the workers of one host that restore together."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
+from typing import TypeVar
+
+from shardline.agent.context import Services
+from shardline.agent.restore.sources import Source, asking_others_to_wait, look_up
+from shardline.agent.tracing import Stopwatch
+from shardline.agent.worker_channel import Call
+from shardline.errors import DataLossError, UnavailableError
+from shardline.format.records import SaveId
+from shardline.format.tables import dump_columns
+from shardline.limits import EXTENT_BYTES, MIB
+from shardline.plan.batches import batched_by_size
+from shardline.plan.restore import owners
+from shardline.plan.restore.fetches import Run, RunSet, size_of
+from shardline.plan.restore.overlaps import Fetch
+from shardline.plan.restore.pieces import PieceFinder, Pieces
+from shardline.protocol.agent_api import Fill, Filled, Placed, Plan
+from shardline.protocol.coordinator_api import RestoreId
+from shardline.protocol.messages import Failure, as_shardline_error
+from shardline.rpc.host_channel import SharedMemory
+from shardline.runtime import clock
+from shardline.runtime.tasks import Pulse, run_all
+from shardline.storage.reader import EXTENTS_AT_ONCE
+
+T = TypeVar("T")
+
+_BATCH_BYTES_MAX = 2 * MIB
+_LAGGARD_SECONDS = 10.0
+_RETRY_SECONDS = 0.5
+_DATA_LOSS_TRIES = 5
+"""Where fragments are may have changed, so even a definite failure gets a few more looks."""
+
+
+class Reader:
+    """One worker's call to fill its arrays."""
+
+    def __init__(self, call: Call, rank: int, layout: bytes, timeout: float, runs_sent: list[Run]) -> None:
+        self.call = call
+        self.rank = rank
+        self.layout = layout
+        self.timeout = timeout
+        self.runs_sent = runs_sent
+        """The worker has copied its part of these, from this agent or an earlier one, or is about to."""
+        self.is_finished = self.is_left_behind = False
+        self.changed = Pulse()
+        self.fills_sent = self.fills_copied = 0
+
+    def copied(self) -> None:
+        self.fills_copied += 1
+        self.changed.fire()
+
+    def finish(self) -> None:
+        self.is_finished = True
+        self.changed.fire()
+
+    def fall_behind(self) -> None:
+        self.is_left_behind = True
+        self.changed.fire()
+
+    async def fill(self, fill: Fill) -> bool:
+        """Say whether the worker copied it in good time."""
+        self.call.answer(fill)
+        self.runs_sent += fill.runs
+        self.fills_sent = number = self.fills_sent + 1
+        await self.changed.until(lambda: self.fills_copied >= number or self.is_finished, _LAGGARD_SECONDS)
+        return self.fills_copied >= number
+
+    async def until_finished_or_due_again(self) -> None:
+        await self.changed.until(
+            lambda: self.is_finished or (self.is_left_behind and self.fills_copied == self.fills_sent), None
+        )
+        self.is_left_behind = False
+
+
+class Delivery:
+    """A worker that stops copying is left behind, lest it hold up the others. It gets the rest when it wakes."""
+
+    def __init__(
+        self, services: Services, restore: RestoreId, save: SaveId, readers: list[Reader], stopwatch: Stopwatch
+    ) -> None:
+        self._stopwatch = stopwatch
+        self._services = services
+        self._restore = restore
+        self._save = save
+        self._readers = readers
+        self._finders: dict[Reader, PieceFinder] = {}
+        self._had_before = {reader: RunSet(reader.runs_sent) for reader in readers}
+        self._is_resumed = any(reader.runs_sent for reader in readers)
+        # A worker that is left behind or has hung up may still copy from its slots, and would take the bytes for its
+        # own. So a slot is reused only after all have confirmed it. Only the slots that are written take memory.
+        self._slots = range(0, (1 + len(readers)) * EXTENTS_AT_ONCE * EXTENT_BYTES, EXTENT_BYTES)
+        self._free_slots = deque(self._slots)
+        self._progress_told_at = clock.now()
+
+    async def run(self) -> None:
+        self._stopwatch.begin("planning")
+        try:
+            with self._services.reader.counting(self._save, self._stopwatch.tally):
+                await self._deliver()
+            if not all(reader.is_finished for reader in self._readers):  # or they have given up
+                self._stopwatch.finish()
+            ending: Filled | Failure = Filled()
+        except Exception as error:
+            ending = Failure.of(as_shardline_error(error, "agent"))
+        for reader in self._readers:
+            if not reader.is_finished:
+                reader.call.answer(ending)
+                reader.finish()
+
+    async def _deliver(self) -> None:
+        readers = list(self._readers)
+        layouts = [reader.layout for reader in readers]
+        async with asking_others_to_wait(self._services, self._restore):
+            lookup, overlaps = await self._persist(lambda: look_up(self._services, self._save, layouts))
+        for number, error in lookup.errors.items():
+            readers[number].call.answer(Failure.of(error))
+            readers[number].finish()
+        if len(lookup.errors) == len(readers):
+            return
+        source = Source(self._services, self._save, overlaps.wants, min(reader.timeout for reader in readers))
+        ranks = [reader.rank for reader in readers]
+        trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
+        self._stopwatch.begin("fetching")
+        window = SharedMemory.create("window", self._slots.stop)
+        async with source.sharing(self._restore, lambda: [reader.rank for reader in self._readers]):
+            # Rounds are worked out in no thread, since malloc would keep as much again for each.
+            for fetches, pieces in overlaps.rounds(trips, source.is_from_peer):
+                if all(reader.is_finished for reader in self._readers):
+                    break
+                for reader, plan in zip(readers, lookup.by_reader(pieces), strict=True):
+                    self._send_plan(reader, plan, window)
+                await self._deliver_round(source, fetches, window)
+
+    async def _deliver_round(self, source: Source, fetches: list[Fetch], window: SharedMemory) -> None:
+        async def deliver(batch: list[Fetch]) -> None:
+            slot = offset = self._free_slots.popleft()
+            fill = Fill([])
+            for fetch in batch:
+                if any(self._lacks(reader, fetch) for reader in self._readers):
+                    size = await self._persist(partial(source.fetch, fetch, window.view[offset:]))
+                    for start, stop in fetch.ranges:
+                        fill.ranges.append(Placed(start, stop, offset))
+                        offset += stop - start
+                    fill.runs += fetch.trip.runs
+                    self._stopwatch.size += size
+                    self._tell_progress()
+                source.finish(fetch.trip)
+            if await self._hand_over(fill):
+                self._free_slots.appendleft(slot)
+
+        await run_all(map(deliver, _batches(fetches)), EXTENTS_AT_ONCE)
+
+    def _send_plan(self, reader: Reader, pieces: Pieces, window: SharedMemory) -> None:
+        """A plan replaces the one before, whose fills have all been copied by now."""
+        if reader in self._readers:
+            self._finders[reader] = PieceFinder(pieces)
+            if len(pieces) and not reader.is_finished:
+                reader.call.answer(Plan(pieces.counts.shape[1], dump_columns(pieces)), window)
+
+    async def _hand_over(self, fill: Fill) -> bool:
+        """Say whether all workers are done with the fill's slot."""
+        ranges = [(each.start, each.stop) for each in fill.ranges]
+        readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, ranges)]
+        have_kept_up = await asyncio.gather(*(each.fill(fill) for each in readers))
+        for reader, has_kept_up in zip(readers, have_kept_up, strict=True):
+            if not has_kept_up and not reader.is_finished and reader in self._readers:
+                self._readers.remove(reader)
+                reader.fall_behind()
+        return all(have_kept_up)
+
+    def _lacks(self, reader: Reader, fetch: Fetch) -> bool:
+        if reader.is_finished or self._had_before[reader].covers(fetch.trip.runs):
+            return False
+        return not self._is_resumed or self._is_for(reader, fetch.ranges)
+
+    def _tell_progress(self) -> None:
+        if clock.now() - self._progress_told_at > _RETRY_SECONDS:
+            self._progress_told_at = clock.now()
+            for reader in self._readers:
+                reader.call.still_waiting(None)
+
+    def _is_for(self, reader: Reader, ranges: Sequence[Run]) -> bool:
+        found = (self._finders[reader].within(start, stop) for start, stop in ranges)
+        return any(rows.stop > rows.start for rows in found)
+
+    async def _persist(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        """Try until it works, cannot work, or the workers have given up."""
+        losses = 0
+        while True:
+            try:
+                return await attempt()
+            except (UnavailableError, DataLossError) as error:
+                losses += isinstance(error, DataLossError)
+                if losses >= _DATA_LOSS_TRIES or all(reader.is_finished for reader in self._readers):
+                    raise
+                for reader in self._readers:
+                    reader.call.still_waiting(error)
+                await asyncio.sleep(_RETRY_SECONDS)
+
+
+def _batches(fetches: list[Fetch]) -> Iterator[list[Fetch]]:
+    """Small trips share a slot of the window, since waking eight workers costs more than copying them does.
+
+    But a batch draws on at most about one full lot. Homes must hold all that the batches in flight draw on, and must
+    read it again if this agent dies.
+    """
+    most = min(_BATCH_BYTES_MAX, sum(fetch.size for fetch in fetches) // (4 * EXTENTS_AT_ONCE))
+    return batched_by_size(
+        fetches, lambda fetch: max(fetch.size, most * size_of(fetch.trip.runs) // owners.LOT_BYTES), most
+    )

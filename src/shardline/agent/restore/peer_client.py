@@ -1,0 +1,124 @@
+"""Fetches blocks from their homes. Peers only ever save time: nothing they send is believed unchecked."""
+
+import asyncio
+import contextlib
+import logging
+import statistics
+from collections import deque
+
+from shardline.agent.context import Services
+from shardline.agent.restore.peer_server import checksum_of, verify
+from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.format.records import SaveId
+from shardline.format.tables import pack_table
+from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
+from shardline.plan.restore.overlaps import Fetch
+from shardline.protocol.peer_api import GetBlocks, IsKept, Kept, Served
+from shardline.runtime import clock
+from shardline.runtime.tasks import Background, cancel_all, maybe_in_thread
+
+log = logging.getLogger(__name__)
+
+_SILENT_SECONDS_MIN = 2.0
+_LOOK_SECONDS = _SILENT_SECONDS_MIN / 4
+_TIMES_TYPICAL = 6
+
+
+class _SilentPeerError(UnavailableError):
+    pass
+
+
+class Peers:
+    """One restore's dealings with the other hosts. A peer that has failed is not asked again.
+
+    One that was only silent is asked again once it answers a probe. It may have been this host that was cut off,
+    and stand-ins would otherwise read all further lots of those homes again, for this host alone.
+    """
+
+    def __init__(self, services: Services, timeout: float) -> None:
+        self._services = services
+        # However sure a home is of itself, there must be time left for its stand-ins and for storage.
+        self._stalled_seconds_max = timeout / 4
+        self._last_fetched = clock.now()
+        self._shunned: set[str] = set()
+        self._probed: set[str] = set()
+        """Peers that were silent, and have delivered nothing since. One that crawls gets no third chance."""
+        self._probes = Background()
+        self._durations: deque[float] = deque([0.0], maxlen=16)
+
+    async def fetch(self, home: str, request: GetBlocks, fetch: Fetch, out: memoryview) -> bool:
+        """Fill `out` from that host, checked. Return False if it fails now, or has failed before."""
+        if home in self._shunned:
+            return False
+        try:
+            await self._fetch_checked(home, request, fetch, out)
+        except ShardlineError as error:
+            if home not in self._shunned:
+                log.warning("Going around the peer at %s: %s", home, error)
+                if isinstance(error, _SilentPeerError) and home not in self._probed:
+                    self._probed.add(home)
+                    self._probes.spawn(self._probe(home, request.save))
+            self._shunned.add(home)
+            return False
+        self.note_delivery()
+        self._probed.discard(home)
+        return True
+
+    def note_delivery(self) -> None:
+        """While some home delivers, this host's own included, the others are believed to be waiting for storage."""
+        self._last_fetched = clock.now()
+
+    async def close(self) -> None:
+        await self._probes.close()
+
+    async def _fetch_checked(self, home: str, request: GetBlocks, fetch: Fetch, out: memoryview) -> None:
+        if fetch.strips is None:
+            placement, blocks = request.segments.find(request.wanted)
+            data = out[: placement.segment.plain_size(blocks)]
+            checksums = await self._ask(home, request, data)
+            await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
+        else:
+            request.strips = request.strips or pack_table(fetch.strips)
+            checksum = await self._ask(home, request, out[: fetch.size])
+            if checksum != await maybe_in_thread(fetch.size, checksum_of, request, out[: fetch.size]):
+                raise DataLossError("its strips fail their checksum")
+
+    async def _probe(self, home: str, save: SaveId) -> None:
+        while True:
+            with contextlib.suppress(ShardlineError):
+                await self._services.client.call(home, IsKept(save), Kept, silence_seconds=CONTROL_SECONDS)
+                return self._shunned.discard(home)
+            await asyncio.sleep(_LOOK_SECONDS)
+
+    async def _ask(self, home: str, request: GetBlocks, into: memoryview) -> bytes:
+        """A home that says it is waiting for storage is not stuck: going elsewhere would only lengthen the queue."""
+        started = last_heard = last_looked = clock.now()
+
+        def heard(_: object) -> None:
+            nonlocal last_heard
+            last_heard = clock.now()
+
+        call = asyncio.create_task(
+            self._services.client.call(
+                home, request, Served, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
+            )
+        )
+        try:
+            while not (await asyncio.wait([call], timeout=_LOOK_SECONDS))[0]:
+                # Slow is relative: where all peers take seconds, the network or this host is to blame.
+                now, usual = clock.now(), _TIMES_TYPICAL * statistics.median(self._durations)
+                # If this process has stood still, that time does not count against the peer.
+                last_heard, last_looked = min(last_heard + max(now - last_looked - _LOOK_SECONDS, 0), now), now
+                is_silent = now - last_heard > max(_SILENT_SECONDS_MIN, usual)
+                # Storage may take longer than any fixed time. While other homes deliver, this one's turn will come.
+                is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
+                if is_silent or is_stalled or home in self._shunned:
+                    raise (_SilentPeerError if is_silent else UnavailableError)(
+                        f"no blocks after {now - started:.1f} s"
+                    )
+        finally:
+            await cancel_all([call])
+        served = call.result()
+        self._durations.append(clock.now() - started)
+        self._services.traffic.bytes_in += len(into)
+        return served.checksums

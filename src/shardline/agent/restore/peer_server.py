@@ -1,0 +1,279 @@
+"""Serves blocks and strips to the other hosts: from the memory where they were staged, or fetched once for them all."""
+
+import asyncio
+import contextlib
+from bisect import bisect_right
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from functools import partial
+from itertools import pairwise
+
+import numpy as np
+
+from shardline.agent.restore.cache import KEEP_SECONDS, Held, Shelf
+from shardline.agent.save.warm_cache import WarmCache
+from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.format.parsing import require
+from shardline.format.records import SaveId
+from shardline.format.segments import Blocks, Segment, are_intact
+from shardline.format.strips import Cutter, checksum_strips, unpack_strips
+from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, QUEUED_SECONDS, SECTION_BYTES
+from shardline.plan.restore.fetches import FEW_READERS, Run, by_section, sections_of, size_of
+from shardline.plan.restore.owners import ADDRESS_MAX, LOT_BYTES_MAX
+from shardline.protocol.agent_api import AgentTraffic
+from shardline.protocol.coordinator_api import Progress, RestoreId, Watermark
+from shardline.protocol.messages import Queued
+from shardline.protocol.peer_api import GetBlocks, Lot, Segments, Served
+from shardline.rpc.client import Leader
+from shardline.rpc.connection import Connection
+from shardline.rpc.server import reassuring
+from shardline.runtime import clock
+from shardline.runtime.buffers import Buffers
+from shardline.runtime.tasks import Background, maybe_in_thread, run_all
+from shardline.storage.backoff import Backoff
+from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
+
+_CUTS_AT_ONCE = 4
+"""Hundreds of hosts ask for strips at once, and a thread for each would hold megabytes of tables."""
+_READ_AHEAD_AT_ONCE = EXTENTS_AT_ONCE // 2
+_LOADING_SECONDS = 0.5
+_STORAGE_SILENT_SECONDS = 6 * QUEUED_SECONDS
+
+_Parts = list[tuple[int, memoryview]]
+"""The bytes of runs, each with its address."""
+
+
+class Home:
+    def __init__(self, address: str, leader: Leader, reader: SegmentReader, keeper: WarmCache, traffic: AgentTraffic):
+        self._address = address
+        self._leader, self._client = leader, leader.client
+        self._reader = reader
+        self._keeper = keeper
+        self._traffic = traffic
+        self._shelf = Shelf()
+        self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES)
+        self._cutting = asyncio.Semaphore(_CUTS_AT_ONCE)
+        self._loading = asyncio.Semaphore(EXTENTS_AT_ONCE)
+        self._last_loaded = 0.0
+        self._failed_keepers = Backoff(KEEP_SECONDS)
+        self._watched: set[RestoreId] = set()
+        self._background = Background()
+
+    async def serve(self, request: GetBlocks, connection: Connection) -> None:
+        async def reassure(waiting_since: float) -> None:
+            if clock.now() - max(waiting_since, self._last_loaded, self._reader.last_heard) > _STORAGE_SILENT_SECONDS:
+                raise UnavailableError("this host gets no word from storage")
+            await connection.send(Queued())
+
+        _check(request)
+        if self._is_warm(request):
+            async with contextlib.AsyncExitStack() as stack:
+                async with reassuring(connection, _LOADING_SECONDS):
+                    buffer = await stack.enter_async_context(self._warm_buffers.borrow())
+                # A reader checks blocks against the writer's checksums itself, but it cannot check strips.
+                if checksums := await self._read_warm(request, buffer, must_verify=request.strips is not None):
+                    connection.silence_seconds = CONTROL_SECONDS  # others wait for the buffer
+                    await self._send(request, connection, parts_of(request.wanted, buffer), checksums)
+                    return
+        async with self._holding(request, reassure) as held:
+            checksums = b"" if request.strips is not None else held.checksums_of(request.wanted)
+            await self._send(request, connection, list(held.parts(request.wanted)), checksums)
+
+    async def read(self, request: GetBlocks, cutter: Cutter | None, out: memoryview) -> None:
+        """For this host's own workers. Fill `out` with the wanted blocks, or with their strips, checked."""
+
+        async def go_on_waiting(_: float) -> None:
+            pass
+
+        if self._is_warm(request):
+            async with self._warm_buffers.borrow() if cutter else contextlib.nullcontext(out) as buffer:
+                if await self._read_warm(request, buffer, must_verify=True):
+                    if cutter:
+                        await maybe_in_thread(cutter.size, cutter.cut, parts_of(request.wanted, buffer), out)
+                    return
+        async with self._holding(request, go_on_waiting) as held:
+            if cutter:
+                await maybe_in_thread(cutter.size, cutter.cut, held.parts(request.wanted), out)
+            else:
+                parts, size = [part for _, part in held.parts(request.wanted)], size_of(request.wanted)
+                await maybe_in_thread(size, np.concatenate, parts, 0, np.asarray(out[:size]))
+
+    async def read_ahead(
+        self, save: SaveId, lots: Iterable[Lot], segments: Callable[[], Segments], since: float
+    ) -> None:
+        """Read this home's own lots before they are asked for, so that storage is busy while readers are served.
+
+        Those that have been read and dropped `since` the restore began are left out.
+        """
+
+        async def load(lot: Lot, section: int) -> None:
+            shelf, is_done = self._shelf, partial(self._shelf.has_dropped, save, lot, since)
+            await shelf.changed.until(lambda: is_done() or shelf.has_spare_room(save, lot), None)
+            if not is_done() and (held := shelf.take(save, lot)):
+                await asyncio.wait([self._start_loading(held, section, segments())])
+
+        extents = ((lot, runs[0][0] // SECTION_BYTES) for lot in lots for runs in by_section(lot.runs))
+        await run_all((load(*extent) for extent in extents), _READ_AHEAD_AT_ONCE)
+
+    def release(self, restore: RestoreId, watermark: Watermark) -> None:
+        self._shelf.release(restore, watermark.position)
+
+    def forget_idle(self) -> None:
+        self._shelf.forget_idle(self._reader.is_restoring)
+
+    def _is_warm(self, request: GetBlocks) -> bool:
+        """What few hosts want of the save that was staged here is served from there, and is not held."""
+        (start, _), (_, stop) = request.wanted[0], request.wanted[-1]
+        if request.lot.readers > FEW_READERS or start // SECTION_BYTES != (stop - 1) // SECTION_BYTES:
+            return False
+        return self._keeper.has(request.save, request.segments.placement_at(start).segment)
+
+    async def _read_warm(self, request: GetBlocks, out: memoryview, must_verify: bool) -> bytes | None:
+        placement, blocks = request.segments.find(request.wanted)
+        data = out[: placement.segment.plain_size(blocks)]
+        if checksums := await self._keeper.read(request.save, placement.segment, blocks, data):
+            self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(data)
+            if must_verify:
+                await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
+        return checksums
+
+    async def _send(self, request: GetBlocks, connection: Connection, parts: _Parts, checksums: bytes) -> None:
+        if request.strips is None:
+            payload = [part for _, part in parts]
+            start, stop = request.wanted[-1]
+            placement, blocks = request.segments.find([(stop - BLOCK_BYTES, stop)])  # the last block may be short
+            payload[-1] = payload[-1][: stop - start - BLOCK_BYTES + placement.segment.plain_size(blocks)]
+        else:
+            async with self._cutting:
+                packed, checksums = await maybe_in_thread(size_of(request.wanted) // 8, _cut, request, parts)
+            payload = [packed]
+        await connection.send(Served(checksums), *payload)
+        self._traffic.bytes_out += sum(map(len, payload))
+
+    @contextlib.asynccontextmanager
+    async def _holding(self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]]) -> AsyncIterator[Held]:
+        """Wait until the wanted blocks are in memory. `reassure` is told now and then since when storage is awaited."""
+        shelf = self._shelf
+        while not (held := self._take(request)):
+            if not await shelf.changed.until(lambda: self._take(request), _LOADING_SECONDS):
+                await reassure(clock.now())
+        held.users += 1
+        try:
+            sections = (section for first, stop in sections_of(request.wanted) for section in range(first, stop))
+            loads = [self._start_loading(held, section, request.segments) for section in sections]
+            while pending := [load for load in loads if not load.done()]:
+                if (await asyncio.wait(pending, timeout=_LOADING_SECONDS))[1]:
+                    await reassure(held.last_load_began)
+            for load in loads:
+                load.result()
+            yield held
+        finally:
+            held.users -= 1
+            held.unserved -= request.portion
+            shelf.settle(held)
+
+    def _take(self, request: GetBlocks) -> Held | None:
+        """Return the lot. If there is no room for it, ask the leader whether the lots in its way still have readers."""
+        held, restore = self._shelf.take(request.save, request.lot), request.lot.restore
+        may_ask = not held and restore not in self._watched
+        if may_ask and restore and (position := self._shelf.watermark_needed(request.lot)) is not None:
+            self._watched.add(restore)
+            self._background.spawn(self._await_watermark(restore, position))
+        return held
+
+    async def _await_watermark(self, restore: RestoreId, position: int) -> None:
+        try:
+            progress = Progress(restore, [], position, QUEUED_SECONDS)
+            self.release(restore, await self._leader.call(progress, Watermark, held_seconds=QUEUED_SECONDS))
+        except ShardlineError:
+            await asyncio.sleep(_LOADING_SECONDS)
+        finally:
+            self._watched.remove(restore)
+            self._shelf.changed.fire()
+
+    def _start_loading(self, held: Held, section: int, segments: Segments) -> asyncio.Task[None]:
+        def on_done(load: asyncio.Task[None]) -> None:
+            if load.cancelled() or load.exception():
+                del held.loads[section]
+            self._shelf.settle(held)
+
+        if section not in held.loads:
+            held.loads[section] = asyncio.create_task(self._load(held, held.extents[section], segments))
+            held.loads[section].add_done_callback(on_done)
+            held.last_load_began = clock.now()
+        return held.loads[section]
+
+    async def _load(self, held: Held, runs: tuple[Run, ...], segments: Segments) -> None:
+        """Load a lot's blocks from this host's memory, or else from the host that staged them, or else from storage.
+
+        That is the order of `Source.fetch`, without the homes, since this host is the home.
+        """
+        (placement, blocks), place = segments.find(runs), held.place_of(runs[0][0])
+        out = held.data[place:][: placement.segment.plain_size(blocks)]
+        request = GetBlocks(held.save, segments.around(runs), Lot(runs, 1), runs, 1)
+        async with self._loading:
+            checksums = None
+            with contextlib.suppress(DataLossError):
+                checksums = await self._read_warm(request, out, must_verify=True)
+            if not checksums:
+                checksums = await self._load_from_keeper(request, out)
+                checksums = checksums or (await self._reader.read(held.save, placement, blocks, out)).tobytes()
+                self._traffic.bytes_in += len(out)
+        held.checksums[place // BLOCK_BYTES :][: len(blocks)] = np.frombuffer(checksums, np.uint64)
+        self._last_loaded = clock.now()
+
+    async def _load_from_keeper(self, request: GetBlocks, out: memoryview) -> bytes | None:
+        placement, blocks = request.segments.find(request.wanted)
+        if placement.keeper in ("", self._address) or placement.keeper in self._failed_keepers:
+            return None
+        try:
+            async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2):
+                served = await self._client.call(placement.keeper, request, Served, into=out)
+            await maybe_in_thread(len(out), verify, placement.segment, blocks, served.checksums, out)
+        except (ShardlineError, TimeoutError):
+            self._failed_keepers.add([placement.keeper])
+            return None
+        return served.checksums
+
+
+def verify(segment: Segment, blocks: Blocks, checksums: bytes, data: memoryview) -> None:
+    if not are_intact(segment, blocks, data, checksums):
+        raise DataLossError("its blocks fail their checksums")
+
+
+def checksum_of(request: GetBlocks, packed: memoryview) -> bytes:
+    segment = request.segments.placement_at(request.wanted[0][0]).segment
+    return checksum_strips(segment.id, request.wanted, request.strips or b"", packed)
+
+
+def parts_of(runs: Sequence[Run], data: memoryview) -> _Parts:
+    """`data` holds the runs end to end."""
+    parts = []
+    for start, stop in runs:
+        parts.append((start, data[: stop - start]))
+        data = data[stop - start :]
+    return parts
+
+
+def _cut(request: GetBlocks, parts: _Parts) -> tuple[memoryview, bytes]:
+    cutter = Cutter(request.wanted, unpack_strips(request.strips or b"", len(request.wanted)))
+    packed = np.empty(cutter.size, np.uint8).data
+    cutter.cut(parts, packed)
+    return packed, checksum_of(request, packed)
+
+
+def _check(request: GetBlocks) -> None:
+    """A request is only a job's word."""
+    lot, wanted, segments = request.lot.runs, request.wanted, request.segments
+    for runs in (lot, wanted):
+        edges = [-1, *(edge for run in runs for edge in run), ADDRESS_MAX]
+        require(all(left < right for left, right in pairwise(edges)), "the runs are not in order")
+        require(not any(edge % BLOCK_BYTES for edge in edges[1:]), "a run is not of whole blocks")
+    require(size_of(lot) <= LOT_BYTES_MAX, "the lot is too large")
+    for start, stop in wanted:
+        first, last = lot[bisect_right(lot, (start, ADDRESS_MAX)) - 1]
+        require(first <= start and stop <= last, "the lot has no such run")
+    is_one_section = wanted[0][0] // SECTION_BYTES == (wanted[-1][1] - 1) // SECTION_BYTES
+    require(is_one_section or request.strips is not None, "the blocks are of several sections")
+    require(0 <= request.portion <= 1 and len(segments.placements) == len(segments.first_sections), "a wrong count")
+    for placement in segments.placements:
+        require(all(0 <= index < placement.segment.width for index, _ in placement.holders), "no such fragment")

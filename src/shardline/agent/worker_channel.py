@@ -1,0 +1,80 @@
+"""The agent's end of one worker's channel."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from shardline.errors import ShardlineError
+from shardline.protocol.agent_api import Answer, Content, FromWorker, Waiting
+from shardline.protocol.messages import Failure, Message
+from shardline.rpc.host_channel import Channel, SharedMemory
+from shardline.runtime import clock
+
+Messages = AsyncIterator[tuple[FromWorker, SharedMemory | None]]
+
+_DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
+
+
+class Link:
+    def __init__(self, sock: socket.socket) -> None:
+        self.last_heard = clock.now()
+        self._channel = Channel(sock, _DECODER)
+        self.fd = sock.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._readable = asyncio.Event()
+        self.is_open = True
+
+    async def messages(self) -> Messages:
+        """Yield until the worker has gone, and all that it sent before is read, or until `close`."""
+        self._loop.add_reader(self.fd, self._readable.set)
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            while self.is_open:
+                await self._readable.wait()
+                self._readable.clear()
+                while self.is_open and (received := self._channel.receive()):
+                    self.last_heard = clock.now()
+                    yield received
+
+    def send(self, message: Message, memory: SharedMemory | None = None) -> None:
+        """A worker that has gone is noticed by `messages`, so there is nothing to raise here."""
+        if self.is_open:
+            with contextlib.suppress(OSError):
+                self._channel.send(message, memory)
+                if self._channel.outbox:
+                    self._loop.add_writer(self.fd, self._flush)
+
+    def close(self) -> None:
+        self.is_open = False
+        self._readable.set()
+        self._loop.remove_reader(self.fd)
+        self._loop.remove_writer(self.fd)
+
+    @property
+    def is_backed_up(self) -> bool:
+        return bool(self._channel.outbox)
+
+    def _flush(self) -> None:
+        try:
+            self._channel.flush()
+        except OSError:
+            self._channel.outbox.clear()
+        if not self._channel.outbox:
+            self._loop.remove_writer(self.fd)
+
+
+class Call:
+    """A worker's question, and the way to answer it."""
+
+    def __init__(self, link: Link, number: int) -> None:
+        self.number = number
+        self._link = link
+
+    def answer(self, content: Content, memory: SharedMemory | None = None) -> None:
+        self._link.send(Answer(self.number, content), memory)
+
+    def still_waiting(self, error: ShardlineError | None) -> None:
+        if not self._link.is_backed_up:
+            self.answer(Waiting(Failure.of(error) if error else None))

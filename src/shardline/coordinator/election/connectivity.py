@@ -1,0 +1,69 @@
+"""Which storage nodes and hosts a coordinator is in touch with.
+
+The leader and its standbys measure this in the same way, so that their figures can be compared (succession.py). A node
+counts if it answers a ping, whatever the state of its disk, since another leader would find the same disk.
+"""
+
+import asyncio
+import contextlib
+
+from shardline.errors import ShardlineError
+from shardline.protocol.coordinator_api import Heartbeat
+from shardline.protocol.messages import Done
+from shardline.protocol.node_api import Ping
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.tasks import Background
+
+NODE_SILENCE_SECONDS = 4.0
+_PING_SECONDS = 1.0
+_HOSTS_MAX = 1 << 16
+
+
+class Reach:
+    """Another thread may call `nodes` and `count_hosts`. If the event loop hangs, both come to find nobody."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._background = Background()
+        self._announced_at: dict[tuple[str, str], float] = {}
+        """By the node's name and address."""
+        self._answered_at: dict[tuple[str, str], float] = {}
+        self._host_expires_at: dict[int, float] = {}
+
+    def nodes(self) -> set[str]:
+        oldest = clock.now() - NODE_SILENCE_SECONDS
+        return {name for (name, _), answered_at in self._answered_at.copy().items() if answered_at > oldest}
+
+    def count_hosts(self) -> int:
+        now = clock.now()
+        return sum(expires_at > now for expires_at in self._host_expires_at.copy().values())
+
+    def hear_node(self, name: str, address: str) -> None:
+        if (name, address) not in self._announced_at:
+            self._background.spawn(self._keep_pinging(name, address))
+        self._announced_at[name, address] = clock.now()
+
+    def hear_host(self, heartbeat: Heartbeat) -> None:
+        if heartbeat.host in self._host_expires_at or len(self._host_expires_at) < _HOSTS_MAX:
+            self._host_expires_at[heartbeat.host] = clock.now() + heartbeat.valid_seconds
+
+    async def run(self) -> None:
+        try:
+            while True:
+                await asyncio.sleep(NODE_SILENCE_SECONDS)
+                now = clock.now()
+                self._host_expires_at = {host: at for host, at in self._host_expires_at.items() if at > now}
+        finally:
+            await self._background.close()
+
+    async def _keep_pinging(self, name: str, address: str) -> None:
+        """That a node can call this coordinator does not show that this coordinator can call the node."""
+        while clock.now() - self._announced_at[name, address] < NODE_SILENCE_SECONDS:
+            with contextlib.suppress(ShardlineError):
+                await self._client.call(address, Ping(), Done)
+                self._answered_at[name, address] = clock.now()
+            await asyncio.sleep(_PING_SECONDS)
+        del self._announced_at[name, address]
+        self._answered_at.pop((name, address), None)
+        self._client.hang_up(address)

@@ -1,0 +1,174 @@
+"""Keeps a misconfigured coordinator from leading. The coordinator judges itself, by what the storage nodes tell it.
+
+An election settles who leads among the coordinators of one catalog. A standby that was started without `--etcd`, or
+with the wrong one, wins an election of its own, and its catalog then looks lost or new. Nobody else can keep it from
+that catalog or from the clients that call it, so it has to refuse itself. Clients then go on to the next address.
+
+Every node calls every coordinator in its `--store`, and says where the catalog is that wrote its copy of the store's
+record. A coordinator refuses itself in three cases:
+- No node of its catalog's store has called it.
+- Its catalog is blank or behind, and most nodes name another.
+- It has no etcd, and most nodes list several coordinators and do not name its catalog.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import Collection
+
+import msgspec
+
+from shardline.catalog import Catalog
+from shardline.coordinator.leader import Reign, Settings
+from shardline.coordinator.records.lineage import is_majority
+from shardline.coordinator.records.store import RECORDS_PREFIX
+from shardline.format.checksums import unseal
+from shardline.format.records import STORE_KEY, Note, Store
+from shardline.protocol.coordinator_api import Announce
+from shardline.runtime import clock
+from shardline.runtime.tasks import in_thread
+
+log = logging.getLogger(__name__)
+
+_LOOK_SECONDS = 2.0
+_FIRST_CALL_SECONDS = 3.0
+"""How long a new coordinator waits for a node to call, before it says that none does."""
+_ALL_CALL_SECONDS = 2.0
+"""Every running node calls a coordinator that has refused it within this time."""
+_RECENT_SECONDS = 10.0
+
+
+def why_wrong_catalog(settings: Settings, calls: Collection[Announce]) -> str:
+    """Return why these nodes belong to another catalog than this coordinator's, or nothing if they may not.
+
+    A node that lists one coordinator never objects, since it can have no other. An emptied node names no catalog, and
+    objects only to an embedded one, which several coordinators cannot share.
+    """
+    voters = [call for call in calls if call.origin.catalog or settings.is_catalog_embedded]
+    objections = Counter(
+        call.origin.catalog
+        for call in voters
+        if len(call.coordinators) > 1 and set(call.origin.catalog).isdisjoint(settings.catalog)
+    )
+    if not is_majority(objections.total(), len(voters)):
+        return ""
+    ours = ",".join(settings.catalog)
+    if theirs := next((",".join(catalog) for catalog, _ in objections.most_common() if catalog), ""):
+        return (
+            f"its catalog is {ours}, but the storage nodes have their records from {theirs}. Stop it, or give both "
+            "the same --etcd. If that other catalog is gone for good, run `shardline recover --move-catalog`."
+        )
+    return (
+        f"its catalog is {ours}, which no other coordinator can share, but the storage nodes list several. Stop it, "
+        "or give both the same --etcd. A store without etcd must have one address in the nodes' --store."
+    )
+
+
+class Gatekeeper:
+    def __init__(self, catalog: Catalog, settings: Settings) -> None:
+        self._catalog = catalog
+        self._settings = settings
+        self._started = clock.now()
+        self._has_read_catalog = False
+        self._store: tuple[str, Store] | None = None
+        self._calls: dict[tuple[str, str], tuple[float, Announce]] = {}
+        """The last announcement of each node and its time, by the node's name and address."""
+        self._wrong_catalog = ""
+        """What `why_wrong_catalog` last said. It is too slow for every request of a large store."""
+        self.set_reign(None)
+
+    def set_reign(self, reign: Reign | None) -> None:
+        self._reign = reign
+        self._move_began: float | None = None
+
+    def hear(self, call: Announce) -> None:
+        _, last = self._calls.get((call.name, call.address), (0.0, None))
+        self._calls[call.name, call.address] = clock.now(), call
+        if last is None or (last.origin.catalog, last.coordinators) != (call.origin.catalog, call.coordinators):
+            self._count_votes()
+
+    @property
+    def is_moving(self) -> bool:
+        """Whether an operator has asked to recover into this catalog, so that it must accept the nodes' calls."""
+        return self._move_began is not None
+
+    async def begin_move(self) -> None:
+        """Accept the nodes for the rest of this term, and give them time to call again."""
+        if self._move_began is None:
+            self._move_began = clock.now()
+        await asyncio.sleep(self._move_began + _ALL_CALL_SECONDS - clock.now())
+
+    def may_challenge(self) -> bool:
+        """Whether this coordinator may take the lead from another."""
+        return self._has_read_catalog and not self._has_an_unshared_catalog() and self._is_called_by_its_store()
+
+    def store_id(self) -> str | None:
+        """Which store a client would reach here, now or after an election."""
+        if self._reign:
+            return None if self._reign.is_blank_or_behind else self._reign.store_id
+        return self._store[0] if self._store and self.may_challenge() else None
+
+    def refusal(self) -> str:
+        """Why this coordinator keeps out of the store, if it does."""
+        if self._reign:
+            return self._wrong_catalog if self._reign.is_blank_or_behind else ""
+        if self.may_challenge() or not self._has_read_catalog or clock.now() - self._started < _FIRST_CALL_SECONDS:
+            return ""
+        if self._has_an_unshared_catalog():
+            return self._wrong_catalog
+        catalog = ",".join(self._settings.catalog)
+        if self._calls:
+            return (
+                f"its catalog, {catalog}, is not that of the storage nodes that call it. Stop it, or correct its "
+                "--etcd or --dir. An etcd serves one store."
+            )
+        return (
+            f"no storage node has called it, so it cannot tell that {catalog} is its own store's. Start the nodes, "
+            "and check that their --store names it, that they can reach its --listen, and that it has their token."
+        )
+
+    async def run(self) -> None:
+        logged = ""
+        while True:
+            pause = _LOOK_SECONDS
+            try:
+                if not self._reign:
+                    self._store, self._has_read_catalog = await in_thread(self._read_store), True
+            except Exception as error:  # whatever the catalog answers, `campaign` reports it
+                log.debug("Could not read the store's record: %s", error)
+                pause /= 4
+            self._count_votes()
+            if (refusal := self.refusal()) != logged:
+                log.warning("This coordinator is %s", f"refused: {refusal}" if refusal else "no longer refused")
+                logged = refusal
+            await asyncio.sleep(pause)
+
+    def _count_votes(self) -> None:
+        # A node that was stopped loses its vote. But the age of a call is counted from the newest call, and not from
+        # now, or a coordinator with the wrong catalog could take the lead whenever it is cut off from all nodes.
+        newest = max((at for at, _ in self._calls.values()), default=0.0)
+        recent = [call for at, call in self._calls.values() if at > newest - _RECENT_SECONDS]
+        self._wrong_catalog = why_wrong_catalog(self._settings, recent)
+
+    def _has_an_unshared_catalog(self) -> bool:
+        """A copy of the leader's SQLite file looks sound at first, but it can only fall behind."""
+        return self._settings.is_catalog_embedded and bool(self._wrong_catalog)
+
+    def _is_called_by_its_store(self) -> bool:
+        """An emptied node has no store id, and is known by its name and address."""
+        if self._store is None:
+            return True
+        store_id, store = self._store
+        return any(
+            call.origin.store_id == store_id if call.origin.store_id else store.nodes.get(call.name) == call.address
+            for _, call in self._calls.values()
+        )
+
+    def _read_store(self) -> tuple[str, Store] | None:
+        """Return the store's id and record, or None if the catalog is blank or the record unreadable. This blocks."""
+        entry = self._catalog.get(RECORDS_PREFIX + STORE_KEY)
+        with contextlib.suppress(msgspec.DecodeError):
+            note = msgspec.msgpack.decode(unseal(entry.value if entry else b"") or b"", type=Note)
+            return note.store_id, msgspec.msgpack.decode(note.body, type=Store)
+        return None

@@ -1,0 +1,191 @@
+"""Which coordinator leads.
+
+The leader is whoever last wrote the leader key, and every transaction of its checks that key's revision.
+So timing decides only how soon a standby takes over, never what is safe. A healthy store writes nothing
+here: a standby that gets no answer posts a challenge, and takes over unless the leader removes it.
+The challenge says how well the standby is connected, and the leader leaves it if it gives way (succession.py).
+"""
+
+import asyncio
+import contextlib
+import logging
+import threading
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from shardline.catalog import ABSENT, Catalog, Entry
+from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
+from shardline.protocol.coordinator_api import Candidacy, IsLeading
+from shardline.protocol.messages import Done
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.tasks import in_thread
+
+log = logging.getLogger(__name__)
+
+_LEADER, _CHALLENGE = "leader", "leader-challenge"
+_LOOK_SECONDS = 0.5
+_CHALLENGE_SECONDS = 2.0
+_CATALOG_SILENCE_SECONDS, _CATALOG_MISSES = 10.0, 3
+"""A leader steps down after both. A miss takes 3 to 4 s if etcd is out of reach, and 7 s if it is only slow."""
+_WRITE_SECONDS = 30.0
+"""Long enough to find out what became of a write that a slow etcd gave up waiting for."""
+
+
+class Mandate:
+    """The right to write to the catalog, for as long as nobody else has claimed it."""
+
+    def __init__(self, catalog: Catalog, revision: int) -> None:
+        self.catalog = catalog
+        self.writes = 0
+        self.revision = revision
+        self._newest_write = revision, _LEADER
+        self._ended = threading.Event()
+
+    async def write(self, key: str, old_revision: int, value: bytes) -> int:
+        """Return the new revision. If it cannot be known whether the write happened, the mandate ends."""
+        give_up, is_in_doubt = clock.now() + _WRITE_SECONDS, False
+        expect = {_LEADER: self.revision, key: old_revision}
+        while clock.now() < give_up and not self._ended.is_set():
+            with contextlib.suppress(UnavailableError):
+                # Looking is cheaper than writing again, which would slow a slow etcd further. If the new try is
+                # refused, an earlier one may have got there in between.
+                revision = (
+                    (is_in_doubt and await self._revision_of(key, value))
+                    or await in_thread(self.catalog.transact, expect, {key: value})
+                    or await self._revision_of(key, value)
+                )
+                if not revision:
+                    break
+                self.writes += 1
+                self._newest_write = max(self._newest_write, (revision, key))
+                return revision
+            is_in_doubt = True
+            await asyncio.sleep(_LOOK_SECONDS / 5)
+        self._ended.set()
+        raise UnavailableError("this coordinator no longer leads")
+
+    def end(self) -> None:
+        self._ended.set()
+
+    async def confirm(self) -> None:
+        """Raise unless what this leader knows is still the newest."""
+        await in_thread(self._confirm)
+
+    async def defend(self, gives_way_to: Callable[[Candidacy], bool]) -> None:
+        """Remove the challenges of all other standbys, and return when the mandate has ended.
+
+        On a thread of its own: when thousands of hosts join at once, a turn of the event loop can take a second.
+        """
+        try:
+            await asyncio.to_thread(self._defend, gives_way_to)
+        finally:
+            self._ended.set()
+
+    async def _revision_of(self, key: str, value: bytes) -> int | None:
+        entry = await in_thread(self.catalog.get, key)
+        return entry.revision if entry and entry.value == value else None
+
+    def _confirm(self) -> None:
+        revision, key = self._newest_write
+        leader = self.catalog.get(_LEADER)
+        written = self.catalog.get(key)  # a rollback can undo this and leave the leader key as it is
+        if leader is None or leader.revision != self.revision or written is None or written.revision < revision:
+            self._ended.set()
+        if self._ended.is_set():
+            raise UnavailableError("this coordinator no longer leads")
+
+    def _defend(self, gives_way_to: Callable[[Candidacy], bool]) -> None:
+        confirmed, misses = clock.now(), 0
+        while not self._ended.is_set():
+            if misses >= _CATALOG_MISSES and clock.now() - confirmed >= _CATALOG_SILENCE_SECONDS:
+                return
+            misses += 1
+            with contextlib.suppress(UnavailableError):
+                self._confirm()
+                confirmed, misses = clock.now(), 0
+                if (challenge := self.catalog.get(_CHALLENGE)) and not gives_way_to(_challenger(challenge)):
+                    self.catalog.transact({_LEADER: self.revision}, {_CHALLENGE: None})
+            clock.sleep(_LOOK_SECONDS, unless=self._ended)
+
+
+SAME_ADDRESS = "it advertises {}, and so does the leader. Give each coordinator its own --advertise."
+
+
+@dataclass
+class KnownLeader:
+    """What a standby last learnt of the leader."""
+
+    address: str = ""
+    trouble: str = ""
+    """Why it did not say that it leads, if it did not."""
+
+
+async def campaign(
+    catalog: Catalog,
+    client: Client,
+    address: str,
+    known: KnownLeader | None = None,
+    may_challenge: Callable[[], bool] = lambda: True,
+    last: Mandate | None = None,
+    describe: Callable[[], Candidacy] | None = None,
+) -> Mandate:
+    """Return once this coordinator leads, and keep `known` up to date until then. `last` is from its last term."""
+    last_trouble, known = "", known or KnownLeader()
+    while True:
+        try:
+            me = describe() if describe else Candidacy(address)
+            expect = await _find_opening(catalog, client, me, known, may_challenge, last)
+            claim = {_LEADER: address.encode(), _CHALLENGE: None}
+            if expect and (revision := await in_thread(catalog.transact, expect, claim)):
+                return Mandate(catalog, revision)
+        except Exception as error:  # whatever the catalog answers, a standby is of more use alive
+            if last_trouble != str(error):
+                log.warning("The catalog is unavailable: %s", error, exc_info=not isinstance(error, ShardlineError))
+            last_trouble = str(error)
+        await asyncio.sleep(_LOOK_SECONDS)
+
+
+async def _find_opening(
+    catalog: Catalog,
+    client: Client,
+    me: Candidacy,
+    known: KnownLeader,
+    may_challenge: Callable[[], bool],
+    last: Mandate | None,
+) -> Mapping[str, int] | None:
+    """Return what must still be true for a claim to succeed, or None if the leader is well."""
+    leader = await in_thread(catalog.get, _LEADER)
+    if leader is None:
+        return {_LEADER: ABSENT}
+    unchanged = {_LEADER: leader.revision}
+    try:
+        await client.call(leader.value.decode(), IsLeading(me), Done, silence_seconds=2 * _LOOK_SECONDS)
+    except ShardlineError as error:
+        # Two coordinators may advertise one address by mistake. If both took the key for their own, they would take
+        # turns. So it is ours only if no other process has shown itself, by its token or by a write since our term.
+        is_another = isinstance(error, AuthenticationError) or (last is not None and last.revision != leader.revision)
+        if leader.value == me.address.encode() and not is_another:
+            return unchanged
+        known.address, known.trouble = leader.value.decode(), str(error)
+    else:
+        if leader.value == me.address.encode() and known.address != me.address:
+            log.warning("This coordinator is refused: %s", SAME_ADDRESS.format(me.address))
+        known.address, known.trouble = leader.value.decode(), ""
+        return None
+    if not may_challenge():
+        return None
+    posted = await in_thread(catalog.get, _CHALLENGE)
+    post = {_CHALLENGE: msgspec.msgpack.encode(me)}
+    challenge = posted.revision if posted else await in_thread(catalog.transact, unchanged, post)
+    await asyncio.sleep(_CHALLENGE_SECONDS)
+    return unchanged | {_CHALLENGE: challenge} if challenge else None
+
+
+def _challenger(challenge: Entry) -> Candidacy:
+    try:
+        return msgspec.msgpack.decode(challenge.value, type=Candidacy)
+    except msgspec.DecodeError:  # an earlier release left it
+        return Candidacy("")

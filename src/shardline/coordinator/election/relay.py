@@ -1,0 +1,40 @@
+"""A standby passes on the requests of clients that cannot reach the leader. It reads neither them nor the replies."""
+
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from shardline.coordinator import handlers
+from shardline.errors import AuthenticationError, UnavailableError
+from shardline.format.parsing import parse
+from shardline.protocol.coordinator_api import Relay, Relayed
+from shardline.protocol.messages import Message
+from shardline.protocol.operator_api import Recover
+from shardline.rpc.client import Client
+from shardline.rpc.server import NEEDS_OPERATOR
+
+_DECODER = msgspec.msgpack.Decoder(handlers.Request | Recover)
+
+
+class Relayer:
+    def __init__(self, client: Client) -> None:
+        self.count = 0
+        self._as_operator, self._as_job = client, client.as_job()
+
+    async def pass_on(self, relay: Relay, leader: str, is_operator: bool) -> Relayed:
+        """The standby uses the kind of token that its client has, so the leader allows no more than it would anyway."""
+        if relay.is_passed_on:
+            raise UnavailableError("the coordinator that was taken for the leader is standing by")
+        self.count += 1
+        client, passed_on = self._as_operator if is_operator else self._as_job, Relay(relay.request, 0, True)
+        return await client.call(leader, passed_on, Relayed, silence_seconds=relay.silence_seconds)
+
+
+async def answer(
+    relay: Relay, is_operator: bool, handle: Callable[[handlers.Request | Recover], Awaitable[Message]]
+) -> Relayed:
+    """The leader's end."""
+    request = parse(_DECODER, relay.request)
+    if not is_operator and not isinstance(request, handlers.JobRequest):
+        raise AuthenticationError(NEEDS_OPERATOR)
+    return Relayed(msgspec.msgpack.encode(await handle(request)))

@@ -1,0 +1,88 @@
+"""When a leader that is alive lets a standby take over. It does no I/O. journal/giving-way.md has the reasons.
+
+The leader gives way only to a standby that is better connected, by measures that both take alike. The same comparison
+then speaks against the way back, so the lead does not bounce while the network stays as it is. Nothing here bears on
+what is safe: that is the leader key's job (election.py).
+
+Hosts count only if the standby cannot reach the leader. Otherwise it relays for them, which disturbs nobody (relay.py).
+"""
+
+import logging
+import math
+from collections.abc import Callable, Collection
+from typing import NamedTuple
+
+from shardline.protocol.coordinator_api import Candidacy
+from shardline.runtime import clock
+
+log = logging.getLogger(__name__)
+
+HOLD_OFF_SECONDS = 600.0
+"""For this long, a coordinator that has given way gets the lead back only if its successor is nearly cut off."""
+_LASTING_SECONDS = 3.0
+"""The standby must be better for this long, since two coordinators never notice a change at the same instant."""
+_IN_TOUCH_SECONDS = 5.0
+"""A leader that is only busy answers its standby too late, but still gets its calls."""
+_GAP_SECONDS = 20.0
+"""A standby that says nothing for this long starts over. Its challenges are 3.5 s and two catalog writes apart."""
+
+
+class Connections(NamedTuple):
+    nodes: int
+    has_enough_nodes: bool
+    """Whether a leader could begin with just these."""
+    hosts: int
+
+
+def why_give_way(ours: Connections, theirs: Connections, has_given_way_lately: bool) -> str:
+    """Return "" if the leader should stay."""
+    fewer_nodes = f"it reaches {theirs.nodes} storage nodes, and this coordinator {ours.nodes}"
+    fewer_hosts = f"{theirs.hosts} hosts reach it, and {ours.hosts} this coordinator"
+    if not theirs.has_enough_nodes:
+        return ""
+    if theirs.hosts < ours.hosts and (ours.has_enough_nodes or 2 * theirs.hosts < ours.hosts):
+        return ""
+    if not ours.has_enough_nodes:
+        return fewer_nodes
+    if 2 * ours.hosts < theirs.hosts:
+        return fewer_hosts
+    if 2 * ours.nodes <= theirs.nodes:  # a short list of witnesses can make one node enough to begin, but not to save
+        return fewer_nodes
+    if has_given_way_lately:
+        return ""
+    if ours.hosts < theirs.hosts:
+        return fewer_hosts
+    return fewer_nodes if ours.nodes < theirs.nodes else ""
+
+
+class Succession:
+    """One term's judgement of the standbys. Both the event loop and the thread that defends the term call it."""
+
+    def __init__(self, measure: Callable[[Collection[str], int], Connections], own: Callable[[], Connections]) -> None:
+        self.gave_way_at: float | None = None
+        self._measure = measure
+        self._own = own
+        self._better: dict[str, tuple[float, float]] = {}
+        """For each standby that is better connected, when it was first found to be so, and when last."""
+        self._called_at: dict[str, float] = {}
+
+    def gives_way_to_caller(self, standby: Candidacy) -> bool:
+        """For a standby that has called the leader, and has not just posted a challenge."""
+        self._called_at[standby.address] = clock.now()
+        return self.gives_way_to(standby)
+
+    def gives_way_to(self, standby: Candidacy) -> bool:
+        now, ours = clock.now(), self._own()
+        can_relay = now - self._called_at.get(standby.address, -math.inf) < _IN_TOUCH_SECONDS
+        theirs = self._measure(standby.nodes, ours.hosts if can_relay else standby.hosts)
+        first, last = self._better.pop(standby.address, (now, now))
+        if not (reason := why_give_way(ours, theirs, standby.has_given_way_lately)):
+            return False
+        first = first if now - last < _GAP_SECONDS else now
+        self._better[standby.address] = first, now
+        if now - first < _LASTING_SECONDS:
+            return False
+        if self.gave_way_at is None or now - self.gave_way_at > _GAP_SECONDS:
+            log.warning("Giving way to the standby at %s: %s", standby.address, reason)
+        self.gave_way_at = now
+        return True

@@ -1,0 +1,200 @@
+"""Answers the requests that need a leader which is serving."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from typing import TypeVar
+
+import numpy as np
+
+from shardline.coordinator.context import Services
+from shardline.coordinator.launch.rescue import await_rescue, flush
+from shardline.coordinator.launch.state import LaunchState
+from shardline.coordinator.records import rules
+from shardline.coordinator.records.store import copy_of
+from shardline.coordinator.status.overview import Overview
+from shardline.coordinator.status.traces import Chronicle
+from shardline.coordinator.upkeep.drain import set_draining
+from shardline.coordinator.upkeep.repair import Repair
+from shardline.errors import NotFoundError, RefusedError, UnavailableError
+from shardline.format.records import Attempt, Launch, Run, check_run_name
+from shardline.format.timeline import pack_timeline
+from shardline.protocol import coordinator_api as api
+from shardline.protocol import operator_api
+from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
+from shardline.runtime import clock
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+_OfLaunch = api.Tell | api.Watch | api.GetShare | api.Want | api.Progress | api.Recount
+_OfManifest = api.GetOutline | api.GetPages | api.GetListings | api.Locate | api.Describe
+_Listing = api.ListSteps | api.Find | api.Recall | api.ListCheckpoints | operator_api.AwaitRescue
+_OfOperator = (
+    operator_api.GetStatus
+    | operator_api.LocateAll
+    | operator_api.Remove
+    | operator_api.Keep
+    | operator_api.Rewind
+    | operator_api.Flush
+    | operator_api.Drain
+)
+
+JobRequest = _OfLaunch | _OfManifest | _Listing
+Request = JobRequest | _OfOperator
+
+_CRASHED_SECONDS = 3.0
+"""How long the hosts of a launch are told why its session has crashed, before a new session takes its place."""
+
+
+class Desk:
+    def __init__(self, services: Services, repair: Repair, address: str, pin_seconds: float) -> None:
+        self._services = services
+        self._ledger, self._fleet, self._library = services.ledger, services.fleet, services.library
+        self._pin_seconds = pin_seconds
+        self._sessions: dict[api.LaunchId, LaunchState] = {}
+        self._crashes: dict[api.LaunchId, Failure] = {}
+        self.overview = Overview(services, repair, self._sessions, address)
+
+    def resume_launches(self) -> None:
+        for run in self._ledger.runs.values():
+            for launch in run.launches:
+                if _needs_watching(run, launch):
+                    self._session(api.LaunchId(run.name, launch.token))
+
+    async def serve(self, request: Request) -> Message:
+        if isinstance(request, _OfLaunch):
+            return await self._serve_launch(request)
+        if isinstance(request, _OfManifest):
+            return await self._read_manifest(request)
+        await self._services.mandate.confirm()  # or a deposed leader would tell of a past that it takes for the present
+        return await (self._list(request) if isinstance(request, _Listing) else self._obey(request))
+
+    async def _serve_launch(self, request: _OfLaunch) -> Message:
+        match request:
+            case api.Tell(launch, epoch):
+                if epoch and not rules.find_launch(self._ledger.run(launch.run), launch.token):
+                    await self._services.mandate.confirm()  # fenced as forgotten, unless it began under a successor
+                return await self._session(launch).tell(request)
+            case api.Watch():
+                return await self._session(request.launch).watch(request)
+            case api.GetShare():
+                return self._session(request.launch).saves.share(request)
+            case api.Want(restore):
+                return await self._session(restore.launch).want(request)
+            case api.Progress(restore):
+                return await self._session(restore.launch).progress(request)
+            case api.Recount(occasion):
+                record = rules.find_launch(self._ledger.run(occasion.launch.run), occasion.launch.token)
+                self._services.diary.hear(request, record, self._save_in_flight(occasion), clock.now())
+                return Done()
+
+    async def _read_manifest(self, request: _OfManifest) -> Message:
+        save, keepers = request.save, self._services.keepers
+        manifest = await self._library.manifest(save)
+        match request:
+            case api.GetOutline():
+                keepers.begin_asking(save, manifest.keepers)
+                return api.Outlined(manifest.index.root.outline())
+            case api.GetPages(numbers=numbers):
+                return api.Pages(_pick(manifest.index.pages, numbers))
+            case api.GetListings(keys=keys):
+                numbers = manifest.index.root.pages_of_keys(np.frombuffer(keys, "<i8", len(keys) // 8))
+                return api.Pages(_pick(manifest.index.pages, numbers))
+            case api.Locate(sections=sections):
+                numbers = manifest.segments_with(sections)
+                keepers.begin_asking(save, manifest.keepers)
+                kept_by = await keepers.of(save, numbers)
+                placements = await self._library.locate(save, numbers)
+                for placement, keeper in zip(placements, kept_by, strict=True):
+                    placement.keeper = keeper
+                return api.Placements(placements, manifest.first_sections[numbers].tolist())
+            case api.Describe():
+                return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
+
+    async def _list(self, request: _Listing) -> Message:
+        match request:
+            case operator_api.AwaitRescue(run, step):
+                launches = [each.saves for name, each in self._sessions.items() if name.run == run]
+                return await await_rescue(launches, step)
+            case api.ListSteps(run):
+                return api.Steps([checkpoint.step for checkpoint in self._ledger.run(run).checkpoints])
+            case api.Recall(run, kind):
+                chronicle = self._services.diary.last(run, kind)
+                return api.Recalled(pack_timeline(chronicle.timeline(self._ledger.store.nodes)))
+            case api.Find(run, step):
+                return api.Found(rules.require_step(self._ledger.run(run), step))
+            case api.ListCheckpoints():
+                return api.Checkpoints(await self._services.tolerances.describe_all())
+
+    async def _obey(self, request: _OfOperator) -> Message:
+        match request:
+            case operator_api.GetStatus():
+                return self.overview.status()
+            case operator_api.LocateAll(save):
+                return api.Placements(await self._fleet.placements(save, await self._library.segments(save)))
+            case operator_api.Remove(run, serials, is_dry_run=True):
+                rules.remove_checkpoints(copy_of(self._ledger.run(run)), serials)
+            case operator_api.Remove(run, serials):
+                await self._ledger.update(run, lambda record: rules.remove_checkpoints(record, serials))
+                await self._ledger.require_witnessed(run, frees_space=True)
+                log.warning("An operator removed saves %s of run %r", serials, run)
+            case operator_api.Keep(run, step, is_kept):
+                await self._ledger.update(run, lambda record: rules.set_kept(record, step, is_kept))
+                await self._ledger.require_witnessed(run)
+            case operator_api.Rewind(run, step, overwrite):
+                await self._ledger.update(run, lambda record: rules.rewind(record, step, overwrite))
+                await self._ledger.require_witnessed(run)
+                log.warning("An operator rewound run %r to step %d", run, step)
+            case operator_api.Flush(run):
+                launches = {name.token: each.saves for name, each in self._sessions.items() if name.run == run}
+                return flush(request, self._ledger.run(run), launches, clock.now())
+            case operator_api.Drain(node, is_draining):
+                if is_draining and (reason := self._fleet.why_saves_are_refused()):
+                    raise RefusedError(f"No node can be drained yet. {reason}")
+                await self._ledger.update_store(lambda store: set_draining(store, node, is_draining))
+        return Done()
+
+    def _save_in_flight(self, occasion: api.Occasion) -> Chronicle | None:
+        session = self._sessions.get(occasion.launch)
+        attempt = Attempt(occasion.step, occasion.number, occasion.restores)
+        save = session.saves.live.get(attempt) if session else None
+        return save.barrier.chronicle if save else None
+
+    def _session(self, launch: api.LaunchId) -> LaunchState:
+        if crash := self._crashes.get(launch):
+            raise crash.error()
+        if launch not in self._sessions:
+            check_run_name(launch.run)
+            self._sessions[launch] = session = LaunchState(launch, self._sessions, self._services, self._pin_seconds)
+            self._services.background.spawn(self._run_session(launch, session))
+        return self._sessions[launch]
+
+    async def _run_session(self, launch: api.LaunchId, session: LaunchState) -> None:
+        try:
+            with contextlib.suppress(UnavailableError):  # the mandate has ended, and the reign is about to
+                await session.run()
+        except Exception as error:
+            self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
+        finally:
+            del self._sessions[launch]
+        if launch in self._crashes:
+            await asyncio.sleep(_CRASHED_SECONDS)
+            del self._crashes[launch]
+            run = self._ledger.run(launch.run)
+            if (record := rules.find_launch(run, launch.token)) and _needs_watching(run, record):
+                self._session(launch)
+
+
+def _needs_watching(run: Run, launch: Launch) -> bool:
+    """Saves and pins must end in time even if no host ever asks again, and a restart must wait for hosts that may."""
+    return bool(launch.open or launch.pins) or rules.may_have_staged_work(run, launch)
+
+
+def _pick(parts: list[T], numbers: list[int]) -> list[T]:
+    """Each at most once, or a small request could ask for a reply of any size."""
+    if len(set(numbers)) < len(numbers) or max(numbers, default=-1) >= len(parts):
+        raise NotFoundError("The manifest has no such part, or one was asked for twice.")
+    return [parts[number] for number in numbers]

@@ -1,0 +1,139 @@
+"""Decides which nodes belong to this store, and remembers who was refused and why. It does no I/O.
+
+A refused node counts as silent: the leader sends it neither notes nor fragments, and believes nothing that it says.
+"""
+
+import logging
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from shardline.coordinator.records import lineage, recovery
+from shardline.errors import RefusedError
+from shardline.format.records import Note, Term
+from shardline.protocol.node_api import Origin
+from shardline.protocol.operator_api import RefusedInfo
+from shardline.runtime import clock
+
+log = logging.getLogger(__name__)
+
+_FORGET_SECONDS = 8.0
+"""A refused process is heard of every few seconds at least. One that has not been for this long has been stopped."""
+
+
+@dataclass
+class _Refusal:
+    reason: str
+    first_at: float
+    last_at: float
+    is_outvoted: bool
+    has_notes: bool
+
+
+class _Vote(NamedTuple):
+    at: float
+    agrees: bool
+    """Whether the node has caught up with this store, and knows of no term that the catalog does not."""
+    knows_more: bool
+    """Whether the node is of this store, and knows of a term that the catalog does not."""
+
+
+class Admission:
+    def __init__(self) -> None:
+        self.store_id: str | None = None
+        self.lineage: tuple[Term, ...] = ()
+        self.members: Collection[str] = ()
+        """The names of the nodes that vote: the witnesses, as the catalog lists them."""
+        self.nodes: Collection[str] = ()
+        """The names of all nodes that the catalog lists, witnesses or not."""
+        self.inherited: recovery.Notes | None = {}
+        """The catalog's notes, until the leader has heard a witness of every commit and begun its term."""
+        self._votes: dict[str, _Vote] = {}
+        self._refusals: dict[tuple[str, str], _Refusal] = {}
+
+    def refused(self) -> list[RefusedInfo]:
+        self._forget_stopped()
+        return [RefusedInfo(*who, refusal.reason) for who, refusal in sorted(self._refusals.items())]
+
+    def refused_with_notes(self) -> list[RefusedInfo]:
+        """The refused nodes that can be asked for their notes at the address that they give."""
+        return [each for each in self.refused() if self._refusals[each.name, each.address].has_notes]
+
+    def count_vote(self, name: str, origin: Origin, has_caught_up: bool) -> None:
+        is_ours = origin.store_id == self.store_id
+        knows_more = is_ours and bool(self.unknown_terms(origin))
+        self._votes[name] = _Vote(clock.now(), is_ours and has_caught_up and not knows_more, knows_more)
+
+    def unknown_terms(self, origin: Origin) -> list[Term]:
+        return lineage.outside(self.lineage, origin.terms)
+
+    def check(self, name: str, address: str, origin: Origin) -> None:
+        """Raise `RefusedError` unless the node's disk is of this store, or may show that the catalog is behind."""
+        if None not in (self.store_id, origin.store_id) and origin.store_id != self.store_id:
+            raise self.refuse(name, address, "its disk belongs to another store. Check its --dir and its --store.")
+        if not self.unknown_terms(origin):
+            return
+        self._forget_stopped()
+        # A vote that is older than the suspicion does not count: this leader may have slept through a whole term.
+        since = self._refusals[name, address].first_at if (name, address) in self._refusals else clock.now()
+        votes = [self._votes.get(member) for member in self.members]
+        against = sum(vote is not None and vote.agrees and vote.at > since for vote in votes)
+        if lineage.is_majority(against, len(votes)):
+            reason = (
+                "its disk has a history that most nodes do not share, so it comes from a copy of this store. "
+                "Check its --store, or start it on an empty folder."
+            )
+            if self.inherited is not None:
+                reason += (
+                    " But if the catalog was rolled back, keep the folder: it may have the only notes of a commit."
+                )
+            raise self.refuse(name, address, reason, is_outvoted=True)
+        # Witnesses that have lost their notes are no evidence against the catalog, and there may be only three
+        # witnesses. So unless half of them know more than the catalog, the other nodes may also vouch for it. The
+        # suspect then counts as silent, which is safe: a leader begins only if it hears a witness of every commit.
+        is_uncontested = lineage.is_majority(sum(vote is None or not vote.knows_more for vote in votes), len(votes))
+        if self._most_may_agree(self.members) or (is_uncontested and self._most_may_agree(self.nodes)):
+            reason = "its disk has a history that the catalog does not know. It waits until more nodes have answered."
+            raise self.refuse(name, address, reason)
+
+    def may_start_over(self, name: str, address: str, origin: Origin) -> bool:
+        """Whether a refused node has only heard from a leader that committed nothing. See also `can_spare`.
+
+        A catalog that is rolled back just after a change of leader can leave one of its own nodes like that.
+        """
+        refusal = self._refusals.get((name, address))
+        return bool(refusal and refusal.is_outvoted) and not lineage.outside(self.lineage, origin.commit_terms)
+
+    def can_spare(self, notes: Iterable[Note]) -> bool:
+        """Whether a node that may start over can lose these notes, and the store lose no acknowledged commit by it.
+
+        A term that committed nothing still rewrites the notes of runs, and so passes on the commits of earlier terms.
+        The catalog may have lost those too. A leader that has begun without the node knows that it has not.
+        """
+        if self.inherited is None:
+            return True
+        doomed = (note for note in notes if not lineage.includes(self.lineage, note.term))
+        return all(recovery.lists_nothing_new(note, self.inherited) for note in doomed)
+
+    def refuse(
+        self, name: str, address: str, reason: str, *, is_outvoted: bool = False, has_notes: bool = True
+    ) -> RefusedError:
+        """Log the refusal if it is news, list it for `shardline status`, and return the error to raise."""
+        self._forget_stopped()
+        now, known = clock.now(), self._refusals.get((name, address))
+        error = RefusedError(f"{name} at {address} is refused: {reason}")
+        if known is None or known.reason != reason:
+            log.warning("%s", error)
+        self._refusals[name, address] = _Refusal(reason, known.first_at if known else now, now, is_outvoted, has_notes)
+        return error
+
+    def accept(self, name: str, address: str) -> None:
+        self._refusals.pop((name, address), None)
+
+    def _most_may_agree(self, names: Collection[str]) -> bool:
+        """Whether most of these nodes agree with the catalog, or have yet to answer."""
+        return lineage.is_majority(sum(vote is None or vote.agrees for vote in map(self._votes.get, names)), len(names))
+
+    def _forget_stopped(self) -> None:
+        oldest = clock.now() - _FORGET_SECONDS
+        self._refusals = {who: refusal for who, refusal in self._refusals.items() if refusal.last_at > oldest}

@@ -1,0 +1,249 @@
+"""What the leader knows of one storage node, and what it concludes about the node's health.
+
+There are three observers, because each sees what the others cannot: the node times its disk, the leader times its
+polls, and the hosts time their transfers. Only `conclude_health` turns what they saw into what a node is used for.
+"""
+
+import asyncio
+import enum
+import math
+from collections import Counter, deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import NamedTuple
+
+from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, SaveId, Term
+from shardline.protocol.coordinator_api import Use
+from shardline.protocol.node_api import Cursor, DiskFault, Inventory
+from shardline.runtime import clock
+
+SURVEY_SECONDS = 0.5
+_PROMPT_SECONDS = 1.0
+_ANSWERS_REMEMBERED = 4
+_HESITANT_SURVEYS = 3
+
+
+class HealthState(enum.IntEnum):
+    """From the best to the worst."""
+
+    HEALTHY = enum.auto()
+    SUSPECT = enum.auto()
+    SLOW_DISK = enum.auto()
+    READ_ONLY = enum.auto()
+    LATE = enum.auto()
+    HUNG = enum.auto()
+    DOWN = enum.auto()
+
+
+_USES = {
+    # Whether saves write to the node, whether repair writes to it, and whether restores read from it.
+    HealthState.HEALTHY: (Use.YES, Use.YES, Use.YES),
+    HealthState.SUSPECT: (Use.LAST, Use.LAST, Use.LAST),
+    HealthState.SLOW_DISK: (Use.LAST_RESORT, Use.LAST, Use.LAST),
+    # A disk that refuses writes says so at once, and may have room for a smaller save.
+    HealthState.READ_ONLY: (Use.LAST_RESORT, Use.NO, Use.YES),
+    # A late node may count as down at any moment, and a commit fails if a stripe needs a node that is down by then.
+    HealthState.LATE: (Use.NO, Use.LAST, Use.LAST),
+    HealthState.HUNG: (Use.NO, Use.NO, Use.YES),
+    HealthState.DOWN: (Use.NO, Use.NO, Use.NO),
+}
+_STATE_OF_DISK = {
+    "slow": HealthState.SLOW_DISK,
+    "full": HealthState.READ_ONLY,
+    "failing": HealthState.READ_ONLY,
+    "hung": HealthState.HUNG,
+    "unreadable": HealthState.DOWN,
+}
+
+
+class Evidence(NamedTuple):
+    name: str
+    disk_fault: DiskFault | None = None
+    """What the node says of its disk."""
+    why_down: str = ""
+    """Why the leader's last poll failed, if it did."""
+    has_missed_polls: bool = False
+    answers_late: bool = False
+    most_keep_answering: bool = False
+    most_answer_promptly: bool = False
+    """If most nodes miss polls or answer late, the cause is the leader or its network, and no node is to blame."""
+    blame: str = ""
+    """What the hosts held against the node in a recent save."""
+    saves_to_sit_out: int = 0
+
+
+class NodeHealth(NamedTuple):
+    state: HealthState
+    sentence: str
+    """Why the node is in that state, for `status`. It is empty for a healthy node."""
+    saves: Use
+    repair: Use
+    reads: Use
+    disk_trouble: str
+    blame: str
+    """These two sentences are there whenever they apply, even if the node is in a worse state for another reason."""
+    has_gone_quiet: bool
+    """Whether it has missed polls, be that its own fault or not. The leader writes manifests to others if it can."""
+    is_worth_waiting_for: bool
+    """Whether the leader can expect it to store a record at once."""
+    can_free_space: bool
+    """Whether it may be asked to delete surplus copies. A full disk may, since that is how it gets room."""
+
+
+@lru_cache(4096)  # the leader asks many times a second, and the evidence seldom changes
+def conclude_health(seen: Evidence) -> NodeHealth:
+    """Where several states apply, the worst gives its name, and each kind of work gets the strictest of their uses."""
+    fault, found = seen.disk_fault, {HealthState.HEALTHY: ""}
+    disk_trouble, blame = fault.describe(seen.name) if fault else "", ""
+    if seen.has_missed_polls and seen.most_keep_answering:
+        found[HealthState.SUSPECT] = f"{seen.name} has missed {_HESITANT_SURVEYS} of the leader's polls."
+    if seen.blame and seen.saves_to_sit_out:
+        blame = f"{seen.blame} The next {seen.saves_to_sit_out} saves go around it where they can."
+        found[HealthState.SUSPECT] = blame
+    elif seen.blame:
+        blame = f"{seen.blame} The next save tries it again."
+    if seen.answers_late and seen.most_answer_promptly:
+        found[HealthState.LATE] = f"{seen.name} keeps taking over {_PROMPT_SECONDS:g} s to answer the leader."
+    if fault:
+        found[_STATE_OF_DISK[fault.kind]] = f"{disk_trouble.rstrip('.')}."
+    if seen.why_down:
+        found[HealthState.DOWN] = f"{seen.name} is down: {seen.why_down.rstrip('.')}."
+    state = max(found)
+    saves, repair, reads = map(max, zip(*(_USES[each] for each in found), strict=True))
+    is_worth_waiting_for = not (seen.why_down or fault or seen.has_missed_polls)
+    can_free_space = not seen.why_down and (fault is None or fault.kind == "full")
+    return NodeHealth(
+        state,
+        found[state],
+        saves,
+        repair,
+        reads,
+        disk_trouble,
+        blame,
+        seen.has_missed_polls,
+        is_worth_waiting_for,
+        can_free_space,
+    )
+
+
+HEALTHY = conclude_health(Evidence(""))
+
+
+@dataclass(eq=False)
+class NodeState:
+    name: str
+    address: str
+    up: bool = False
+    why_down: str = ""
+    is_draining: bool = False
+    is_leaving: bool = False
+    """Its drain is over but for the notes: it is to be a witness no longer."""
+    last_seen: float = field(default_factory=clock.now)
+    answer_seconds: deque[float] = field(default_factory=lambda: deque(maxlen=_ANSWERS_REMEMBERED))
+    """How long its last answers to surveys took."""
+    inventory: Inventory | None = None
+    holdings: dict[SaveId, bytes] = field(default_factory=dict)
+    """As `storage.holding` packs them. A save that is not here is not on the node, if the node `has_listed` it."""
+    survey_seconds: float = SURVEY_SECONDS
+    cursor: Cursor | None = None
+    listed_so_far: set[SaveId] | None = None
+    """None once the node has told of all its saves. After a restart of either side, that takes several surveys."""
+    note_versions: dict[str, int] = field(default_factory=dict)
+    takes_notes: bool = True
+    refused_versions: dict[str, int] = field(default_factory=dict)
+    """Of the notes that its disk would not take at the last try."""
+    surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
+    has_news: asyncio.Event = field(default_factory=asyncio.Event)
+    tasks: list[asyncio.Task[None]] = field(default_factory=list)
+    domain: str = ""
+    """What the node last said, or else what the catalog has. A node of which neither is known stands alone."""
+    disk_fault: DiskFault | None = None
+    troubled_at: float = -math.inf
+    """When it was last found down, with a sick disk, or restarted."""
+
+    def __post_init__(self) -> None:
+        self.domain = self.domain or self.name
+
+    @property
+    def process_id(self) -> int | None:
+        return self.inventory.process_id if self.inventory else None
+
+    @property
+    def is_hesitant(self) -> bool:
+        """Not down yet, but not worth waiting for either."""
+        return clock.now() - self.last_seen > _HESITANT_SURVEYS * self.survey_seconds
+
+    @property
+    def is_lagging(self) -> bool:
+        """It keeps answering so late that it may count as down at any moment."""
+        return len(self.answer_seconds) >= 2 and sorted(self.answer_seconds)[-2] > _PROMPT_SECONDS
+
+    @property
+    def shows_trouble(self) -> bool:
+        """Whether there is any `evidence`. Nearly always there is none, and this is much the quicker to find out."""
+        return not self.up or self.disk_fault is not None or self.is_hesitant or self.is_lagging
+
+    @property
+    def evidence(self) -> Evidence:
+        """What is known from this node alone. `Fleet.health` adds the hosts' blame, and how the other nodes fare."""
+        why_down = "" if self.up else self.why_down or "not asked yet"
+        return Evidence(self.name, self.disk_fault, why_down, self.is_hesitant, self.is_lagging)
+
+    @property
+    def own_health(self) -> NodeHealth:
+        """This is never `SUSPECT` or `LATE`. Whoever chooses between nodes needs those too, and asks `Fleet.health`."""
+        return conclude_health(self.evidence) if self.shows_trouble else HEALTHY
+
+    @property
+    def is_writable(self) -> bool:
+        return self.up and (self.disk_fault is None or self.own_health.repair != Use.NO)  # most need no look
+
+    @property
+    def has_hung(self) -> bool:
+        return self.disk_fault is not None and self.own_health.state == HealthState.HUNG
+
+    @property
+    def can_witness(self) -> bool:
+        return self.up and self.takes_notes and not self.has_hung
+
+    @property
+    def has_failed(self) -> bool:
+        """As a witness: it has not taken a note, or has been down for longer than a quick restart takes."""
+        return not self.can_witness if self.up else self.is_hesitant
+
+    @property
+    def keeps_its_name(self) -> bool:
+        """Against a process at another address. Otherwise two live nodes of one name would take turns for ever."""
+        if self.up and self.inventory:
+            return self.inventory.address == self.address  # or else this same node has a new --advertise
+        return not self.why_down  # it has yet to be asked
+
+    def is_up_as(self, address: str, process_id: int) -> bool:
+        return (
+            self.up
+            and self.address == address
+            and self.inventory is not None
+            and self.inventory.process_id == process_id
+        )
+
+    def has_listed(self, save: SaveId) -> bool:
+        return self.listed_so_far is None or save in self.listed_so_far
+
+    def knows(self, term: Term) -> bool:
+        return self.note_versions.get(STORE_KEY, 0) >> TERM_SHIFT >= term.number
+
+    def holds(self, note: Note) -> bool:
+        return self.note_versions.get(note.key, 0) >= note.version
+
+    def has_refused(self, note: Note) -> bool:
+        return self.refused_versions.get(note.key, 0) >= note.version
+
+
+def domain_sizes(nodes: Iterable[NodeState]) -> tuple[int, ...]:
+    """How many of the nodes each failure domain has."""
+    return tuple(Counter(node.domain for node in nodes).values())
+
+
+def count_domains(nodes: Iterable[NodeState]) -> int:
+    return len({node.domain for node in nodes})

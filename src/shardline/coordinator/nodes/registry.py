@@ -1,0 +1,421 @@
+"""The storage nodes, and what each holds.
+
+Where fragments are is never recorded. The nodes are asked what has changed, twice a second, so an emptied disk or a
+repair needs no bookkeeping, and the answer cannot disagree with the disks for long.
+
+After a restart the nodes tell of their saves in pages, and the store serves meanwhile. A save that `is_listed` is
+known. Any other is neither lost nor safe, and whoever cannot wait for its turn calls `learn`.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import count
+from typing import TypeVar
+
+from shardline.coordinator.nodes.admission import Admission
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import (
+    HEALTHY,
+    SURVEY_SECONDS,
+    NodeHealth,
+    NodeState,
+    conclude_health,
+    count_domains,
+)
+from shardline.coordinator.nodes.suspects import Suspects
+from shardline.coordinator.status import problems
+from shardline.errors import (
+    AuthenticationError,
+    DiskError,
+    RefusedError,
+    ShardlineError,
+    UnavailableError,
+    VersionError,
+)
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, SaveId
+from shardline.format.segments import Segment
+from shardline.limits import TRANSFER_SECONDS
+from shardline.protocol.coordinator_api import Announce, NodeRow, NodeSet, Placement, Use
+from shardline.protocol.messages import Done
+from shardline.protocol.node_api import DiskFault, DropNotes, GetNotes, Inventory, KeepNotes, Notes, Page, Survey
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.tasks import Background, Pulse, in_thread, wait_for_event
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+_STRAGGLER_SECONDS = 0.1
+_LEARN_SECONDS = 1.0
+_LARGE_NODES, _SURVEY_SECONDS_LARGE = 256, 1.0
+"""More nodes than this are surveyed less often, and not again for `ls`."""
+_SEGMENTS_ON_THE_LOOP_MAX = 8192
+_PAGES_AT_ONCE = 4
+"""So many nodes that have more to tell are asked again at once. The leader has other work too."""
+
+
+class Fleet:
+    def __init__(self, client: Client, background: Background) -> None:
+        self.nodes: dict[str, NodeState] = {}
+        self.changed = Pulse()
+        self.admission = Admission()
+        self.is_store_busy = False
+        self.headroom = 0.0
+        """The fraction of each disk that is kept for the next saves."""
+        self.suspects = Suspects(self.nodes)
+        self._client = client
+        self._background = background
+        self.notes: dict[str, Note] = {}
+        self._dismissed: set[str] = set()
+        self._is_uploading: dict[SaveId, bool] = {}
+        """For each open save, until it comes to be confirmed."""
+        self._paging = asyncio.Semaphore(_PAGES_AT_ONCE)
+        self._learning: dict[SaveId, asyncio.Task[None]] = {}
+        self._versions: dict[SaveId, int] = {}
+        self._next_version = count(1)
+        self._node_looks: object = None
+        self._nodes_version = 0
+
+    @property
+    def _is_large(self) -> bool:
+        return len(self.nodes) > _LARGE_NODES
+
+    def add(self, name: str, address: str) -> None:
+        if name in self.nodes:
+            self.nodes[name].address = address
+        elif name not in self._dismissed:
+            self.nodes[name] = node = NodeState(name, address)
+            node.tasks = [self._background.spawn(job(node)) for job in (self._keep_surveying, self._keep_informed)]
+
+    async def hear(self, announce: Announce) -> None:
+        """Take in a node that announces itself, or raise `RefusedError`."""
+        name, address = announce.name, announce.address
+        if not (name in self.nodes and self.nodes[name].is_up_as(address, announce.process_id)):
+            await self._require_own_address(announce)
+        self.admission.check(name, address, announce.origin)
+        known = self.nodes.get(name)
+        if known and known.address != address and known.up:
+            await self.survey(known)  # it may have been stopped just now, and started at the new address
+        if known and known.address != address:
+            if known.keeps_its_name:
+                reason = (
+                    f"the node at {known.address} has that name. Stop one of the two, or give it another --name "
+                    "and an empty folder."
+                )
+                raise self.admission.refuse(name, address, reason)
+            known.up, known.why_down = False, ""
+        self.admission.accept(name, address)
+        self.add(name, address)
+
+    async def _require_own_address(self, announce: Announce) -> None:
+        """A machine whose host name has passed to its replacement still announces that name."""
+
+        def is_taken_by(node: NodeState) -> bool:
+            is_other = node.inventory is not None and node.inventory.process_id != announce.process_id
+            return node.address == announce.address and node.up and is_other
+
+        for node in list(filter(is_taken_by, self.nodes.values())):
+            await self.survey(node)  # as a rule, the node has just been started again
+            if is_taken_by(node):
+                reason = (
+                    f"another process answers at that address, as {node.name} in domain {node.domain}. Stop this "
+                    "one, or give it its own --advertise, --name and an empty folder."
+                )
+                name = f"{announce.name} in domain {announce.domain}"
+                raise self.admission.refuse(name, announce.address, reason, has_notes=False)
+
+    def dismiss(self, name: str) -> None:
+        self._dismissed.add(name)
+        for task in self.nodes.pop(name).tasks if name in self.nodes else ():
+            task.cancel()
+
+    def set_open_saves(self, run: str, serials: Iterable[int]) -> None:
+        others = {save: each for save, each in self._is_uploading.items() if save.run != run}
+        saves = (SaveId(run, serial) for serial in serials)
+        self._is_uploading = others | {save: self._is_uploading.get(save, True) for save in saves}
+
+    def up(self) -> list[NodeState]:
+        return [node for _, node in sorted(self.nodes.items()) if node.up]
+
+    def staying(self) -> list[NodeState]:
+        return [node for node in self.up() if not node.is_draining]
+
+    def in_service(self) -> list[NodeState]:
+        return [node for node in self.nodes.values() if not node.is_draining]
+
+    def health(self) -> dict[NodeState, NodeHealth]:
+        """Gather the evidence on every node, and return the conclusions."""
+        nodes, suspicions = self.nodes.values(), self.suspects.all()
+        seen = {node: node.evidence for node in nodes if node.shows_trouble or node.name in suspicions}
+
+        def most_are_not(odd: set[NodeState]) -> bool:
+            peers = [node for node in self.staying() if not node.has_hung] if odd else []
+            others = [node for node in peers if node not in odd]
+            return 2 * len(others) > len(peers) and count_domains(others) >= 2
+
+        most_keep_answering = most_are_not({node for node in seen if node.up and seen[node].has_missed_polls})
+        most_answer_promptly = most_are_not({node for node in seen if node.up and seen[node].answers_late})
+        health = dict.fromkeys(nodes, HEALTHY)
+        for node, own in seen.items():
+            evidence = own._replace(most_keep_answering=most_keep_answering, most_answer_promptly=most_answer_promptly)
+            if suspicion := suspicions.get(node.name):
+                evidence = evidence._replace(blame=suspicion.reason, saves_to_sit_out=suspicion.saves_left)
+            health[node] = conclude_health(evidence)
+        return health
+
+    def read_last(self) -> frozenset[NodeState]:
+        return frozenset(node for node, health in self.health().items() if health.reads == Use.LAST)
+
+    def repair_avoids(self) -> set[str]:
+        """The addresses of the nodes that are up, but that repair should use only if no other will do."""
+        return {node.address for node, health in self.health().items() if node.up and health.repair != Use.YES}
+
+    def node_set(self, total: int) -> NodeSet:
+        health = self.health()
+        offered = [node for node in self.staying() if health[node].saves != Use.NO]
+        sizes = {node: max(node.inventory.total_bytes, 1) for node in offered if node.inventory}
+        largest, rows = max(sizes.values(), default=1), dict[str, NodeRow]()
+        # Those that are offered come first, since a node that is down may have left its address to another.
+        for node in (*offered, *(node for node in self.in_service() if health[node].disk_trouble)):
+            weight = max(1, round(100 * sizes.get(node, 0) / largest))
+            rows.setdefault(node.address, NodeRow(node.domain, weight, health[node].saves, health[node].disk_trouble))
+        return NodeSet(rows, total)
+
+    def why_saves_are_refused(self) -> str:
+        """Nodes that are down count, since a save waits a little for them, and then fails with its own reason."""
+        if count_domains(nodes := self.in_service()) != 1:
+            return ""
+        return str(problems.one_domain(nodes[0].domain))
+
+    def publish(self, note: Note) -> None:
+        self.notes[note.key] = note
+        for node in self.nodes.values():
+            node.has_news.set()
+
+    async def until_all_hold(self, note: Note, seconds: float) -> None:
+        def is_nobody_worth_waiting_for() -> bool:
+            prompt = (node for node in self.up() if node.takes_notes and node.own_health.is_worth_waiting_for)
+            return all(node.holds(note) for node in prompt)
+
+        await self.changed.until(is_nobody_worth_waiting_for, seconds)
+
+    def version_of(self, save: SaveId) -> int:
+        """While this and `nodes_version` stay equal, so does all that can be concluded about the save."""
+        return self._versions.get(save, 0)
+
+    def nodes_version(self) -> int:
+        """This looks at every node, so a loop over the checkpoints calls it only after it has waited for something."""
+        looks = [
+            (node, node.address, node.domain, node.up, node.is_writable, node.is_draining, node.listed_so_far is None)
+            for node in self.nodes.values()
+        ]
+        if looks != self._node_looks:
+            self._node_looks, self._nodes_version = looks, next(self._next_version)
+        return self._nodes_version
+
+    def yet_to_list(self, save: SaveId) -> Iterator[NodeState]:
+        """The nodes that are up, and have not said what they hold of the save."""
+        paging = (node for node in self.nodes.values() if node.listed_so_far is not None)
+        return (node for node in paging if node.up and not node.has_listed(save))
+
+    def is_listed(self, save: SaveId) -> bool:
+        return not any(self.yet_to_list(save))
+
+    def is_complete(self, save: SaveId) -> bool:
+        """Whether no node can hold more of the save than is known."""
+        return all(node.up for node in self.nodes.values()) and self.is_listed(save)
+
+    def is_dead(self, save: SaveId) -> bool:
+        """The nodes are told of that, and delete the save, a moment before the ledger shows it."""
+        note = self.notes.get(RUN_KEY_PREFIX + save.run)
+        return note is not None and note.declares_dead(save.serial)
+
+    async def learn(self, save: SaveId) -> None:
+        """Have the nodes list this save out of turn, without waiting long for any. Many may call this at once."""
+        if save not in self._learning and not self.is_listed(save):
+            self._learning[save] = self._background.spawn(self._learn(save))
+        if save in self._learning:
+            await asyncio.wait([self._learning[save]])
+
+    async def _learn(self, save: SaveId) -> None:
+        try:
+            lacking = [node for node in self.yet_to_list(save) if not node.is_hesitant]
+            if surveys := [self._background.spawn(self.survey(node, [save])) for node in lacking]:
+                await asyncio.wait(surveys, timeout=_LEARN_SECONDS)
+        finally:
+            del self._learning[save]
+
+    async def placements(self, save: SaveId, segments: Sequence[Segment]) -> list[Placement]:
+        await self.learn(save)
+        is_complete = self.is_complete(save)
+        copies = await consult(self.nodes.values(), save, segments, partial(Census.copies, slow=self.read_last()))
+        return [Placement(segment, each, "", is_complete) for segment, each in zip(segments, copies, strict=True)]
+
+    def set_holding(self, node: NodeState, save: SaveId, holding: bytes | None) -> None:
+        if holding == node.holdings.get(save):
+            return
+        self._versions[save] = next(self._next_version)
+        if holding is not None:
+            node.holdings[save] = holding
+            return
+        del node.holdings[save]
+        if self.is_dead(save):
+            del self._versions[save]
+
+    async def refresh(self) -> None:
+        """Ask the nodes now, without waiting long for any."""
+        idle = [node for node in self.nodes.values() if not (node.surveying.locked() or self._is_large)]
+        if surveys := [self._background.spawn(self.survey(node)) for node in idle]:
+            await asyncio.wait(surveys, timeout=SURVEY_SECONDS)
+
+    async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
+        """Ask the nodes anew whether every segment would survive the loss of one of their domains.
+
+        Nodes that are down are not waited for. A machine that is off refuses nothing, so each survey would time out.
+        """
+        self._is_uploading[save] = False
+        surveys = {self._background.spawn(self.survey(node, [save])): node for node in self.up()}
+        pending = set(surveys)
+        while any(surveys[job].up for job in pending):
+            _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
+            answered = [node for job, node in surveys.items() if job.done() and node.up and node.name in self.nodes]
+            if await consult(answered, save, segments, Census.tolerance) >= 1:
+                return True
+        return False
+
+    async def survey(self, node: NodeState, wanted: Sequence[SaveId] = ()) -> None:
+        async with node.surveying:
+            process_id = node.process_id
+            uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
+            confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
+            request = Survey(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy)
+            try:
+                asked = clock.now()
+                inventory = await self._client.call(node.address, request, Inventory)
+                node.answer_seconds.append(clock.now() - asked)
+                if inventory.name != node.name:
+                    raise UnavailableError(f"{inventory.name} answers at its address")
+                await self._vet(node, inventory)
+            except (AuthenticationError, VersionError) as error:
+                reason = f"{error} Start the node as the others are started."
+                node.disk_fault = None
+                node.up, node.why_down = False, str(self.admission.refuse(node.name, node.address, reason))
+            except ShardlineError as error:
+                node.disk_fault = DiskFault("unreadable", str(error)) if isinstance(error, DiskError) else None
+                reason = f"its disk {error}" if node.disk_fault else str(error)
+                if (node.up or node.why_down != reason) and not isinstance(error, RefusedError):
+                    log.warning("%s is down: %s", node.name, reason)
+                node.up, node.why_down = False, reason
+            else:
+                self._take_in(node, inventory)
+                self._take_page(node, inventory.page, request.wanted)
+            if not node.up or node.disk_fault or process_id not in (None, node.process_id):
+                node.troubled_at = clock.now()
+        self.changed.fire()
+
+    async def _vet(self, node: NodeState, inventory: Inventory) -> None:
+        admission, origin = self.admission, inventory.origin
+        admission.count_vote(node.name, origin, STORE_KEY in inventory.note_versions)
+        try:
+            admission.check(node.name, node.address, origin)
+        except RefusedError:
+            if admission.may_start_over(node.name, node.address, origin):
+                with contextlib.suppress(DiskError):  # it stays refused, and the next survey tries again
+                    if admission.can_spare((await self._client.call(node.address, GetNotes(), Notes)).notes):
+                        await self._client.call(node.address, DropNotes(admission.unknown_terms(origin)), Done)
+            raise
+        admission.accept(node.name, node.address)
+
+    def _take_in(self, node: NodeState, inventory: Inventory) -> None:
+        if not node.up:
+            log.info("%s is up, in failure domain %s", node.name, inventory.domain)
+        if node.inventory and node.domain != inventory.domain:
+            log.warning("%s has moved from failure domain %s to %s", node.name, node.domain, inventory.domain)
+        if node.inventory and node.inventory.process_id != inventory.process_id and node.name in self.nodes:
+            # Notes on their way to a machine that has lost power would hold up all later ones for 30 s.
+            node.tasks.pop().cancel()
+            node.tasks.append(self._background.spawn(self._keep_informed(node)))
+        if (fault := inventory.disk_fault) != node.disk_fault:
+            log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
+        node.up, node.last_seen, node.inventory, node.disk_fault = True, clock.now(), inventory, fault
+        node.takes_notes &= not node.has_hung  # the call that is stuck there would say so only when it times out
+        node.note_versions, node.domain = dict(inventory.note_versions), inventory.domain
+        node.has_news.set()
+
+    def _take_page(self, node: NodeState, page: Page, wanted: Sequence[SaveId]) -> None:
+        holdings = {shelf.save: shelf.holding for shelf in page.shelves}
+        if page.is_first:  # the disk may be another than before
+            node.listed_so_far, holdings = set(), dict.fromkeys(node.holdings) | holdings
+        for save, holding in holdings.items():
+            self.set_holding(node, save, holding)
+        if page.is_last:
+            node.listed_so_far = None
+        elif node.listed_so_far is not None:
+            # A save that was being uploaded when the node first saw it is told of as empty, until it has been listed.
+            for save in (*wanted, *(save for save, holding in holdings.items() if holding)):
+                node.listed_so_far.add(save)
+                self._versions[save] = next(self._next_version)
+        node.cursor, page.shelves = page.cursor, []
+
+    async def _keep_surveying(self, node: NodeState) -> None:
+        while True:
+            await self.survey(node)
+            while _has_more(node) and not self._paging.locked():
+                async with self._paging:
+                    await self.survey(node)
+            if self._is_large:  # at random, or all answers would come at once and hold up whatever else does
+                node.survey_seconds = _SURVEY_SECONDS_LARGE
+                await asyncio.sleep(_SURVEY_SECONDS_LARGE * clock.random().uniform(0.75, 1.25))
+            else:
+                await asyncio.sleep(SURVEY_SECONDS)
+
+    async def _keep_informed(self, node: NodeState) -> None:
+        while True:
+            await wait_for_event(node.has_news, None)
+            node.has_news.clear()
+            # The store's note goes last: holding it says that an emptied node has caught up.
+            lacking = sorted((note for note in self.notes.values() if not node.holds(note)), key=_is_store_note)
+            if not lacking:
+                node.takes_notes, node.refused_versions = True, {}
+            # Notes of a term that we do not know show a lost catalog or a copy's disk. Ours must not replace them.
+            if not lacking or not (node.up and node.inventory) or self.admission.unknown_terms(node.inventory.origin):
+                continue
+            versions = {note.key: note.version for note in lacking}
+            try:
+                await self._client.call(node.address, KeepNotes(lacking), Done, silence_seconds=TRANSFER_SECONDS)
+            except ShardlineError as error:
+                if node.takes_notes:
+                    log.warning("%s did not take a note: %s", node.name, error)
+                node.takes_notes, node.refused_versions = False, versions if isinstance(error, DiskError) else {}
+            else:
+                node.takes_notes, node.refused_versions = True, {}
+                node.note_versions.update(versions)
+            self.changed.fire()
+
+
+async def consult(
+    nodes: Iterable[NodeState], save: SaveId, segments: Sequence[Segment], question: Callable[[Census], T]
+) -> T:
+    listed = list(nodes)
+    return await _work_on(segments, lambda: question(Census.take(listed, save, segments)))
+
+
+async def ask(census: Census, question: Callable[[Census], T]) -> T:
+    return await _work_on(census.segments, lambda: question(census))
+
+
+async def _work_on(segments: Sequence[Segment], work: Callable[[], T]) -> T:
+    """A checkpoint of format 1 can take most of a second, in which the leader must go on answering its standby."""
+    return work() if len(segments) <= _SEGMENTS_ON_THE_LOOP_MAX else await in_thread(work)
+
+
+def _has_more(node: NodeState) -> bool:
+    return node.up and node.inventory is not None and not node.inventory.page.is_last
+
+
+def _is_store_note(note: Note) -> bool:
+    return note.key == STORE_KEY

@@ -1,0 +1,412 @@
+"""Every change that a run's record can undergo. Each function is one catalog transaction.
+
+    save:  open -> committed -> retired
+                -> aborted
+
+A save's bytes live exactly as long as its serial is in `live_serials`, and serials are never used again.
+
+Joining and restoring change nothing for other launches. A launch takes the run over, and fences the older ones, only
+when it opens a save or rewinds. Its first save must continue the run (`require_continuation`).
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import msgspec
+
+from shardline.coordinator.records import retention
+from shardline.errors import InvalidInputError, LaunchError, NotFoundError, RefusedError
+from shardline.format.records import (
+    Attempt,
+    Checkpoint,
+    Launch,
+    OpenSave,
+    Pin,
+    ResumePoint,
+    RetentionChange,
+    Run,
+    Turn,
+    Verdict,
+)
+from shardline.format.resuming import STALE_COMMITS, why_not_continuing
+
+_LAUNCHES_KEPT = 64
+_FAILURES_KEPT = 8
+_PINS_MAX = 64
+_REWINDS_KEPT = 64
+_TURNS_KEPT = 16
+_KEPT_STEPS_MAX = 1000
+"""Each is part of its run's record, and etcd takes 1.5 MiB at most."""
+
+
+class Intent(NamedTuple):
+    """What the ranks of a launch bring to a save."""
+
+    resumed: Collection[tuple[ResumePoint, ...]] = ((),)
+    """What each rank has resumed from. Ranks that agree need only one entry."""
+    overwrite: bool = False
+    is_import: bool = False
+    retention: RetentionChange = RetentionChange()
+
+
+class NotContinuingError(InvalidInputError):
+    """A launch's first save would not continue the run."""
+
+
+def find_launch(run: Run, token: str) -> Launch | None:
+    return next((launch for launch in run.launches if launch.token == token), None)
+
+
+def find_step(run: Run, step: int | None) -> Checkpoint | None:
+    return next((each for each in reversed(run.checkpoints) if step in (None, each.step)), None)
+
+
+def require_step(run: Run, step: int | None) -> Checkpoint:
+    if checkpoint := find_step(run, step):
+        return checkpoint
+    if not run.checkpoints:
+        raise NotFoundError(f"Run {run.name!r} has no checkpoint. `shardline ls` lists those that have.")
+    raise NotFoundError(f"Run {run.name!r} has no step {step}; its latest is {run.checkpoints[-1].step}.")
+
+
+def why_fenced(run: Run, launch: Launch | None) -> str:
+    if launch is None:
+        return f"This launch of run {run.name!r} is so old that the store has forgotten it."
+    if not launch.read_only and _seniority(launch) < (run.writer_job or run.writer_epoch, run.writer_epoch):
+        return f"Launch {launch.token!r} is fenced: a newer launch or a rewind has taken over run {run.name!r}."
+    return ""
+
+
+def why_undone(launch: Launch, attempt: Attempt) -> str:
+    """A launch's own restore is a rollback. It discards the launch's snapshots, and a rewind aborts its saves too."""
+    if attempt.restores < launch.rewound:
+        return f"The launch rewound the run before step {attempt.step} had committed."
+    if attempt.is_snapshot and attempt.restores < launch.restores:
+        return f"The launch restored, which discards its snapshot of step {attempt.step}."
+    return ""
+
+
+def may_have_staged_work(run: Run, launch: Launch) -> bool:
+    """Whether its hosts may hold a save or a snapshot that can still commit."""
+    return launch.roster is not None and not (launch.read_only or launch.has_ended or why_fenced(run, launch))
+
+
+def successors(run: Run, launch: Launch) -> list[Launch]:
+    """The launches of newer jobs that have joined, and that will fence this one when they save."""
+    return [each for each in run.launches if _job_of(each) > _job_of(launch) and may_have_staged_work(run, each)]
+
+
+def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active: Collection[str]) -> None:
+    if find_launch(run, token):
+        return
+    # A launch is remembered while anyone may yet ask what became of its saves or restores.
+    needed = {run.writer_epoch, *(checkpoint.epoch for checkpoint in run.checkpoints)}
+    run.launches[:-_LAUNCHES_KEPT] = [
+        old for old in run.launches[:-_LAUNCHES_KEPT] if old.epoch in needed or old.pins or old.token in active
+    ]
+    run.launches.append(Launch(token, run.next_epoch, world_size, read_only))
+    run.next_epoch += 1
+
+
+def complete_launch(run: Run, token: str, roster: int) -> None:
+    _unfenced(run, token).roster = roster
+
+
+def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) -> None:
+    """Raise unless the launch's first save or snapshot continues the run. It changes nothing.
+
+    Every rank must pass, because a job whose restore raised on one rank may well have started afresh on all.
+    """
+    if launch.is_accepted or intent.overwrite or not run.checkpoints:
+        return
+    if intent.is_import:  # the command has checked this too, but a job may have committed since
+        if step <= (highest := max(each.step for each in run.checkpoints)):
+            raise NotContinuingError(f"Run {run.name!r} has reached step {highest}. Choose a higher --step.")
+        return
+    for points in sorted(intent.resumed, key=len):
+        judged = [msgspec.structs.replace(each, is_stale=_is_stale(run, launch, each.serial)) for each in points]
+        if reason := why_not_continuing(run.name, step, judged):
+            raise NotContinuingError(reason)
+
+
+def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
+    """Let a save or a snapshot take the run over, or raise.
+
+    Return False if the launch has taken over the age of a job that is fenced. That is no exception, because the record
+    must keep it, so that the workers hear of the fence.
+    """
+    launch = _unfenced(run, token)
+    _require_not_undone(launch, attempt)
+    if not launch.is_accepted:
+        # A checkpoint that a process remembers of a run which is empty now was of an earlier run with this name.
+        points = (each for points in intent.resumed for each in points if run.checkpoints or not each.serial)
+        launch.job = min([_job_of(launch), *(each.job for each in points if each.job)])
+        if why_fenced(run, launch):
+            return False
+    require_continuation(run, launch, attempt.step, intent)
+    launch.is_accepted = True
+    _take_over(run, launch.job, launch.epoch)
+    return True
+
+
+def open_save(
+    run: Run,
+    token: str,
+    attempt: Attempt,
+    deadline_seconds: float,
+    intent: Intent,
+    sequence: int = 0,
+    is_rescue: bool = False,
+) -> int | None:
+    """Let the upload of a save or a snapshot begin. Return the serial to store it under, or None as `accept` explains.
+
+    A launch has one open at a time, so this closes any other.
+    """
+    if not accept(run, token, attempt, intent):
+        return None
+    _require_replaceable(run, attempt.step, intent)
+    launch = _unfenced(run, token)
+    if launch.committed_sequence and sequence <= launch.committed_sequence:
+        raise RefusedError(f"Step {attempt.step} is not committed, since a later save or snapshot has been.")
+    if launch.open and launch.open.attempt != attempt:
+        # A save is opened only once every rank has staged it, so each has given any earlier save up.
+        abort_save(run, token, Verdict(launch.open.attempt, "failed", "The ranks went on to another save."))
+    if launch.open is None:
+        launch.open = OpenSave(attempt, run.next_serial, deadline_seconds, sequence, is_rescue)
+        run.next_serial += 1
+    return launch.open.serial
+
+
+def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[str, ...], intent: Intent) -> None:
+    launch = _unfenced(run, token)
+    if launch.open is None or launch.open.serial != checkpoint.serial:
+        raise LaunchError("The save was aborted before it could commit.")
+    _require_not_undone(launch, launch.open.attempt)
+    _require_replaceable(run, step := checkpoint.step, intent)
+    if run.checkpoints and run.checkpoints[-1].step < step:  # it was trained anew, so no rewind has been to it yet
+        run.rewinds.pop(step, None)
+    if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
+        checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
+    _note_turn(run, Turn(checkpoint.serial))
+    run.checkpoints = [*(old for old in run.checkpoints if old.step != step), checkpoint]
+    if not intent.is_import:
+        run.retention = retention.changed(run.retention, intent.retention)
+        warnings += _keep_if_periodic(run, step)
+        run.checkpoints = retention.survivors(run)
+    run.abandoned = sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned))
+    point = ResumePoint(step, checkpoint.serial, _job_of(launch))
+    verdict = Verdict(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
+    if verdict.attempt.is_snapshot:
+        launch.last_snapshot_commit = verdict
+    else:
+        launch.last_commit, launch.last_snapshot_commit = verdict, None
+    launch.committed_sequence, launch.open = launch.open.sequence, None
+
+
+def set_kept(run: Run, step: int, is_kept: bool) -> None:
+    require_step(run, step)
+    if is_kept:
+        _keep(run, step)
+    elif step in run.kept_steps:
+        run.kept_steps.remove(step)
+    if step in run.periodic_steps:
+        run.periodic_steps.remove(step)
+
+
+def remove_checkpoints(run: Run, serials: Collection[int]) -> None:
+    readers = {pin.checkpoint.serial: launch.token for launch in run.launches for pin in launch.pins if pin.checkpoint}
+    for checkpoint in (each for each in run.checkpoints if each.serial in serials):
+        what = f"Nothing was removed: step {checkpoint.step} of run {run.name!r}"
+        if checkpoint is run.checkpoints[-1]:
+            raise RefusedError(
+                f"{what} is the latest, which a restart would resume from. To undo it, use `shardline rewind`."
+            )
+        if checkpoint.serial in readers:
+            raise RefusedError(f"{what} is being read by launch {readers[checkpoint.serial]!r}.")
+        if checkpoint.step in run.kept_steps:
+            raise RefusedError(f"{what} is kept. Release it with `shardline keep --undo` first.")
+    run.checkpoints = [each for each in run.checkpoints if each.serial not in serials]
+
+
+def abort_save(run: Run, token: str, verdict: Verdict) -> None:
+    launch = find_launch(run, token)
+    if launch is None or any(known.attempt == verdict.attempt for known in verdicts(launch)):
+        return
+    if launch.open and launch.open.attempt == verdict.attempt:
+        launch.open = None
+    if not verdict.attempt.is_snapshot:  # a snapshot outlives a failed commit, and may be opened again
+        launch.failures = [*launch.failures, verdict][-_FAILURES_KEPT:]
+
+
+def set_ended(run: Run, token: str, has_ended: bool) -> None:
+    if launch := find_launch(run, token):
+        launch.has_ended = has_ended
+
+
+def verdicts(launch: Launch) -> list[Verdict]:
+    """Those of its saves. Only the last commit is needed: no later save can commit until every rank has heard of it."""
+    return [launch.last_commit, *launch.failures] if launch.last_commit else launch.failures
+
+
+def pin_restore(
+    run: Run, token: str, number: int, step: int | None, rewinds: bool = False, overwrite: bool = False
+) -> None:
+    """Answer a launch's n-th restore, once. A number is never answered again after its pin has gone."""
+    launch = find_launch(run, token)
+    if launch is None or (number < launch.restores and number not in launch.unasked):
+        return
+    checkpoint = find_step(run, step)
+    refusal = _rewind_launch(run, launch, number, checkpoint, overwrite) if rewinds else ""
+    found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
+    point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
+    pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point)
+    launch.pins = [*launch.pins, pin][-_PINS_MAX:]
+    unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
+    launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
+    launch.restores = max(launch.restores, number + 1)
+    if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
+        launch.open = None
+
+
+def rewind(run: Run, step: int, overwrite: bool) -> None:
+    """An operator's rewind. It takes an epoch of its own, which fences every launch so far."""
+    _make_latest(run, require_step(run, step), run.next_epoch, overwrite)
+    _take_over(run, 0, run.next_epoch)
+    run.next_epoch += 1
+
+
+def release_pins(run: Run, token: str, numbers: Collection[int]) -> None:
+    if launch := find_launch(run, token):
+        launch.pins = [pin for pin in launch.pins if pin.number not in numbers]
+
+
+def readable(run: Run) -> dict[int, Checkpoint]:
+    """By serial. A pin keeps a checkpoint for its readers even after retention has hidden it from new ones."""
+    pinned = (pin.checkpoint for launch in run.launches for pin in launch.pins if pin.checkpoint)
+    return {checkpoint.serial: checkpoint for checkpoint in (*run.checkpoints, *pinned)}
+
+
+def open_serials(run: Run) -> list[int]:
+    return [launch.open.serial for launch in run.launches if launch.open]
+
+
+def live_serials(run: Run) -> tuple[int, ...]:
+    return (*readable(run), *open_serials(run))
+
+
+def _rewind_launch(run: Run, launch: Launch, number: int, checkpoint: Checkpoint | None, overwrite: bool) -> str:
+    """Return the reason if the launch may not rewind."""
+    if reason := "A read-only launch cannot rewind." if launch.read_only else why_fenced(run, launch):
+        return reason
+    saves = [each.attempt for each in (launch.open, launch.last_commit, launch.last_snapshot_commit) if each]
+    if number < launch.restores or any(attempt.restores > number for attempt in saves):
+        return "The launch has gone on since it asked for this rewind."
+    if checkpoint:
+        try:
+            _make_latest(run, checkpoint, _job_of(launch), overwrite)
+        except RefusedError as error:
+            return str(error)
+        _take_over(run, launch.job, launch.epoch)
+        launch.rewound = number + 1
+    return ""
+
+
+def _make_latest(run: Run, checkpoint: Checkpoint, job: int, overwrite: bool) -> None:
+    step = checkpoint.step
+    progress = [each.step for each in run.checkpoints if each.serial >= run.rewinds.get(step, run.next_serial)]
+    if progress and not overwrite:
+        raise RefusedError(
+            f"Run {run.name!r} was rewound to step {step} before, and has since committed step {progress[-1]}. "
+            "A script that rewinds at every start would discard its progress each time. Take the rewind out, or "
+            "if you do want to go back again, pass `overwrite=True` (to `shardline rewind`, --overwrite)."
+        )
+    _note_turn(run, Turn(checkpoint.serial, job))
+    run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]
+    # A rewind to an abandoned checkpoint undoes an earlier one, so the steps that led up to it count again.
+    before = set() if checkpoint.serial in run.abandoned else set(run.abandoned)
+    run.abandoned = [
+        each.serial
+        for each in run.checkpoints
+        if each.serial > checkpoint.serial or each.step > step or each.serial in before
+    ]
+    others = [each for each in run.rewinds.items() if each[0] != step]
+    run.rewinds = dict([*others, (step, run.next_serial)][-_REWINDS_KEPT:])
+
+
+def _take_over(run: Run, job: int, epoch: int) -> None:
+    run.writer_job, run.writer_epoch = job, epoch
+    for launch in run.launches:
+        if why_fenced(run, launch):
+            launch.open, launch.failures = None, []
+
+
+def _require_not_undone(launch: Launch, attempt: Attempt) -> None:
+    if reason := why_undone(launch, attempt):
+        raise LaunchError(reason)
+
+
+def _job_of(launch: Launch) -> int:
+    return launch.job or launch.epoch
+
+
+def _seniority(launch: Launch) -> tuple[int, int]:
+    return _job_of(launch), launch.epoch
+
+
+def _turns(run: Run) -> list[Turn]:
+    """A run begins with no checkpoint, which has serial 0. Older records have only the order of their checkpoints."""
+    return run.turns if run.turns and run.checkpoints else [Turn(0), *(Turn(each.serial) for each in run.checkpoints)]
+
+
+def _note_turn(run: Run, turn: Turn) -> None:
+    """A script that rewinds to the latest step again and again must not push the other turns out."""
+    run.turns = [*(each for each in _turns(run) if each != turn), turn][-_TURNS_KEPT:]
+
+
+def _is_stale(run: Run, launch: Launch, serial: int) -> bool:
+    """Whether the run has had too many commits, or somebody else's rewind, since this checkpoint was its latest.
+
+    Rescued commits count too. A job that is preempted more often than it commits makes all its progress by them.
+    """
+    commits = 0
+    for turn in reversed(_turns(run)):
+        if turn.serial == serial:
+            return False
+        commits += not turn.rewound_by
+        if commits >= STALE_COMMITS or turn.rewound_by not in (0, _job_of(launch)):
+            break
+    return True
+
+
+def _require_replaceable(run: Run, step: int, intent: Intent) -> None:
+    is_protected = step in run.kept_steps and step not in run.periodic_steps and not intent.overwrite
+    if is_protected and (old := find_step(run, step)) and old.serial not in run.abandoned:
+        raise RefusedError(
+            f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. "
+            "To allow that, release it with `shardline keep --undo`, or rewind to an earlier step."
+        )
+
+
+def _keep_if_periodic(run: Run, step: int) -> tuple[str, ...]:
+    """Return the warnings for the save."""
+    if run.retention.keep_every and step % run.retention.keep_every == 0 and step not in run.kept_steps:
+        try:
+            _keep(run, step)
+        except RefusedError as error:
+            return (f"`keep_every` was not obeyed. {error}",)
+        run.periodic_steps.append(step)
+    return ()
+
+
+def _keep(run: Run, step: int) -> None:
+    if step not in run.kept_steps:
+        if len(run.kept_steps) >= _KEPT_STEPS_MAX:
+            raise RefusedError(f"A run can keep {_KEPT_STEPS_MAX} steps. Release some with `shardline keep --undo`.")
+        run.kept_steps.append(step)
+
+
+def _unfenced(run: Run, token: str) -> Launch:
+    launch = find_launch(run, token)
+    if (reason := why_fenced(run, launch)) or launch is None:
+        raise LaunchError(reason)
+    return launch

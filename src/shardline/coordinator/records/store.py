@@ -1,0 +1,350 @@
+"""The catalog's records, as the leader sees them, and their witnesses on the nodes.
+
+Every change goes to the catalog first and to the nodes second, and only then is it shown. A node that
+holds a newer note than the catalog therefore proves that the catalog was lost or rolled back.
+
+A commit is written twice. Its first note deletes nothing. The second, written once the first has its witnesses, settles
+it: the nodes delete what it has retired, and a later leader need not wait for any node to take a note before it serves.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from shardline.catalog import ABSENT
+from shardline.coordinator.election.leadership import Mandate
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.records import lineage, recovery, rules
+from shardline.coordinator.records import quorum as witnesses
+from shardline.coordinator.status import problems
+from shardline.errors import RefusedError, UnavailableError, VersionError
+from shardline.format import FORMAT_VERSION, READABLE_FORMATS
+from shardline.format.checksums import seal, unseal
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, Note, Run, Store, Term
+from shardline.limits import CONTROL_SECONDS
+from shardline.protocol.operator_api import Problem
+from shardline.runtime import clock
+from shardline.runtime.tasks import in_thread
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+RECORDS_PREFIX = "records/"
+_LAST_WITNESS_SECONDS = 0.5
+_COMMIT_PATIENCE_SECONDS = 10.0
+"""How long a commit waits for enough nodes that could witness it, before it fails without having been written."""
+_OPERATOR_PATIENCE_SECONDS = 2.0
+
+
+def copy_of(record: T) -> T:
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))
+
+
+def _as_node(holder: recovery.Holder) -> NodeState:
+    return NodeState(
+        holder.name, holder.address, note_versions={key: note.version for key, note in holder.notes.items()}
+    )
+
+
+class Ledger:
+    def __init__(self, mandate: Mandate, fleet: Fleet) -> None:
+        self.store = Store()
+        self.runs: dict[str, Run] = {}
+        self.location: tuple[str, ...] = ()
+        """Where the catalog is. The nodes learn it from the store's note, and repeat it to every coordinator."""
+        self._mandate = mandate
+        self._fleet = fleet
+        self._notes: dict[str, Note] = {}
+        self._revisions: dict[str, int] = {}
+        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._admission = fleet.admission
+        self._term = Term(0, 0)
+        self._newest_store = self.store
+        """Its quorums bind from the moment that the catalog may have it, which is before it is shown."""
+
+    @property
+    def is_blank(self) -> bool:
+        return STORE_KEY not in self._notes
+
+    @property
+    def _nodes(self) -> Collection[NodeState]:
+        return self._fleet.nodes.values()
+
+    def run(self, name: str) -> Run:
+        return self.runs.get(name) or Run(name)
+
+    async def load(self) -> None:
+        for key, entry in (await in_thread(self._mandate.catalog.scan, RECORDS_PREFIX)).items():
+            self._revisions[key.removeprefix(RECORDS_PREFIX)] = entry.revision
+            if body := unseal(entry.value):  # a rotten record is a lost one, which the nodes will show
+                self._show(msgspec.msgpack.decode(body, type=Note))
+        self._admission.inherited = self._notes
+
+    def is_behind(self, node: NodeState) -> bool:
+        known = self._notes
+        if node.inventory and self._admission.unknown_terms(node.inventory.origin):
+            return True
+        return any(key not in known or known[key].version < version for key, version in node.note_versions.items())
+
+    def is_foreign(self) -> bool:
+        """Whether the catalog is a copy's: it says that most nodes know of a term, and none of these does.
+
+        Sending them its notes would delete whatever the copy has retired, and forget what they have committed since.
+        """
+        last_known = max((note.term.number for note in self._notes.values() if note.is_term_known), default=0)
+        heard = [node for node in self._fleet.nodes.values() if node.inventory and node.name in self.store.nodes]
+        terms = [node.note_versions[STORE_KEY] >> TERM_SHIFT for node in heard if STORE_KEY in node.note_versions]
+        voters = self.store.quorum.witnesses
+        votes = len(voters) - len(witnesses.unheard(self.store, heard))
+        is_unknown = lineage.is_majority(votes, len(voters)) and max(terms) < last_known
+        return is_unknown and witnesses.meets_every_witness(self.store, heard)
+
+    def has_heard_enough(self, nodes_expected: int) -> bool:
+        """Whether the nodes that have answered must include a witness of every acknowledged commit."""
+        heard = [node for node in self._fleet.nodes.values() if node.inventory]
+        if self.is_blank:
+            return len(heard) >= nodes_expected
+        return witnesses.meets_every_witness(self.store, heard)
+
+    def unsettled_commits(self) -> list[Note]:
+        return [note for note in self._notes.values() if note.key != STORE_KEY and not note.is_settled]
+
+    async def witness_inherited_commits(self, seconds: float) -> bool:
+        """The last leader may have died between a commit and its witnesses. Return whether all commits have theirs."""
+
+        def are_witnessed() -> bool:
+            return all(witnesses.is_inherited_commit_witnessed(each, self.store, self._nodes) for each in unsettled)
+
+        unsettled = self.unsettled_commits()
+        for note in self._notes.values():
+            self._fleet.publish(note)
+        return await self._fleet.changed.until(are_witnessed, seconds)
+
+    def why_no_commit(self, soon: bool = False) -> Problem | None:
+        """With `soon`, notes that are only on their way do not count as a reason."""
+        store, nodes = self._newest_store, self._nodes
+        if not witnesses.can_witness(store, nodes):
+            return problems.too_few_witnesses(
+                max(each.needed for each in store.quorums), witnesses.unable(store, nodes)
+            )
+        unaware = witnesses.could_outvote(store, self._term, nodes, soon)
+        return problems.term_unknown(unaware) if unaware else None
+
+    def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
+        """The same for a leader that reaches just these nodes. One that we have not heard is taken to have notes."""
+        if self.is_blank:
+            return len(names) >= nodes_expected
+        known = {name: node for name, node in self._fleet.nodes.copy().items() if node.inventory}
+        heard = [known.get(name) or NodeState(name, "", note_versions={STORE_KEY: 0}) for name in names]
+        return witnesses.meets_every_witness(self.store, heard)
+
+    async def begin_term(self) -> None:
+        number = max((note.term.number for note in self._notes.values()), default=0) + 1
+        self._term = Term(number, clock.new_id() | 1)
+        self._admission.inherited = None
+        self._admission.lineage = lineage.extend(self._admission.lineage, self._term)
+        self._admission.store_id = self._admission.store_id or clock.new_name(8)
+        for note in self._notes.values():
+            self._fleet.publish(note)
+        await self.enrol(node for node in self._fleet.nodes.values() if node.up)
+        for note in self.unsettled_commits():
+            self._show(await self._settle(note))
+
+    def is_store_outdated(self) -> bool:
+        self._follow_nodes(store := msgspec.structs.replace(self.store))
+        return store != self.store
+
+    async def enrol(self, nodes: Iterable[NodeState]) -> None:
+        def add(store: Store) -> None:
+            store.nodes |= {node.name: node.address for node in nodes if node.name not in store.drained}
+            self._follow_nodes(store)
+
+        await self.update_store(add, even_if_unchanged=True)
+
+    def release_witness(self, node: NodeState) -> bool:
+        """Have a draining node taken out of the quorum, and return whether that is done."""
+        node.is_leaving = True
+        return not self.store.is_witness(node.name)
+
+    async def force_quorum(self) -> None:
+        """Give up on witnesses that are too many to be replaced safely."""
+
+        def force(store: Store) -> None:
+            if quorum := witnesses.forced_quorum(store, self._notes[STORE_KEY], self._nodes):
+                store.quorum, store.former_quorum = quorum, None
+
+        await self.update_store(force)
+
+    async def update_store(self, change: Callable[[Store], None], even_if_unchanged: bool = False) -> None:
+        async with self._locks[STORE_KEY]:
+            change(store := copy_of(self.store))
+            if store != self.store or even_if_unchanged:
+                if (names := store.quorum.witnesses.keys()) != self.store.quorum.witnesses.keys():
+                    others = ", ".join(sorted(store.nodes.keys() - names)) or "none"
+                    log.info("%d nodes are witnesses now. Left out: %s", len(names), others)
+                self._newest_store = store
+                await self._record(self._next_note(STORE_KEY, msgspec.msgpack.encode(store)))
+
+    async def update(self, name: str, change: Callable[[Run], T]) -> T:
+        """Apply one of the `rules` to a run, durably. Whatever changes its latest checkpoint counts as a commit."""
+        key = RUN_KEY_PREFIX + name
+        async with self._locks[key]:
+            before = self.run(name)
+            run = copy_of(before)
+            result = change(run)
+            if run != before:
+                is_commit = run.checkpoints[-1:] != before.checkpoints[-1:]
+                if is_commit:
+                    await self._require_witnesses_at_hand()
+                await self._record(self._next_note(key, msgspec.msgpack.encode(run), run, is_commit), is_commit)
+            return result
+
+    async def require_witnessed(self, name: str, frees_space: bool = False) -> None:
+        """Call this before telling an operator that a change to the run is done.
+
+        A node that cannot write a note still deletes what it says. For a change that `frees_space`, that is enough.
+        """
+
+        def is_witnessed() -> bool:
+            store, nodes = self._newest_store, self._nodes
+            holders = [node for node in nodes if node.holds(note) or (frees_space and node.has_refused(note))]
+            is_safe_from_a_vote = frees_space or not witnesses.could_outvote(store, self._term, nodes)
+            return is_safe_from_a_vote and witnesses.is_enough(store, holders, nodes)
+
+        if (key := RUN_KEY_PREFIX + name) in self._notes:
+            note = self._notes[key]
+            if not await self._fleet.changed.until(is_witnessed, _OPERATOR_PATIENCE_SECONDS):
+                raise RefusedError(
+                    "The catalog has the change, but too few storage nodes have a note of it, so it would be lost with "
+                    f"the catalog. {self.why_no_commit() or 'Some are slow. Try again.'}"
+                )
+
+    def plan_recovery(self, holders: Sequence[recovery.Holder], force: bool) -> recovery.Plan:
+        plan = recovery.plan(self._notes, holders, self.is_foreign(), force)
+        heard = list(map(_as_node, plan.heard))
+        if force and not plan.believed:
+            raise UnavailableError("no storage node answers, so there is none to go on with")
+        if not (plan.store and witnesses.meets_every_witness(plan.store, heard)) and not force:
+            names = sorted(plan.store.nodes.keys() - {node.name for node in heard}) if plan.store else ["most nodes"]
+            strays = ", ".join(f"{each.name} at {each.address}" for each in plan.left_out if each.name in names)
+            raise UnavailableError(
+                f"no word from {', '.join(names)}, so the last commits may be unknown. "
+                + (f"What answers as {strays} has a history that most nodes do not share. " if strays else "")
+                + "Start them, or give them up with --force"
+            )
+        return plan
+
+    async def recover(self, plan: recovery.Plan, force: bool) -> None:
+        for node in plan.left_out:
+            if node.name in self._fleet.nodes and self._fleet.nodes[node.name].address == node.address:
+                self._fleet.dismiss(node.name)  # or the new term would send it notes
+        for note in plan.changes:
+            await self._write(note)
+            self._show(note)
+        if force:
+            drained = self.store.drained
+            nodes = {node.name: node.address for node in plan.believed if node.name not in drained}
+            vouching = {node.name: node.address for node in plan.believed if STORE_KEY in node.notes}
+            store = Store({name: nodes[name] for name in nodes if name in vouching} or dict(nodes), [], drained)
+            # The others are witnesses no longer. They stay nodes, or what they hold would be reported as lost.
+            store.nodes = self.store.nodes | nodes
+            self.store = self._newest_store = store
+            await self.begin_term()
+
+    def _follow_nodes(self, store: Store) -> None:
+        store.domains = {node.name: node.domain for node in self._nodes if node.name in store.nodes}
+        store.quorum, store.former_quorum = witnesses.next_quorums(store, self._notes, self._nodes)
+
+    async def _require_witnesses_at_hand(self) -> None:
+        """Once a commit is written, its run can do nothing else until it is witnessed. So rather fail it before."""
+        if not await self._fleet.changed.until(lambda: not self.why_no_commit(), _COMMIT_PATIENCE_SECONDS):
+            raise RefusedError(str(self.why_no_commit()))
+
+    def _next_note(self, key: str, body: bytes, run: Run | None = None, is_commit: bool = False) -> Note:
+        assert self._admission.store_id
+        old = self._notes.get(key)
+        version = max(old.version + 1 if old else 0, self._term.number << TERM_SHIFT)
+        note = Note(self._admission.store_id, key, version, body, term_id=self._term.id)
+        if run is None:
+            return msgspec.structs.replace(note, lineage=self._admission.lineage, catalog=self.location)
+        old, voters = old or note, self._newest_store.quorum.witnesses
+        aware = sum(node.knows(self._term) for node in self._nodes if node.name in voters)
+        live, committed = rules.live_serials(run), tuple(rules.readable(run))
+        if is_commit:  # if it is lost with the catalog before it has its witnesses, what it retires is needed again
+            live = tuple(sorted({*live, *old.live_serials}))
+            committed = tuple(sorted({*committed, *old.committed_serials}))
+        return msgspec.structs.replace(
+            note,
+            next_serial=run.next_serial,
+            live_serials=live,
+            committed_serials=committed,
+            commit_term=self._term if is_commit else old.commit_term,
+            is_term_known=lineage.is_majority(aware, len(voters)),
+            is_settled=not is_commit,
+        )
+
+    async def _record(self, note: Note, is_commit: bool = False) -> None:
+        try:
+            await self._write_and_witness(note, is_commit)
+        except Exception:
+            # The catalog may have a change that this leader has not shown. Going on, it could abort a committed save.
+            self._mandate.end()
+            raise
+
+    async def _write_and_witness(self, note: Note, is_commit: bool) -> None:
+        await self._write(note)
+        self._fleet.publish(note)
+        # A commit waits for its witnesses however long that takes. Restores must work with fewer nodes.
+        if is_commit:
+            await self._until(witnesses.is_commit_witnessed, note, None)
+            note = await self._settle(note)
+            await self._fleet.until_all_hold(note, _LAST_WITNESS_SECONDS)
+        else:
+            await self._until(witnesses.is_witnessed_as_far_as_possible, note, CONTROL_SECONDS)
+        self._show(note)
+
+    async def _settle(self, commit: Note) -> Note:
+        """Record that a commit has its witnesses. The nodes may then delete, and no later leader has to wait for it."""
+        note = self._next_note(commit.key, commit.body, msgspec.msgpack.decode(commit.body, type=Run))
+        await self._write(note)
+        self._fleet.publish(note)
+        return note
+
+    async def _until(
+        self, is_witnessed: Callable[[Note, Store, Collection[NodeState]], bool], note: Note, seconds: float | None
+    ) -> None:
+        await self._fleet.changed.until(lambda: is_witnessed(note, self._newest_store, self._nodes), seconds)
+
+    async def _write(self, note: Note) -> None:
+        old_revision, value = self._revisions.get(note.key, ABSENT), seal(msgspec.msgpack.encode(note))
+        self._revisions[note.key] = await self._mandate.write(RECORDS_PREFIX + note.key, old_revision, value)
+        self._notes[note.key] = note
+
+    def _show(self, note: Note) -> None:
+        if note.format not in READABLE_FORMATS:
+            raise VersionError(f"The catalog has format {note.format}, and this release reads up to {FORMAT_VERSION}.")
+        self._notes[note.key] = note
+        if note.key == STORE_KEY:
+            self.store = self._newest_store = msgspec.msgpack.decode(note.body, type=Store)
+            self._admission.store_id, self._admission.lineage = note.store_id, note.lineage
+            self._admission.members, self._admission.nodes = self.store.quorum.witnesses.keys(), self.store.nodes.keys()
+            for name, address in self.store.nodes.items():
+                if name not in self._fleet.nodes:
+                    self._fleet.add(name, address)
+            for name in self.store.drained:
+                self._fleet.dismiss(name)
+            for node in self._fleet.nodes.values():
+                node.is_draining = node.name in self.store.draining
+                node.is_leaving &= node.is_draining
+                if not node.inventory:
+                    node.domain = self.store.domain_of(node.name)
+        else:
+            run = msgspec.msgpack.decode(note.body, type=Run)
+            self.runs[run.name] = run
+            self._fleet.set_open_saves(run.name, rules.open_serials(run))

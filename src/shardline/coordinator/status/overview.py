@@ -1,0 +1,189 @@
+"""What the leader knows, as `shardline status` and as metrics."""
+
+from collections.abc import Iterator, Mapping
+from typing import get_args
+
+from shardline.coordinator.context import RunFigures, Services
+from shardline.coordinator.launch.save import LeaderSave
+from shardline.coordinator.launch.state import LaunchState
+from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
+from shardline.coordinator.records import quorum
+from shardline.coordinator.status import problems
+from shardline.coordinator.upkeep.repair import Repair
+from shardline.limits import MIB, RESERVED_BYTES
+from shardline.protocol.coordinator_api import LaunchId
+from shardline.protocol.node_api import DiskFaultKind, Inventory, Origin, Page, Traffic
+from shardline.protocol.operator_api import NodeInfo, PinInfo, Problem, RepairInfo, RunInfo, SaveInfo, Status
+from shardline.rpc.metrics import Metric
+from shardline.runtime import clock
+
+_UNHEARD = Inventory("", Origin(), {}, Page(), Traffic(), 0, 0)
+_OF_SAVES = ("committed", "skipped", "failed")
+_OF_SNAPSHOTS = ("held", "staged", "unmirrored", "skipped", "failed")
+"""A launch that has turned the mirror off counts as "unmirrored", so that its choice sets off no alert."""
+_OF_RUNS = {
+    "held_step": "The newest snapshot that is held.",
+    "held_age_seconds": "Since that snapshot was taken.",
+    "stall_seconds": "Of the last save or snapshot, on its slowest rank.",
+    "commit_seconds": "Of the last commit.",
+    "restore_seconds": "Of the last restore.",
+}
+
+
+class Overview:
+    def __init__(
+        self, services: Services, repair: Repair, sessions: Mapping[LaunchId, LaunchState], address: str
+    ) -> None:
+        self._services = services
+        self._ledger, self._fleet = services.ledger, services.fleet
+        self._repair = repair
+        self._sessions = sessions
+        self._address = address
+
+    def status(self) -> Status:
+        now = clock.now()
+        health = sorted(self._fleet.health().items(), key=lambda each: each[0].name)
+        nodes = [self._describe(node, each) for node, each in health]
+        saves = [
+            SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
+            for launch, session in self._sessions.items()
+            for each in session.saves.in_flight()
+        ]
+        writes, drained = self._services.mandate.writes, self._ledger.store.drained
+        refused = self._fleet.admission.refused()
+        found = [*self._why_saves_fail(is_saving=bool(saves)), *self._why_restores_fail()]
+        sick = [
+            problems.sick_disk(node.name, node.disk_fault.kind, each.disk_trouble)
+            for node, each in health
+            if node.disk_fault
+        ]
+        sick += [problems.slow_node(node.name, each.blame) for node, each in health if each.blame]
+        pins, repairs = self._pins(), self._repairs()
+        return Status(self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, self._runs())
+
+    def metrics(self) -> Iterator[Metric]:
+        runs, infos, repairs = self._ledger.runs, self._runs(), self._repairs()
+        latest = {name: run.checkpoints[-1] for name, run in runs.items() if run.checkpoints}
+        saves = {(run, status): self._figures(run).saves[status] for run in runs for status in _OF_SAVES}
+        snapshots = {(run, status): self._figures(run).snapshots[status] for run in runs for status in _OF_SNAPSHOTS}
+        writers, tolerates = dict.fromkeys(runs, 0), dict[str, int]()
+        for launch, session in self._sessions.items():
+            writers[launch.run] = writers.get(launch.run, 0) + session.count_writers()
+        for save, health in self._repair.health.items():
+            tolerates[save.run] = min(health.tolerates, tolerates.get(save.run, health.tolerates))
+        up = {name: node.up for name, node in self._fleet.nodes.items()}
+        faults = {
+            (name, kind): node.disk_fault is not None and node.disk_fault.kind == kind
+            for name, node in self._fleet.nodes.items()
+            for kind in get_args(DiskFaultKind)
+        }
+        writable = [node for node in self._fleet.staying() if node.is_writable]
+        in_flight = sum(len(session.saves.in_flight()) for session in self._sessions.values())
+        committed_at = {run: each.committed_at for run, each in latest.items()}
+
+        yield Metric("node_up", "Whether the node answers the leader.", up, "node")
+        yield Metric("node_disk_fault", "Whether the node's disk has that fault.", faults, "node fault")
+        yield Metric("domains_up", "Failure domains that take saves.", count_domains(writable))
+        yield Metric("refused", "Processes that the leader keeps out.", len(self._fleet.admission.refused()))
+        yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
+        yield Metric("snapshots_total", "Snapshots decided by this leader.", snapshots, "run status")
+        for name, text in _OF_RUNS.items():
+            known = {each.run: value for each in infos if (value := getattr(each, name)) is not None}
+            yield Metric(name, text, known, "run")
+        yield Metric("saves_in_flight", "Saves that have no outcome yet.", in_flight)
+        yield Metric("writers", "Ranks that may save.", writers, "run")
+        yield Metric("checkpoints", "Kept.", {name: len(run.checkpoints) for name, run in runs.items()}, "run")
+        yield Metric("last_commit_timestamp_seconds", "By the clock of the leader then.", committed_at, "run")
+        yield Metric("last_commit_step", "The latest step.", {run: each.step for run, each in latest.items()}, "run")
+        yield Metric("last_commit_bytes", "Without parity.", {run: each.size for run, each in latest.items()}, "run")
+        yield Metric("tolerated_node_losses", "Domains that the least safe checkpoint can lose.", tolerates, "run")
+        yield Metric("pins", "Restores that hold a checkpoint.", len(self._pins()))
+        yield Metric("fragments_lacking", "Fragments that repair has yet to make.", repairs.lacking)
+        yield Metric("fragments_rebuilt_total", "Fragments that repair has made.", repairs.rebuilt)
+
+    def _figures(self, run: str) -> RunFigures:
+        return self._services.figures.get(run) or RunFigures()
+
+    def _runs(self) -> list[RunInfo]:
+        now, infos, held = clock.now(), [], dict[str, LeaderSave]()
+        for launch, session in self._sessions.items():  # a newer launch's first snapshot ends those of the older
+            if snapshots := [each for each in session.saves.uncommitted_snapshots() if each.outcome == "held"]:
+                held[launch.run] = snapshots[-1]
+        for name, run in sorted(self._ledger.runs.items()):
+            snapshot, figures, latest = held.get(name), self._figures(name), next(reversed(run.checkpoints), None)
+            infos.append(
+                RunInfo(
+                    name,
+                    snapshot.attempt.step if snapshot else None,
+                    now - snapshot.barrier.began if snapshot else None,
+                    latest.step if latest else None,
+                    max(clock.calendar_time() - latest.committed_at, 0) if latest and latest.committed_at else None,
+                    figures.stall_seconds,
+                    figures.commit_seconds,
+                    self._services.diary.restore_seconds(name),
+                )
+            )
+        return infos
+
+    def _why_saves_fail(self, is_saving: bool) -> Iterator[Problem]:
+        in_service, staying = self._fleet.in_service(), self._fleet.staying()
+        free = {node: node.inventory.free_bytes - RESERVED_BYTES for node in staying if node.inventory}
+        full = [node for node, size in free.items() if size < MIB]
+        latest = [(run.checkpoints[-1], run.name) for run in self._ledger.runs.values() if run.checkpoints]
+        if count_domains(in_service) == 1:
+            yield problems.one_domain(in_service[0].domain)
+        elif count_domains(staying) < 2:
+            yield problems.too_few_domains_up(in_service)
+        elif count_domains(node for node in staying if node not in full) < 2:
+            yield problems.disks_full(full)
+        elif count_domains(node for node in staying if node.is_writable) < 2:
+            yield problems.too_few_disks_take_writes([node for node in staying if not node.is_writable])
+        elif problem := self._ledger.why_no_commit(soon=True):
+            yield problem
+        elif latest and not is_saving:  # a save in flight has taken some of its room already
+            checkpoint, run = max(latest, key=lambda each: each[0].committed_at)
+            if (room := sum(max(size, 0) for size in free.values())) < checkpoint.size:
+                yield problems.no_room_for_another(run, checkpoint.size, room)
+
+    def _why_restores_fail(self) -> Iterator[Problem]:
+        if runs := sorted({save.run for save, health in self._repair.health.items() if health.tolerates < 0}):
+            yield problems.unreadable(runs, list(self._fleet.nodes.values()))
+
+    def _describe(self, node: NodeState, health: NodeHealth) -> NodeInfo:
+        inventory = node.inventory or _UNHEARD
+        space, traffic = (inventory.free_bytes, inventory.total_bytes), inventory.traffic
+        store = self._ledger.store
+        # Whoever restarts nodes waits for "up" before the next step, so the catalog must know all about it by then.
+        is_recorded = store.nodes.get(node.name) == node.address
+        is_up = node.up and is_recorded and not quorum.is_about_to_join(store, node, self._fleet.nodes.values())
+        return NodeInfo(
+            node.name,
+            node.address,
+            is_up,
+            node.is_draining,
+            *space,
+            traffic.data_requests,
+            traffic.bytes_in,
+            traffic.bytes_out,
+            node.domain,
+            node.disk_fault,
+            store.is_witness(node.name),
+            health.state.name.lower(),
+            health.sentence,
+        )
+
+    def _pins(self) -> list[PinInfo]:
+        return [
+            PinInfo(name, pin.checkpoint.step, launch.token, launch.world_size)
+            for name, run in sorted(self._ledger.runs.items())
+            for launch in run.launches
+            for pin in launch.pins
+            if pin.checkpoint
+        ]
+
+    def _repairs(self) -> RepairInfo:
+        health = self._repair.health.values()
+        tolerates = min((each.tolerates for each in health), default=None)
+        lacking, homeless = sum(each.lacking for each in health), sum(each.homeless for each in health)
+        unchecked = sum(save not in self._repair.health for save, _ in self._services.library.checkpoints())
+        return RepairInfo(lacking, homeless, self._repair.rebuilt, tolerates, unchecked)

@@ -1,0 +1,165 @@
+"""Puts the hosts' accounts of saves and restores on the leader's clock. Pure: the time is passed in."""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+
+from shardline.errors import NotFoundError
+from shardline.format.records import Launch
+from shardline.format.timeline import TALLY, Account, HostLane, Kind, NodeLane, Span, Timeline
+from shardline.protocol.coordinator_api import Occasion, Recount
+
+_ACCOUNTS_MAX = 16384
+_RUNS_MAX = 32
+_OCCASIONS_MAX = 2
+"""For each run and kind. A trainer and an evaluator may restore at once, and their accounts come mixed."""
+
+
+class _Heard(NamedTuple):
+    account: Account
+    shift: float
+    """From the host's clock to ours."""
+
+
+class Chronicle:
+    """Of one save or restore."""
+
+    def __init__(self, kind: Kind, step: int, world_size: int, now: float) -> None:
+        self.began = now
+        self.ended = -math.inf
+        self._kind = kind
+        self._step = step
+        self._world_size = world_size
+        self._heard: dict[tuple[str, int, float], _Heard] = {}
+        self._names: Mapping[int, str] = {}
+        self._reason, self._failed_at = "", -math.inf
+
+    def add(self, account: Account, now: float) -> None:
+        # A host's word on a save replaces its last. But one restore may be several reads, each told once.
+        start = account.spans[0].start
+        key = account.host, account.ranks[0], start if self._kind == "restore" else 0
+        earlier, shift = self._heard.get(key), now - account.sent_at
+        if earlier or len(self._heard) < _ACCOUNTS_MAX:
+            # A message's time under way makes its host look late, so the quickest one is believed.
+            newest = earlier.account if earlier and earlier.account.sent_at > account.sent_at else account
+            self._heard[key] = _Heard(newest, min(shift, earlier.shift) if earlier else shift)
+            self.began = min(self.began, start + shift)
+            self.ended = max(self.ended, account.spans[-1].end + shift)
+
+    def fail(self, reason: str, names: Mapping[int, str], now: float) -> None:
+        """`names` gives each rank's host, for those that have said nothing."""
+        self._kind, self._reason, self._names, self._failed_at = "failed save", reason, names, now
+
+    def timeline(self, nodes: Mapping[str, str]) -> Timeline:
+        """`nodes` are addresses by name."""
+        # What is unfinished in a save that commits is from an agent that was replaced.
+        heard = [each for each in self._heard.values() if each.account.is_finished or self._kind != "save"]
+        zero = min((each.account.spans[0].start + each.shift for each in heard), default=self.began)
+        heard = [_Heard(account, shift - zero) for account, shift in heard]
+        failed_at = _rounded(max(self._failed_at - zero, 0))
+        hosts = _host_lanes(heard, failed_at)
+        seconds = max([failed_at, *(host.spans[-1].end for host in hosts)])
+        hosts += self._silent_hosts(hosts) if self._kind != "save" else []
+        hosts.sort(key=lambda host: host.ranks[0])
+        copy = _rounded(max((each.account.longest_copy_seconds for each in heard), default=0))
+        return Timeline(self._kind, self._step, seconds, copy, hosts, _node_lanes(heard, nodes), self._reason)
+
+    def _silent_hosts(self, others: list[HostLane]) -> list[HostLane]:
+        ranks = defaultdict(list)
+        for rank in sorted(set(range(self._world_size)).difference(*(host.ranks for host in others))):
+            ranks[self._names.get(rank, "")].append(rank)
+        return [HostLane(name, its, [], 0, is_finished=False) for name, its in ranks.items()]
+
+
+class Diary:
+    """The last restores and failed saves of the runs that had any lately. It is lost with the leader."""
+
+    def __init__(self) -> None:
+        self._runs: dict[str, dict[Occasion, Chronicle]] = {}
+
+    def find(self, occasion: Occasion) -> Chronicle | None:
+        return self._runs.get(occasion.launch.run, {}).get(occasion)
+
+    def keep(self, occasion: Occasion, chronicle: Chronicle) -> None:
+        run = occasion.launch.run
+        self._runs[run] = self._runs.pop(run, {}) | {occasion: chronicle}
+        for old in self._in_order(run, occasion.kind)[:-_OCCASIONS_MAX]:
+            del self._runs[run][old]
+        if len(self._runs) > _RUNS_MAX:
+            del self._runs[next(iter(self._runs))]
+
+    def hear(self, recount: Recount, launch: Launch | None, in_flight: Chronicle | None, now: float) -> None:
+        """A host may have failed a save that is still `in_flight` here."""
+        occasion = recount.occasion
+        if launch and occasion.kind == "restore":
+            chronicle = self.find(occasion) or Chronicle("restore", occasion.step, launch.world_size, now)
+            chronicle.add(recount.account, now)
+            self.keep(occasion, chronicle)
+        elif failure := self.find(occasion) or in_flight:
+            failure.add(recount.account, now)
+
+    def last(self, run: str, kind: Kind) -> Chronicle:
+        if kept := self._in_order(run, kind):
+            return self._runs[run][kept[-1]]
+        raise NotFoundError(f"The leader knows of no {kind} of run {run!r}. It remembers only its own term.")
+
+    def restore_seconds(self, run: str) -> float | None:
+        """How long the last restore took, from the first host's read to the last one's end."""
+        last = self.last(run, "restore") if self._in_order(run, "restore") else None
+        return _rounded(last.ended - last.began) if last else None
+
+    def _in_order(self, run: str, kind: Kind) -> list[Occasion]:
+        kept = self._runs.get(run, {})
+        return sorted((each for each in kept if each.kind == kind), key=lambda each: kept[each].began)
+
+
+def _host_lanes(heard: Sequence[_Heard], failed_at: float) -> list[HostLane]:
+    lanes: dict[tuple[str, int], HostLane] = {}
+    for account, shift in heard:
+        spans = [Span(span.doing, _rounded(span.start + shift), _rounded(span.end + shift)) for span in account.spans]
+        if not account.is_finished:  # for all we know, it went on with that to the end
+            spans[-1] = Span(spans[-1].doing, spans[-1].start, max(spans[-1].end, failed_at))
+        lane = lanes.setdefault((account.host, account.ranks[0]), HostLane(account.host, account.ranks, [], 0, False))
+        lane.spans += spans
+        lane.bytes += account.size
+        lane.is_finished = account.is_finished
+    return list(lanes.values())
+
+
+def _node_lanes(heard: Sequence[_Heard], nodes: Mapping[str, str]) -> list[NodeLane]:
+    names = sorted(nodes)
+    numbers = {nodes[name]: number for number, name in enumerate(names)}
+
+    @cache  # most hosts have used the same nodes
+    def number(addresses: str) -> bytes:
+        return np.array([numbers.get(each, -1) for each in addresses.split("\n") if addresses], np.int16).tobytes()
+
+    node = np.frombuffer(b"".join(number(each.account.nodes) for each in heard), np.int16)
+    tallies = np.frombuffer(b"".join(each.account.tallies for each in heard), TALLY)
+    counts = [len(each.account.tallies) // TALLY.itemsize for each in heard]
+    shifts = np.repeat([each.shift for each in heard], counts)
+    has_finished = np.repeat(np.array([each.account.is_finished for each in heard], np.bool_), counts)
+    is_unserved = has_finished & (tallies["bytes"] == 0) & ((tallies["failed"] > 0) | (tallies["outrun"] > 0))
+    lanes = []
+    for name in names:
+        rows = np.flatnonzero(node == numbers[nodes[name]])
+        its, lane = tallies.take(rows), NodeLane(name)
+        if requests := _count(its["requests"].sum()):
+            first, last = _rounded((its["first"] + shifts[rows]).min()), _rounded((its["last"] + shifts[rows]).max())
+            size, failed, outrun = (_count(its[column].sum()) for column in ("bytes", "failed", "outrun"))
+            mean = _rounded(its["seconds"].sum() / requests)
+            lane = NodeLane(name, first, last, size, requests, mean, failed, outrun, int(is_unserved[rows].sum()))
+        lanes.append(lane)
+    return lanes
+
+
+def _rounded(seconds: float) -> float:
+    return round(seconds * 1e4) / 1e4 if abs(seconds) < 1e9 else 0.0  # nonsense must not fail a commit
+
+
+def _count(total: float) -> int:
+    return int(total) if 0 <= total < 2**63 else 0

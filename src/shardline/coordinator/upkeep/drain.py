@@ -1,0 +1,86 @@
+"""Takes a node out of the store. Repair moves what it holds; this decides when it may go.
+
+    in service -> draining -> drained
+               <-
+
+A drained name never comes back, so whoever tells the node to empty itself cannot be out of date.
+"""
+
+import logging
+from collections.abc import Collection
+from functools import partial
+
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.manifests import Library
+from shardline.coordinator.nodes.registry import Fleet, ask
+from shardline.coordinator.records import rules
+from shardline.coordinator.records.quorum import WITNESSES_MIN
+from shardline.coordinator.records.store import Ledger
+from shardline.errors import NotFoundError, RefusedError
+from shardline.format.records import SaveId, Store
+from shardline.storage.placement import choose_code
+
+log = logging.getLogger(__name__)
+
+
+def set_draining(store: Store, name: str, is_draining: bool) -> None:
+    if name in store.drained and not is_draining:
+        raise RefusedError(f"{name} is drained already. To bring it back, start it with another --name.")
+    if name in store.drained or (name in store.nodes and (name in store.draining) == is_draining):
+        return
+    if name not in store.nodes:
+        raise NotFoundError(f"The store has no node named {name!r}. `shardline status` lists them.")
+    if not is_draining:
+        store.draining.remove(name)
+        return
+    in_service = store.nodes.keys() - store.draining
+    now, then = (len(set(map(store.domain_of, names))) for names in (in_service, in_service - {name}))
+    if then < WITNESSES_MIN or choose_code(then, then)[1] < choose_code(now, now)[1]:
+        raise RefusedError(
+            f"With {then} failure domains, new saves would have less redundancy. Add a node in a new domain first."
+        )
+    store.draining.append(name)
+
+
+class Drain:
+    def __init__(self, ledger: Ledger, fleet: Fleet, library: Library) -> None:
+        self._ledger = ledger
+        self._fleet = fleet
+        self._library = library
+        self._whole: dict[SaveId, object] = {}
+        """How the nodes that stay looked when they had all of a checkpoint."""
+
+    async def release(self) -> None:
+        """Checking everything can take longer than a job leaves between commits, so each try builds on the last."""
+        saves = [save for save, _ in self._library.checkpoints()]
+        self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
+        for save in (each for each in saves if each not in self._whole):
+            looks, staying = (self._fleet.version_of(save), self._fleet.nodes_version()), self._fleet.staying()
+            if await ask(await self._library.census(save), partial(_is_all_on, staying)):
+                self._whole[save] = looks
+        await self._ledger.update_store(self._let_go)
+
+    def _let_go(self, store: Store) -> None:
+        # Nothing is awaited from the check until the node has left the fleet, so no commit can count on it between.
+        saves = [save for save, _ in self._library.checkpoints()]
+        if self._still_whole(saves) == saves:
+            idle = [node for name in store.draining if not self._holds_open_save(node := self._fleet.nodes[name])]
+            for name in [node.name for node in idle if self._ledger.release_witness(node)]:
+                self._fleet.dismiss(name)
+                del store.nodes[name]
+                store.domains.pop(name, None)
+                store.draining.remove(name)
+                store.drained.append(name)
+                log.info("%s is drained", name)
+
+    def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
+        nodes_version = self._fleet.nodes_version()
+        return [save for save in saves if self._whole.get(save) == (self._fleet.version_of(save), nodes_version)]
+
+    def _holds_open_save(self, node: NodeState) -> bool:
+        return any(save.serial in rules.open_serials(self._ledger.run(save.run)) for save in node.holdings)
+
+
+def _is_all_on(nodes: Collection[NodeState], census: Census) -> bool:
+    return not (census.among(nodes).lacking() > 0).any()

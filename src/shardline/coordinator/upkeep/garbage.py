@@ -1,0 +1,166 @@
+"""Has the nodes delete what a committed save does not need. It would go with the save, but that may be kept for ever.
+
+Strays are segments that the save's manifest does not name. An upload leaves them when it gives a segment up, or when
+its agent dies and another begins again. A commit is final, and so is its manifest: what that does not name is known to
+be dead, whoever leads and whatever becomes of the catalog.
+
+Surplus copies are left when a node comes back whose fragments were rebuilt elsewhere. The leader only suggests that one
+should go. Its node first has the other copy read in full, and keeps its own if that one is about to go too.
+A copy on a disk that is short of room goes first, and waits neither for calm nor for an idle store.
+
+Nothing else is collected here. In particular, a save that the catalog does not know is not dead.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.manifests import Library
+from shardline.coordinator.nodes.registry import Fleet, ask
+from shardline.coordinator.upkeep.headroom import is_short_of_room
+from shardline.errors import ShardlineError
+from shardline.format.records import RUN_KEY_PREFIX, Checkpoint, SaveId
+from shardline.format.segments import Segment
+from shardline.limits import TRANSFER_SECONDS
+from shardline.protocol.listing import unpack_holdings
+from shardline.protocol.messages import Done
+from shardline.protocol.node_api import DropStrays, DropSurplus, Fragment
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.storage.redundancy import well_placed
+
+log = logging.getLogger(__name__)
+
+_PAUSE_SECONDS = 10.0
+CALM_SECONDS = 600.0
+"""Surplus copies go only when no node has come, gone or changed for so long. Until then they may yet be of use."""
+_SURPLUS_AT_ONCE = 1024
+
+
+class Surplus(NamedTuple):
+    fragment: Fragment
+    address: str
+    twin: str
+
+
+def find_strays(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]) -> dict[NodeState, list[int]]:
+    nodes, strays = list(holdings), dict[NodeState, list[int]]()
+    holders, ids, _ = unpack_holdings(list(holdings.values()))
+    is_stray = ~np.isin(ids, np.array([segment.id for segment in segments], np.int64))
+    for holder, segment_id in zip(holders[is_stray].tolist(), ids[is_stray].tolist(), strict=True):
+        strays.setdefault(nodes[holder], []).append(segment_id)
+    return strays
+
+
+def find_surplus(save: SaveId, donors: Sequence[str], census: Census) -> list[Surplus]:
+    """At most one copy of each segment, without which the segment still has its full width in the right places.
+
+    `donors` are the addresses of the nodes that may lose a copy. The first of them that can spare one is chosen.
+    """
+    census = census.only(np.flatnonzero(census.has_surplus() & ~census.has_damage()))
+    ranks, found = {address: rank for rank, address in enumerate(donors)}, list[Surplus]()
+    for segment, copies in zip(census.segments, census.copies(), strict=True):
+        counts = Counter(index for index, _ in copies)
+        for _, index, address in sorted((ranks[at], i, at) for i, at in copies if at in ranks and counts[i] > 1):
+            rest = [each for each in copies if each != (index, address)]
+            in_place = well_placed(rest, census.domains, census.limits[segment.width])
+            if index in in_place and len(in_place) >= segment.width:
+                found.append(Surplus(Fragment(save, segment, index), address, in_place[index]))
+                break
+        if len(found) >= _SURPLUS_AT_ONCE:
+            break
+    return found
+
+
+class Collector:
+    def __init__(self, client: Client, fleet: Fleet, library: Library) -> None:
+        self._client = client
+        self._fleet = fleet
+        self._library = library
+        self._seen: dict[SaveId, int] = {}
+        """The version of each checkpoint's holdings in the last round."""
+        self._clean: dict[SaveId, object] = {}
+        """How things stood when each last had nothing to collect."""
+        self._no_room: set[NodeState] = set()
+        self._nodes_version = 0
+        self._nodes_changed_at = clock.now()
+
+    async def run(self) -> None:
+        """A checkpoint is left alone while it is changing, as it does after its commit and during its repair."""
+        while True:
+            await asyncio.sleep(_PAUSE_SECONDS)
+            checkpoints, before, is_calm = dict(self._library.checkpoints()), self._seen, self._is_calm()
+            self._seen = {save: self._fleet.version_of(save) for save in checkpoints}
+            no_room = {node for node in self._fleet.up() if is_short_of_room(node, self._fleet.headroom)}
+            if no_room - self._no_room:
+                self._clean = {}
+            self._no_room = no_room
+            self._clean = {save: each for save, each in self._clean.items() if save in checkpoints}
+            for save, version in self._seen.items():
+                is_clean = self._clean.get(save) in ((version, True), (version, is_calm))
+                if before.get(save) == version and not is_clean and self._fleet.is_listed(save):
+                    await asyncio.sleep(0)
+                    with contextlib.suppress(ShardlineError):  # the manifest is out of reach, or has been retired
+                        has_strays = await self._drop_strays(save, checkpoints[save])
+                        has_surplus = await self._drop_surplus(save, is_calm)
+                        if not (has_strays or has_surplus):
+                            self._clean[save] = version, is_calm
+
+    def _is_calm(self) -> bool:
+        if (version := self._fleet.nodes_version()) != self._nodes_version:
+            self._nodes_version, self._nodes_changed_at = version, clock.now()
+            self._clean = {}
+        is_draining = any(node.is_draining for node in self._fleet.nodes.values())
+        return not is_draining and clock.now() - self._nodes_changed_at >= CALM_SECONDS
+
+    async def _drop_strays(self, save: SaveId, checkpoint: Checkpoint) -> bool:
+        """Return whether there were any."""
+        census = await self._library.census(save)
+        holdings = {node: node.holdings[save] for node in self._fleet.up() if save in node.holdings}
+        if not (strays := await ask(census, lambda each: find_strays(holdings, each.segments))):
+            return False
+        # A wrong list of segments would make a stray of everything, so there must be two signs that it is right.
+        is_committed_list = tuple(census.segments[: len(checkpoint.manifest)]) == checkpoint.manifest
+        if is_committed_list and await ask(census.among(self._fleet.up()), Census.tolerance) >= 1:
+            for node, ids in strays.items():
+                if node.is_writable:
+                    with contextlib.suppress(ShardlineError):  # the next round tries again
+                        await self._client.call(node.address, DropStrays(save, *self._note_of(save), ids), Done)
+                        log.info("%s has deleted %d stray segments of run %r", node.name, len(ids), save.run)
+        return True
+
+    async def _drop_surplus(self, save: SaveId, is_calm: bool) -> bool:
+        """Return whether there may be more. Each costs the reading of a fragment, so they go singly, when idle."""
+        is_postponed = is_calm and self._fleet.is_store_busy
+        if not self._no_room and (is_postponed or not is_calm):
+            return is_postponed
+        census = await self._library.census(save)
+        nodes = [node for node in self._fleet.staying() if node.own_health.can_free_space]
+        urgent = {node.address for node in self._no_room}
+        # A node deletes nothing unless it has the run's newest note, and its refusal would hold up the others.
+        note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
+        informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(note)]
+        donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]
+        surplus = await ask(census.among(nodes), partial(find_surplus, save, donors))
+        for fragment, address, twin in surplus:
+            is_calm = is_calm and not self._fleet.is_store_busy and self._is_calm()
+            if is_calm or address in urgent:
+                request = DropSurplus(fragment, *self._note_of(save), twin)
+                await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
+        return is_postponed or bool(surplus) or len(informed) < len(nodes)
+
+    def _note_of(self, save: SaveId) -> tuple[int, int]:
+        note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
+        return note.version, note.term_id
+
+
+def _free_fraction(node: NodeState) -> float:
+    return node.inventory.free_bytes / max(node.inventory.total_bytes, 1) if node.inventory else 1

@@ -1,0 +1,36 @@
+"""How much of each disk repair leaves free. Pure.
+
+Retention deletes a checkpoint only after the next one has committed. So if repair filled the disks, no save could
+commit, nothing would be deleted, and the store would stay full for good.
+"""
+
+from collections.abc import Iterable
+
+from shardline.coordinator.nodes.health import NodeState
+from shardline.format.records import Checkpoint, Run
+from shardline.limits import RESERVED_BYTES
+
+_SAVES = 2
+"""One is the next save. The other is slack for uneven placement, a pinned checkpoint, or a second run."""
+
+
+def headroom_fraction(runs: Iterable[Run], nodes: Iterable[NodeState]) -> float:
+    """The part of these nodes' disks that the next saves of the largest run would take.
+
+    Saves load each node in proportion to its size, so one fraction serves for all.
+    """
+    largest = max((_stored_bytes(run.checkpoints[-1]) for run in runs if run.checkpoints), default=0)
+    total = sum(node.inventory.total_bytes for node in nodes if node.inventory)
+    return _SAVES * largest / total if total else 0
+
+
+def is_short_of_room(node: NodeState, fraction: float, unreported_bytes: int = 0) -> bool:
+    """`unreported_bytes` are those that the node may have taken since it last said how much it has free."""
+    if node.inventory is None:
+        return False
+    return node.inventory.free_bytes - unreported_bytes < RESERVED_BYTES + fraction * node.inventory.total_bytes
+
+
+def _stored_bytes(checkpoint: Checkpoint) -> float:
+    """The record does not have the code of the data, but the manifest was written with the same."""
+    return checkpoint.size * max((each.width / each.k for each in checkpoint.manifest), default=1)

@@ -1,0 +1,132 @@
+"""What a checkpoint lacks, and which node should make each fragment. Pure, so threads may work on it."""
+
+import zlib
+from collections import Counter
+from collections.abc import Container, Iterator, Mapping, Sequence
+from itertools import chain, islice
+from typing import NamedTuple
+
+import numpy as np
+
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import NodeState
+from shardline.format.records import SaveId
+from shardline.format.segments import Segment
+from shardline.protocol.node_api import Fragment
+
+_SEGMENTS_AT_ONCE, JOBS_MAX = 4096, 32768
+"""Only the most urgent jobs of a checkpoint are listed. A round cannot do more, and a checkpoint of 5 TB from before
+failure domains needs several hundred thousand, which would be listed anew for every round."""
+_PRIME = (1 << 31) - 1
+
+
+class Job(NamedTuple):
+    margin: int
+    fragment: Fragment
+    holders: list[tuple[int, str]]
+    """Pairs of index and address, the best first."""
+    sound: Container[str]
+    """The holders that are equally good to read from."""
+
+
+class Health(NamedTuple):
+    tolerates: int
+    lacking: int
+    homeless: int
+    """Of the lacking fragments, those with no node to go to."""
+
+
+def assign(
+    segment: Segment,
+    held: Mapping[int, str],
+    damaged: Mapping[int, str],
+    nodes: Sequence[str],
+    domains: Mapping[str, str],
+    limit: int = 1,
+    readable: Container[int] = (),
+    away: Container[int] = (),
+    avoided: Container[str] = (),
+) -> dict[int, str]:
+    """Find a node for each fragment that is not `held`, in a domain that has fewer than `limit` of them.
+
+    That is where a damaged copy is, or else any node that has none. If room is short, those that are still `readable`,
+    on a draining node or in a crowded domain, wait: a second copy adds no margin. Nor would it once a node is back, so
+    those that are only `away` come after those that are lost. An `avoided` node is chosen only if no other has room.
+    """
+    used, assigned = Counter(domains[node] for node in held.values()), dict[int, str]()
+    lacking = set(range(segment.width)) - held.keys()
+    for index in sorted(lacking, key=lambda index: (index in readable, index in away, index not in damaged, index)):
+        taken = {*held.values(), *assigned.values()}
+        if free := [node for node in nodes if used.get(domains[node], 0) < limit and node not in taken]:
+            free = [node for node in free if node not in avoided] or free
+            assigned[index] = damaged[index] if damaged.get(index) in free else _pick(segment, free)
+            used[domains[assigned[index]]] += 1
+    return assigned
+
+
+def _pick(segment: Segment, nodes: Sequence[str]) -> str:
+    """Rendezvous hashing: all nodes get equal shares, and a segment gets the same node in every round."""
+    return min(nodes, key=lambda node: segment.id * zlib.crc32(node.encode()) % _PRIME)
+
+
+def assess(up: Sequence[NodeState], census: Census, no_room: Container[str] = ()) -> Health:
+    """What a draining node holds can be read, but does not count as being in place.
+
+    `no_room` has the addresses of the nodes that need what they have free for the next saves.
+    """
+    staying = [node for node in up if not node.is_draining]
+    lacking, tolerates = census.among(staying).lacking(), census.among(up).tolerance()
+    writable = {node for node in staying if node.is_writable and node.address not in no_room}
+    homeless = census.only(np.flatnonzero(lacking)).among(staying).unplaceable(writable) if tolerates >= 0 else lacking
+    return Health(tolerates, int(lacking.sum()), int(homeless.sum()))
+
+
+def list_jobs(
+    save: SaveId,
+    up: Sequence[NodeState],
+    expected: Sequence[NodeState],
+    census: Census,
+    avoided: Container[str] = (),
+    no_room: Container[str] = (),
+) -> list[tuple[str, Job]]:
+    """Each with the address of the node that should do it, and the least margin first."""
+    staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
+    reachable = census.among(up)
+    (needy,) = np.nonzero((census.among(staying).lacking() > 0) | reachable.has_damage())
+    needy = needy[reachable.tolerances()[needy].argsort(kind="stable")]
+    parts = (census.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE))
+    needs = chain.from_iterable(_needs(save, part, up, staying, awaited, avoided, no_room) for part in parts)
+    return list(islice(needs, JOBS_MAX))
+
+
+def _needs(
+    save: SaveId,
+    census: Census,
+    up: Sequence[NodeState],
+    staying: Sequence[NodeState],
+    awaited: Sequence[NodeState],
+    avoided: Container[str],
+    no_room: Container[str],
+) -> Iterator[tuple[str, Job]]:
+    down = [node for node in census.nodes if node not in up]
+    addresses, reachable = [census.places[node][0] for node in staying if node.is_writable], census.among(up)
+    roomy = [address for address in addresses if address not in no_room]
+    unwritable = {census.places[node][0] for node in up if not node.is_writable}
+    domains = census.domains | reachable.domains  # a node that is down may have left its address to another
+    holders = (census.among(nodes).intact() for nodes in (staying, awaited))
+    indexes = reachable.readable(), census.among(down).readable()
+    margins = reachable.tolerances().tolist()
+    rows = zip(census.segments, margins, census.copies(), reachable.damaged(), *holders, *indexes, strict=True)
+    for segment, margin, copies, damaged, in_place, hoped_for, readable, away in rows:
+        held, limit = hoped_for if margin > 0 else in_place, census.limits[segment.width]
+        if len(readable | damaged.keys()) >= segment.k:
+            # At full width, what is damaged is a spare. Readers would still be sent to it.
+            if len(held) >= segment.width:
+                targets = {index: node for index, node in damaged.items() if node not in unwritable}
+            else:
+                # Replacing a damaged fragment where it lies takes no room.
+                nodes = roomy + [node for node in damaged.values() if node in no_room and node in addresses]
+                targets = assign(segment, held, damaged, nodes, domains, limit, readable, away, avoided)
+            sound = [node for node in in_place.values() if node not in avoided]
+            for index, node in targets.items():
+                yield node, Job(margin, Fragment(save, segment, index), copies, sound)

@@ -1,0 +1,115 @@
+"""How many failure domains each checkpoint can lose. It is worked out ahead, so that `ls` only has to look it up."""
+
+import asyncio
+import contextlib
+from typing import NamedTuple
+
+from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.health import SURVEY_SECONDS
+from shardline.coordinator.nodes.manifests import Library
+from shardline.coordinator.nodes.registry import Fleet, ask
+from shardline.coordinator.records import retention
+from shardline.coordinator.records.store import Ledger
+from shardline.errors import ShardlineError
+from shardline.format.records import Checkpoint, Run, SaveId
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.protocol.coordinator_api import CheckpointInfo
+from shardline.runtime import clock
+from shardline.runtime.tasks import run_all
+
+_AT_ONCE = 4
+_AWAITED_MAX = 64
+"""`ls` waits for this many checkpoints to be counted. If there are more, it answers in time, and leaves some open."""
+_ANSWER_SECONDS = 0.5
+
+
+class _Count(NamedTuple):
+    versions: tuple[int, int]
+    tolerates: int
+
+
+class Tolerances:
+    def __init__(self, ledger: Ledger, fleet: Fleet, library: Library) -> None:
+        self._ledger = ledger
+        self._fleet = fleet
+        self._library = library
+        self._counts: dict[SaveId, _Count] = {}
+
+    async def run(self) -> None:
+        saves: list[SaveId] = []
+        while True:
+            await asyncio.sleep(SURVEY_SECONDS)
+            before, saves = saves, [save for save, _ in self._library.checkpoints()][::-1]
+            if saves != before:
+                self._counts = {save: self._counts[save] for save in saves if save in self._counts}
+                self._library.forget_dead()
+            known = self._known(saves)
+            await run_all((self._count(save) for save in saves if save not in known), _AT_ONCE)
+
+    async def describe_all(self) -> list[CheckpointInfo]:
+        """A checkpoint that is being retired has lost its fragments for a good reason. The answer waits for its end."""
+        began = clock.now()
+        await self._fleet.refresh()
+        while True:
+            runs = sorted(self._ledger.runs.items())
+            kept = [(run, each) for _, run in runs for each in run.checkpoints]
+            saves = [SaveId(run.name, each.serial) for run, each in kept]
+            counts = await self._count_all(saves[::-1], began + _ANSWER_SECONDS)
+            is_retiring = any(self._fleet.is_dead(save) for save in saves if save not in counts)
+            if not is_retiring or clock.now() - began > CONTROL_SECONDS:
+                reasons = {name: retention.reasons(run) for name, run in runs}
+                return [
+                    _describe(run, each, counts.get(save), reasons[run.name][each.serial])
+                    for (run, each), save in zip(kept, saves, strict=True)
+                ]
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def _count_all(self, saves: list[SaveId], deadline: float) -> dict[SaveId, int]:
+        async def count(save: SaveId) -> None:
+            while not self._can_count(save) and clock.now() < deadline + CONTROL_SECONDS:
+                await asyncio.sleep(RETRY_SECONDS)
+            if (tolerates := await self._count(save)) is not None:
+                counts[save] = tolerates
+
+        counts = self._known(saves)
+        unknown = [save for save in saves if save not in counts]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(deadline - clock.now() if len(unknown) > _AWAITED_MAX else None):
+                await run_all(map(count, unknown), _AT_ONCE)
+        return counts
+
+    def _known(self, saves: list[SaveId]) -> dict[SaveId, int]:
+        nodes_version, counts = self._fleet.nodes_version(), zip(saves, map(self._counts.get, saves), strict=True)
+        return {
+            save: count.tolerates
+            for save, count in counts
+            if count and count.versions == (self._fleet.version_of(save), nodes_version)
+        }
+
+    def _can_count(self, save: SaveId) -> bool:
+        """One server that has started again counts as still away, until it has listed the save."""
+        domains = (node.domain for node in self._fleet.yet_to_list(save))
+        first = next(domains, None)
+        return all(domain == first for domain in domains)
+
+    async def _count(self, save: SaveId) -> int | None:
+        fleet = self._fleet
+        if not self._can_count(save):
+            return None
+        await asyncio.sleep(0)
+        versions, is_listed = (fleet.version_of(save), fleet.nodes_version()), fleet.is_listed(save)
+        try:
+            tolerates = await ask((await self._library.census(save)).among(fleet.up()), Census.tolerance)
+        except ShardlineError:  # the manifest cannot be read, which may be over at the next try
+            return -1 if is_listed and fleet.is_listed(save) and not fleet.is_dead(save) else None
+        if fleet.is_dead(save) or not self._can_count(save) or (tolerates < 0 and not fleet.is_listed(save)):
+            return None
+        self._counts[save] = _Count(versions, tolerates)
+        return tolerates
+
+
+def _describe(run: Run, checkpoint: Checkpoint, tolerates: int | None, reasons: list[str]) -> CheckpointInfo:
+    info = CheckpointInfo(run.name, checkpoint.step, checkpoint.size, checkpoint.world_size, tolerates)
+    info.kept, info.rescued = checkpoint.step in run.kept_steps, checkpoint.is_rescue
+    info.reasons = None if reasons == ["keep_last"] else reasons
+    return info

@@ -1,0 +1,63 @@
+"""Stands in for etcd on its peer port, and tells the other members how far our log goes and whether it is intact."""
+
+import json
+import socket
+import ssl
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+from shardline.catalog.gateway import ATTEMPT_SECONDS, split_url
+from shardline.errors import UnavailableError
+from shardline.local.etcd.rules import Waiting
+
+_POLL_SECONDS = 0.05
+
+
+class Beacon(ThreadingHTTPServer):
+    state: Waiting
+    tls: ssl.SSLContext
+
+    def get_request(self) -> tuple[socket.socket, Any]:
+        sock, address = super().get_request()
+        sock.settimeout(ATTEMPT_SECONDS)
+        # The handshake is left to the connection's own thread.
+        return self.tls.wrap_socket(sock, server_side=True, do_handshake_on_connect=False), address
+
+    def handle_error(self, *_: Any) -> None:
+        """Say nothing of a peer that hung up."""
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: Beacon
+
+    def do_GET(self) -> None:
+        if self.path != "/members":
+            self.send_error(503)
+            return
+        self.send_response(200)
+        self.end_headers()
+        state = self.server.state
+        self.wfile.write(json.dumps(state.position._asdict() | {"is_intact": state.is_intact}).encode())
+
+    def log_message(self, *_: Any) -> None:
+        """Say nothing of each request."""
+
+
+@contextmanager
+def run_beacon(name: str, peer_url: str, state: Waiting, tls: ssl.SSLContext) -> Iterator[Beacon]:
+    host, _, port = split_url(peer_url)[1].rpartition(":")
+    try:
+        beacon = Beacon((host, int(port)), _Handler)
+    except OSError as error:
+        raise UnavailableError(f"Cannot listen on {peer_url}: {error}. Is {name} still running?") from error
+    beacon.state = state
+    beacon.tls = tls
+    threading.Thread(target=beacon.serve_forever, args=(_POLL_SECONDS,), daemon=True).start()
+    with beacon:
+        try:
+            yield beacon
+        finally:
+            beacon.shutdown()

@@ -1,0 +1,235 @@
+"""Holds a member's client port, and lets through only those who prove the operator's token.
+
+etcd's own users and roles would not do: they leave anyone free to raise an alarm that stops all writes. So etcd
+serves its clients on a private Unix socket, and no byte from a stranger ever reaches it.
+
+The gate is also all of our code that runs beside etcd, so it speaks for the member's directory (`etcd_origin`).
+"""
+
+import asyncio
+import fcntl
+import hmac
+import json
+import os
+import re
+import secrets
+import shutil
+import signal
+import socket
+import ssl
+import tempfile
+import traceback
+from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from pathlib import Path
+
+from shardline.catalog.gateway import CHALLENGE_HEADER, PROOF_HEADER, prove, split_url
+from shardline.errors import UnavailableError
+from shardline.local.etcd.origin import is_intact, mark_intact
+from shardline.rpc.auth.tls import etcd_context, etcd_tls_folder
+from shardline.rpc.config import family_of, parse_address
+
+ETCD_SOCKET = "client:0"
+"""In etcd's working directory. It takes only names of this form."""
+
+INTACT_PATH = "/intact"
+"""The gate answers this itself, since an etcd that has had no quorum since it started answers nothing."""
+
+MARK_POLL_SECONDS = 0.2
+STRANGERS_MAX = 256
+STRANGER_SECONDS = 30.0
+HEAD_BYTES_MAX = 4096
+CHUNK_BYTES = 1 << 16
+
+ACCEPTS_AT_ONCE = 8
+"""Few, so that under a flood a coordinator gets its turns of the loop before it is the oldest stranger."""
+
+_PROBE = re.compile(rb"(GET /(?:health|version|metrics)(?:\?[\w=&]*)?|POST /v3/maintenance/status) ")
+_REFUSED = b"401 Unauthorized", "This takes the operator's token, the one that the member has in SHARDLINE_TOKEN."
+_NOT_RUNNING = b"503 Service Unavailable", "etcd is not running yet. The member's log says what it waits for."
+
+
+def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
+    """Fork a gate, and return the folder in which etcd must run. When either process ends, so does the other."""
+    host, port = parse_address(split_url(client_url)[1])
+    tls = etcd_context(certificates, ssl.PROTOCOL_TLS_SERVER) if (certificates := etcd_tls_folder()) else None
+    try:
+        listener = socket.create_server((host, port), family=family_of(host))
+    except OSError as error:
+        raise UnavailableError(f"Cannot listen on {client_url}: {error}. Is the member still running?") from error
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    folder, data_dir = _make_folder(), data_dir.absolute()
+    ours, theirs = socket.socketpair()
+    if os.fork() == 0:
+        try:
+            ours.close()
+            # A signal for the member's whole group or service is for etcd. We follow it, and clean up.
+            os.setsid()
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            _signal_when_closed(theirs.fileno(), signal.SIGCONT)  # paused, we would hold the port for ever
+            os.chdir(folder)
+            asyncio.run(_Gate(token, tls, data_dir).serve(listener, lifeline=theirs))
+        except Exception:
+            traceback.print_exc()
+        finally:
+            shutil.rmtree(folder, ignore_errors=True)
+            os._exit(0)
+    listener.close()
+    theirs.close()
+    _signal_when_closed(ours.detach(), signal.SIGKILL)
+    return folder
+
+
+def _make_folder() -> Path:
+    """Return a private folder for etcd's socket, which in the data directory would trip up tools that copy it."""
+    draft = Path(tempfile.mkdtemp(prefix="shardline-etcd-"))
+    # Held for as long as the gate lives, this keeps off systemd's sweep of old files, and ours.
+    fcntl.flock(os.open(draft, os.O_RDONLY), fcntl.LOCK_SH)
+    for left in draft.parent.glob("shardline-etcd-*.gate"):  # by gates that were killed
+        with suppress(OSError), ExitStack() as stack:
+            stack.callback(os.close, descriptor := os.open(left, os.O_DIRECTORY))
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            shutil.rmtree(left)
+    return draft.rename(draft.with_suffix(".gate"))
+
+
+def _signal_when_closed(lifeline: int, number: signal.Signals) -> None:
+    """Have the kernel signal us once the other end is gone, even if we have become etcd by then."""
+    os.set_inheritable(lifeline, True)
+    fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(lifeline, fcntl.F_SETSIG, number)
+    fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
+
+
+class _Gate:
+    def __init__(self, token: str, tls: ssl.SSLContext | None, data_dir: Path) -> None:
+        self._token = token
+        self._tls = tls
+        self._data_dir = data_dir
+        self._strangers: dict[asyncio.Timeout, str] = {}
+        """The host of each, oldest first."""
+        self._etcd = _Etcd()
+
+    async def serve(self, listener: socket.socket, lifeline: socket.socket) -> None:
+        lifeline.setblocking(False)
+        with closing(await asyncio.start_server(self._attend, sock=listener, backlog=ACCEPTS_AT_ONCE)):
+            listener.listen(socket.SOMAXCONN)  # asyncio has one number for both
+            marking = asyncio.create_task(self._mark_once_caught_up())
+            await asyncio.get_running_loop().sock_recv(lifeline, 1)
+            marking.cancel()
+
+    async def _mark_once_caught_up(self) -> None:
+        """A directory that etcd started on in doubt is intact again once it has served a read through a quorum."""
+        while True:
+            await asyncio.sleep(MARK_POLL_SECONDS)
+            if self._is_in_doubt():
+                with suppress(OSError, ValueError):
+                    status, _ = await self._etcd.ask(b"GET /health")
+                    if status.startswith(b"200") and self._is_in_doubt():
+                        mark_intact(self._data_dir)
+
+    def _is_in_doubt(self) -> bool:
+        return (self._data_dir / "member").exists() and not is_intact(self._data_dir)
+
+    async def _attend(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            async with self._as_stranger(writer.get_extra_info("peername")[0]) as patience:
+                head = await self._admit(reader, writer, patience)
+            if head:
+                await self._etcd.splice(head, reader, writer)
+            writer.close()
+        except (OSError, EOFError, ValueError, asyncio.LimitOverrunError, asyncio.CancelledError):
+            writer.transport.abort()
+
+    @asynccontextmanager
+    async def _as_stranger(self, host: str) -> AsyncIterator[asyncio.Timeout]:
+        """Time out after a while, or when room is needed and we are the oldest from the host that has the most."""
+        async with asyncio.timeout(STRANGER_SECONDS) as patience:
+            if len(self._strangers) == STRANGERS_MAX:
+                [(busiest, _)] = Counter(self._strangers.values()).most_common(1)
+                oldest = next(each for each, its_host in self._strangers.items() if its_host == busiest)
+                del self._strangers[oldest]
+                if not oldest.expired():
+                    oldest.reschedule(0)
+            self._strangers[patience] = host
+            try:
+                yield patience
+            finally:
+                self._strangers.pop(patience, None)
+
+    async def _admit(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, patience: asyncio.Timeout
+    ) -> bytes | None:
+        """Answer probes until a request comes with the proof, and return its head."""
+        if self._tls:
+            await writer.start_tls(self._tls)
+        challenge = secrets.token_hex(16)  # so that an overheard proof is of no use on another connection
+        proof = prove(self._token, challenge).encode()
+        writer.transport.set_write_buffer_limits(1)  # a reply that nobody reads keeps its asker among the strangers
+        while patience in self._strangers:
+            patience.reschedule(asyncio.get_running_loop().time() + STRANGER_SECONDS)
+            head = await reader.readuntil(b"\r\n\r\n")
+            request_line, headers = _parse(head)
+            if hmac.compare_digest(headers.get(PROOF_HEADER.lower().encode(), b""), proof):
+                return head
+            await reader.readexactly(min(int(headers.get(b"content-length", 0)), CHUNK_BYTES))
+            probe = _PROBE.match(request_line)
+            if request_line.startswith(f"GET {INTACT_PATH} ".encode()):
+                status, body = b"200 OK\r\nConnection: close", json.dumps(is_intact(self._data_dir)).encode()
+            else:
+                status, body = await self._etcd.ask(probe[1]) if probe else _error(*_REFUSED)
+            ours = f"Content-Length: {len(body)}\r\n{CHALLENGE_HEADER}: {challenge}\r\n\r\n"
+            writer.write(b"HTTP/1.1 " + status + b"\r\n" + ours.encode() + body)
+            await writer.drain()
+            if not probe or request_line.endswith(b"1.0") or headers.get(b"connection") == b"close":
+                break
+        return None
+
+
+class _Etcd:
+    def __init__(self) -> None:
+        self._socket = os.open(".", os.O_PATH)
+        """etcd's socket as we last found it. This reaches it even after somebody has emptied /tmp."""
+
+    async def ask(self, probe: bytes) -> tuple[bytes, bytes]:
+        """Return the status with etcd's own headers, and the body."""
+        try:
+            reader, writer = await self._connect()
+        except OSError:
+            return _error(*_NOT_RUNNING)
+        with closing(writer):
+            writer.write(probe + b" HTTP/1.0\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{}")
+            head, body = (await reader.read()).split(b"\r\n\r\n", 1)
+        return re.sub(rb"^\S+ |\r\nContent-Length: \d+", b"", head), body
+
+    async def splice(self, head: bytes, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        from_etcd, to_etcd = await self._connect()
+        to_etcd.write(head)
+        await asyncio.gather(_copy(reader, to_etcd), _copy(from_etcd, writer))
+
+    async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        with suppress(FileNotFoundError):
+            os.dup2(found := os.open(ETCD_SOCKET, os.O_PATH), self._socket)
+            os.close(found)
+        return await asyncio.open_unix_connection(f"/proc/self/fd/{self._socket}")
+
+
+def _parse(head: bytes) -> tuple[bytes, dict[bytes, bytes]]:
+    """Return the request line, and the headers in lower case. Python's own parser takes seconds over some."""
+    if len(head) > HEAD_BYTES_MAX:
+        raise ValueError("too long")
+    request_line, *lines = head.split(b"\r\n")
+    return request_line, {name: value.strip() for name, _, value in (line.lower().partition(b":") for line in lines)}
+
+
+def _error(status: bytes, message: str) -> tuple[bytes, bytes]:
+    return status, json.dumps({"message": message}).encode()
+
+
+async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with closing(writer), suppress(OSError):
+        while chunk := await reader.read(CHUNK_BYTES):
+            writer.write(chunk)
+            await writer.drain()

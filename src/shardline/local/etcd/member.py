@@ -1,0 +1,320 @@
+"""Become an etcd member, safely whatever has happened to its directory. `etcd_rules` says when and why."""
+
+import ctypes
+import logging
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NoReturn, Self
+
+from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
+from shardline.errors import InvalidInputError, UnavailableError
+from shardline.local.etcd.beacon import run_beacon
+from shardline.local.etcd.certificate import PeerTls
+from shardline.local.etcd.gate import ETCD_SOCKET, INTACT_PATH, start_gate
+from shardline.local.etcd.origin import is_intact, mark_intact, require_ours, unmark, unmark_if_copied
+from shardline.local.etcd.rules import Running, Sighting, Verdict, Waiting, decide
+from shardline.local.etcd.wal import Position, read_member_id, read_position
+from shardline.local.ports import await_free
+from shardline.rpc.auth.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
+from shardline.rpc.config import parse_address
+from shardline.runtime.files import sync_directory
+
+POLL_SECONDS = 0.05
+CATCH_UP_SECONDS = 300.0
+PR_SET_PDEATHSIG = 1
+
+HANDOVER_SECONDS = 10.0
+"""For the gate and the learner of a member that was just killed to let go of its ports."""
+
+STATUS_SECONDS = 0.25
+"""Short, because an etcd that has had no quorum since it started never answers clients."""
+
+ETCD_OPTIONS = (
+    "--pre-vote=true",
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=10s",  # nothing reads history, and each change keeps a whole record in it
+    # Each snapshot is a chance to trim the log in memory, which etcd lets pass for 30 s after a member has rejoined.
+    "--snapshot-count=100",
+    "--max-wals=2",
+    "--strict-reconfig-check=false",  # it bars new members for 5 s after a start; we prove a quorum
+    "--logger=zap",
+)
+
+ETCD_ENVIRONMENT = {
+    "GOGC": "25",  # left to itself, Go lets the heap swing to twice what is live
+    # A host with several addresses may call from any of them. As an option, this would stop an etcd that lacks it.
+    "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+}
+
+_PROBE_KEY = encode(b"shardline-members")
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Member:
+    name: str
+    client_url: str
+    peer_url: str
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        name, *urls = text.split(",")
+        scheme = member_scheme()
+        if len(urls) != 2 or any(split_url(url)[0] != scheme for url in urls):
+            raise InvalidInputError(
+                f"{text!r} is not of the form NAME,{scheme}://IP:CLIENT_PORT,{scheme}://IP:PEER_PORT. "
+                f"Members use https just when {TLS_VARIABLE} or {ETCD_TLS_VARIABLE} is set."
+            )
+        return cls(name, urls[0], f"https://{split_url(urls[1])[1]}")  # between members, TLS is always on
+
+
+@dataclass(frozen=True)
+class _Keys:
+    """What opens the members' ports."""
+
+    token: str
+    peers: PeerTls
+
+
+def member_scheme() -> str:
+    return "https" if etcd_tls_folder() else "http"
+
+
+def find_etcd(configured: Path | None = None) -> Path:
+    """Return a safe etcd: the one configured, SHARDLINE_ETCD, the one on PATH, or the one beside Python."""
+    search_path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
+    wanted = configured or os.environ.get("SHARDLINE_ETCD") or "etcd"
+    found = shutil.which(wanted, path=search_path)
+    if not found:
+        raise InvalidInputError(f"Cannot find {wanted}. Put etcd on PATH, or name it in SHARDLINE_ETCD.")
+    banner = subprocess.run([found, "--version"], capture_output=True, text=True, check=True).stdout
+    require_safe_version(banner.splitlines()[0].split()[-1])
+    return Path(found).absolute()
+
+
+def is_serving(client_url: str, token: str) -> bool:
+    """Whether the member answers a linearizable read, which takes a vote of its own and a quorum."""
+    with suppress(UnavailableError), Gateway(client_url, token) as gateway:
+        gateway.call("kv/range", {"key": _PROBE_KEY})
+        return True
+    return False
+
+
+def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Member], token: str) -> NoReturn:
+    """Wait until it is safe, then replace this process with etcd, so that signals to our pid reach it."""
+    others = [member for member in members if member.name != name]
+    if len({member.name for member in members}) != len(members) or len(others) == len(members):
+        raise InvalidInputError(f"The members must have distinct names, and {name!r} must be one of them.")
+    me = next(member for member in members if member.name == name)
+
+    require_ours(data_dir)
+    await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
+    unmark_if_copied(data_dir)
+    workdir = start_gate(me.client_url, token, data_dir)
+    keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
+    data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    data_dir.chmod(0o700)  # etcd insists
+    while True:
+        verdict, cluster = _await_turn(data_dir, me, others, keys)
+        argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND) + keys.peers.etcd_options
+        if verdict is Verdict.FOUND:
+            mark_intact(data_dir)
+        if verdict is not Verdict.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
+            os.chdir(workdir)
+            os.execve(binary, [*argv, f"--data-dir={data_dir}"], _etcd_environment())
+
+
+def _etcd_environment() -> dict[str, str]:
+    # etcd calls itself on its socket, and would ask any HTTPS_PROXY for that.
+    return ETCD_ENVIRONMENT | {key: value for key, value in os.environ.items() if key.upper() != "HTTPS_PROXY"}
+
+
+def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding: bool) -> list[str]:
+    return [
+        str(binary),
+        f"--name={me.name}",
+        f"--listen-client-urls=unix://{ETCD_SOCKET}",
+        f"--advertise-client-urls={me.client_url}",
+        f"--listen-peer-urls={me.peer_url}",
+        f"--initial-advertise-peer-urls={me.peer_url}",
+        f"--initial-cluster={','.join(f'{member.name}={member.peer_url}' for member in cluster)}",
+        f"--initial-cluster-state={'new' if founding else 'existing'}",
+        *ETCD_OPTIONS,
+    ]
+
+
+def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Keys) -> tuple[Verdict, list[Member]]:
+    """Return how to start and with whom. To rejoin, we are by then enrolled as a learner with no data."""
+    everyone = [me, *others]
+    said = ""
+    heard_at = {other.name: time.monotonic() for other in others}
+    with run_beacon(me.name, me.peer_url, _read_state(data_dir), keys.peers.server) as beacon:
+        while True:
+            sightings, now = {other.name: _sight(other, keys) for other in others}, time.monotonic()
+            heard_at |= {name: now for name, seen in sightings.items() if seen}
+            silent_seconds = min((now - heard_at[name] for name, seen in sightings.items() if not seen), default=0.0)
+            verdict = decide(me.name, beacon.state, sightings, silent_seconds)
+            if verdict is Verdict.RESUME and beacon.state.is_intact and _was_replaced(data_dir, me, others, keys.token):
+                unmark(data_dir)
+                beacon.state = _read_state(data_dir)
+                continue
+            if verdict.value != said:
+                log.info("%s, %s: %s", me.name, beacon.state, said := verdict.value)
+            if verdict in (Verdict.FOUND, Verdict.RESUME):
+                return verdict, everyone
+            if verdict is Verdict.REJOIN:
+                for other in others:
+                    with suppress(UnavailableError), Gateway(other.client_url, keys.token) as gateway:
+                        _resign(gateway, me)
+                        _discard(data_dir)
+                        beacon.state = _read_state(data_dir)
+                        peer_urls = _enrol_as_learner(gateway, me, others, keys.token)
+                        return verdict, [member for member in everyone if member.peer_url in peer_urls]
+            time.sleep(POLL_SECONDS)
+
+
+def _read_state(data_dir: Path) -> Waiting:
+    return Waiting(read_position(data_dir), is_intact(data_dir))
+
+
+def _was_replaced(data_dir: Path, me: Member, others: Sequence[Member], token: str) -> bool:
+    """Whether this disk, though untouched, was laid aside while the member went on with another and a new ID."""
+    for other in others:
+        with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
+            entries = gateway.call("cluster/member/list", {}, needs_leader=False)["members"]
+            return read_member_id(data_dir) not in [
+                int(each["ID"]) for each in entries if me.peer_url in each["peerURLs"]
+            ]
+    return False
+
+
+def _sight(member: Member, keys: _Keys) -> Sighting:
+    try:
+        with Gateway(member.peer_url, keys.token, tls=keys.peers.client) as gateway:
+            reply = gateway.get("/members")
+    except UnavailableError:
+        return None
+    if isinstance(reply, dict):
+        return Waiting(Position(reply["term"], reply["entry"]), reply.get("is_intact", False))
+    if any(url.startswith("http:") for entry in reply or () for url in entry["peerURLs"]):
+        raise InvalidInputError(
+            "This etcd was founded without TLS between its members, who can no longer reach each other. "
+            "Stop them all, empty their directories, start them, and run `shardline recover`."
+        )
+    status = _status(member, keys.token)
+    return Running(
+        # A member publishes its client URLs through Raft before it opens to clients.
+        has_served=any(entry.get("clientURLs") for entry in reply or ()),
+        leads=status is not None and status.get("leader") == status["header"]["member_id"],
+        is_intact=_says_intact(member, keys.token),
+    )
+
+
+def _says_intact(member: Member, token: str) -> bool:
+    with suppress(UnavailableError), Gateway(member.client_url, token) as gateway:
+        return bool(gateway.get(INTACT_PATH))
+    return False
+
+
+def _status(member: Member, token: str) -> Any | None:
+    with suppress(UnavailableError), Gateway(member.client_url, token, STATUS_SECONDS) as gateway:
+        return gateway.call("maintenance/status", {})
+    return None
+
+
+def _resign(gateway: Gateway, me: Member) -> None:
+    """Give up the member ID under which we may have acknowledged more than we now hold."""
+    # A write that commits without us proves that a majority has all we ever had, and leaves their logs
+    # fresher than ours: if we are interrupted below, our directory will not be the one to start.
+    gateway.call("kv/put", {"key": _PROBE_KEY, "value": encode(me.name.encode())})
+    for entry in gateway.call("cluster/member/list", {})["members"]:
+        if me.peer_url in entry["peerURLs"]:
+            gateway.call("cluster/member/remove", {"ID": entry["ID"]})
+
+
+def _discard(data_dir: Path) -> None:
+    scratch = data_dir / "learner"
+    shutil.rmtree(scratch, ignore_errors=True)
+    with suppress(FileNotFoundError):
+        (data_dir / "member").rename(scratch)  # in one step: half of the files must never pass for a member
+        shutil.rmtree(scratch)
+
+
+def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member], token: str) -> set[str]:
+    """Return the peer URLs of the cluster that now expects us."""
+    reply = gateway.call("cluster/member/add", {"peerURLs": [me.peer_url], "isLearner": True})
+    # etcd will ask any one of them for its new ID. A linearizable read makes each apply the change first.
+    for other in others:
+        is_serving(other.client_url, token)
+    return {entry["peerURLs"][0] for entry in reply["members"]}
+
+
+def _earn_vote(
+    argv: Sequence[str], workdir: Path, data_dir: Path, me: Member, others: Sequence[Member], token: str
+) -> bool:
+    """Catch up as a learner and get promoted. Until both are done, our directory counts as empty."""
+    scratch = data_dir / "learner"
+    status = _catch_up([*argv, f"--data-dir={scratch}"], workdir, scratch, me, others, token)
+    if not status:
+        return False
+    mark_intact(scratch)
+    for other in others:
+        with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
+            gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
+            (scratch / "member").rename(data_dir / "member")
+            scratch.rmdir()
+            sync_directory(data_dir)
+            log.info("%s has caught up, and now votes", me.name)
+            return True
+    return False
+
+
+def _catch_up(
+    argv: Sequence[str], workdir: Path, scratch: Path, me: Member, others: Sequence[Member], token: str
+) -> Any | None:
+    """Run a learner until it serves, and return its status."""
+    deadline = time.monotonic() + CATCH_UP_SECONDS
+    has_snapshot = was_restarted = False
+    with ExitStack() as running:
+        learner = running.enter_context(_child(argv, workdir))
+        # etcd answers clients only once it has applied the log up to its own arrival.
+        while not (status := _status(me, token)):
+            # Without a quorum we must step aside, or the others would count on a vote that we do not have.
+            has_quorum = any(is_serving(other.client_url, token) for other in others)
+            if not has_quorum or learner.poll() is not None or time.monotonic() > deadline:
+                return None
+            # If its arrival came inside a snapshot, etcd overlooks it, and announces it again only after 7 s.
+            if has_snapshot and not was_restarted:
+                running.close()
+                learner, was_restarted = running.enter_context(_child(argv, workdir)), True
+            has_snapshot = any(scratch.glob("member/snap/*.snap"))
+            time.sleep(POLL_SECONDS)
+    return status
+
+
+@contextmanager
+def _child(argv: Sequence[str], workdir: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Run an etcd that is killed on leaving the block, or when we are."""
+    prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
+
+    def die_with_parent() -> None:
+        prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        if os.getppid() != parent:
+            os._exit(1)
+
+    with subprocess.Popen(argv, cwd=workdir, env=_etcd_environment(), preexec_fn=die_with_parent) as child:
+        try:
+            yield child
+        finally:
+            child.kill()
+            child.wait()
+            (workdir / ETCD_SOCKET).unlink(missing_ok=True)  # or the next etcd would find it in use

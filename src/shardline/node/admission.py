@@ -1,0 +1,95 @@
+"""Lets a few transfers at a time onto a node's link, in order of arrival: the slower the link, the fewer.
+
+Hundreds at once would move no more bytes. But they would fill the link's queues until heartbeats timed out, and all
+finish at the very end, so that nobody could tell a slow node from a busy one. On a slow link even a dozen do that.
+"""
+
+import asyncio
+import contextlib
+import statistics
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+
+from shardline.limits import MIB
+from shardline.rpc.connection import Connection
+from shardline.rpc.server import reassuring
+from shardline.runtime import clock
+from shardline.runtime.buffers import Buffers
+
+AT_ONCE_MIN, AT_ONCE_MAX = 2, 12
+_BRISK_BYTES_PER_SECOND = 2 * MIB
+_START_SECONDS = 0.05
+"""What even the smallest transfer may take."""
+_TURN_SECONDS_MIN = 0.5
+_TIMES_TYPICAL = 4
+
+
+class Turnstile:
+    def __init__(self, buffers: Buffers) -> None:
+        self._buffers = buffers
+        self._turns = asyncio.Semaphore(AT_ONCE_MIN)
+        self._at_once = AT_ONCE_MIN
+        self._turns_to_withdraw = 0
+        self._durations: deque[float] = deque([_TURN_SECONDS_MIN], maxlen=16)
+
+    @property
+    def is_link_scarce(self) -> bool:
+        return self._turns.locked() or self._at_once < AT_ONCE_MAX
+
+    @contextlib.asynccontextmanager
+    async def enter(self, connection: Connection) -> AsyncIterator[tuple[memoryview, Callable[[int], None]]]:
+        """Yield a buffer, and a function that ends the turn and is told how many bytes it moved.
+
+        A client that stalls loses its turn anyway.
+        """
+        async with contextlib.AsyncExitStack() as stack:
+            must_wait = self._turns.locked() or self._buffers.are_all_lent
+            async with reassuring(connection) if must_wait else contextlib.nullcontext():
+                await self._turns.acquire()
+                turn = _Turn(connection, self._pass_on, self._durations)
+                stack.callback(turn.release)
+                buffer = await stack.enter_async_context(self._buffers.borrow())
+            if must_wait and connection.is_stale():
+                raise ConnectionResetError("the client has turned to another node")
+            yield buffer, lambda size: self._adapt(size, turn.end())
+
+    def _adapt(self, size: int, seconds: float) -> None:
+        """Each transfer has one vote, so a few slow clients cannot narrow a fast link."""
+        if seconds <= _START_SECONDS + size / _BRISK_BYTES_PER_SECOND:
+            if self._at_once < AT_ONCE_MAX:
+                self._at_once += 1
+                self._pass_on()
+        elif self._at_once > AT_ONCE_MIN:
+            self._at_once -= 1
+            self._turns_to_withdraw += 1
+
+    def _pass_on(self) -> None:
+        if self._turns_to_withdraw:
+            self._turns_to_withdraw -= 1
+        else:
+            self._turns.release()
+
+
+class _Turn:
+    def __init__(self, connection: Connection, pass_on: Callable[[], None], durations: deque[float]) -> None:
+        self._began = clock.now()
+        self._pass_on = pass_on
+        self._durations = durations
+        seconds = max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(durations))
+        self._expiry = asyncio.get_running_loop().call_later(seconds, self._run_out, connection, seconds)
+
+    def end(self) -> float:
+        self._durations.append(seconds := clock.now() - self._began)
+        self.release()
+        return seconds
+
+    def _run_out(self, connection: Connection, seconds: float) -> None:
+        """If turns run out while their bytes move, it is the link that is slow, and they grow."""
+        self.release()
+        if connection.idle_seconds() < seconds / 2:
+            self._durations.append(seconds)
+
+    def release(self) -> None:
+        if not self._expiry.cancelled():
+            self._expiry.cancel()
+            self._pass_on()

@@ -1,0 +1,159 @@
+"""Cuts what a host wants into trips, each of which is one request. It works on runs, and never lists their blocks."""
+
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SECTION_BYTES
+from shardline.plan.boxes import Ints
+from shardline.plan.restore.owners import DUE_MAX, SMALL_EXTENT_BYTES, STRIPS_FRACTION_MAX, Lots, Runs, Wants
+
+Run = tuple[int, int]
+"""The addresses from the first to before the second. They are whole blocks."""
+
+NO_LOT = -1
+FEW_READERS = 3
+"""So many hosts may each ask a keeper for the same blocks. More of them ask the lot's home."""
+_TRIPS_MIN, _TRIPS_MIN_IN_A_CROWD = 100, 32
+"""Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
+_CROWD_RANKS = 256
+"""Their hosts outnumber the nodes, so it is the nodes' work for each request that limits the restore."""
+_STRIPS_BYTES = EXTENT_BYTES * 3 // 4
+"""What a trip's strips are meant to come to. It is an estimate, and a trip that does not fit is split later."""
+
+
+class Trip(NamedTuple):
+    """Runs that a host fetches in one go. They lie in one section, unless it wants only strips of them."""
+
+    runs: tuple[Run, ...]
+    lot: int
+    """The first row of its lot, or `NO_LOT`."""
+    is_sparse: bool = False
+    """Whether its lot was weighed as if this host took strips of it."""
+
+    @property
+    def is_wide(self) -> bool:
+        return self.runs[0][0] // SECTION_BYTES != (self.runs[-1][1] - 1) // SECTION_BYTES
+
+
+class _Wanted(NamedTuple):
+    start: int
+    stop: int
+    density: float
+
+
+def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator, world_size: int = 1) -> list[Trip]:
+    """Return the trips in the order in which to make them.
+
+    All hosts take each home's lots in the order in which they are due, so a home holds only a few at a time. Among
+    the homes the order is random, so that none is everybody's first.
+    """
+    most, total = EXTENT_BYTES, (wants.stop - wants.start).sum()
+    fewest = _TRIPS_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _TRIPS_MIN
+    while most * fewest > total and most > SMALL_EXTENT_BYTES:
+        most //= 2
+    readers, due_from, due_until = lots.readers.tolist(), lots.due_from.tolist(), lots.due_until.tolist()
+    timed: list[tuple[float, Trip]] = []
+    for lot, rows in _wants_by_lot(wants, lots):
+        if lot == NO_LOT:
+            parts = [part for section in by_section(_runs_of(rows)) for part in _by_size(section, most)]
+            timed += [(rng.random() * DUE_MAX, Trip(part, lot)) for part in parts]
+            continue
+        trips = _cut_lot(lot, rows, may_be_wide=readers[lot] > FEW_READERS)
+        step = (due_until[lot] - due_from[lot]) / len(trips)
+        timed += [(due_from[lot] + (n + rng.random()) * step, trip) for n, trip in enumerate(trips)]
+    return [trip for _, trip in sorted(timed, key=lambda pair: pair[0])]
+
+
+def size_of(runs: Iterable[Run]) -> int:
+    return sum(stop - start for start, stop in runs)
+
+
+def by_section(runs: Iterable[Run]) -> Iterator[tuple[Run, ...]]:
+    parts = (
+        (max(start, section), min(stop, section + SECTION_BYTES))
+        for start, stop in runs
+        for section in range(start - start % SECTION_BYTES, stop, SECTION_BYTES)
+    )
+    return (tuple(group) for _, group in groupby(parts, lambda run: run[0] // SECTION_BYTES))
+
+
+def sections_of(runs: Iterable[Run]) -> list[tuple[int, int]]:
+    """The sections that the runs touch, as few ranges of their numbers."""
+    return _joined(sorted((start // SECTION_BYTES, -(-stop // SECTION_BYTES)) for start, stop in runs))
+
+
+class RunSet:
+    """The addresses of some runs, which may overlap and come in any order."""
+
+    def __init__(self, runs: Iterable[Run]) -> None:
+        self._runs = _joined(sorted(runs))
+
+    def covers(self, runs: Iterable[Run]) -> bool:
+        rows = ((bisect_right(self._runs, start, key=lambda run: run[0]) - 1, stop) for start, stop in runs)
+        return all(row >= 0 and stop <= self._runs[row][1] for row, stop in rows)
+
+
+def _joined(runs: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    joined: list[tuple[int, int]] = []
+    for start, stop in runs:
+        if joined and start <= joined[-1][1]:
+            joined[-1] = joined[-1][0], max(stop, joined[-1][1])
+        else:
+            joined.append((start, stop))
+    return joined
+
+
+def _runs_of(rows: Iterable[_Wanted]) -> list[Run]:
+    return _joined((row.start, row.stop) for row in rows)
+
+
+def _cut_lot(lot: int, rows: list[_Wanted], may_be_wide: bool) -> list[Trip]:
+    """A small lot is sent all in strips or all in blocks. In a large one, each run goes the way that suits it."""
+
+    def wanted_of(rows: list[_Wanted]) -> int:
+        return int(sum((row.stop - row.start) * row.density for row in rows))
+
+    if (size := size_of(_runs_of(rows))) <= EXTENT_BYTES:
+        sparse, dense = (rows, []) if wanted_of(rows) <= STRIPS_FRACTION_MAX * size else ([], rows)
+    else:
+        sparse = [row for row in rows if row.density <= STRIPS_FRACTION_MAX]
+        dense = [row for row in rows if row.density > STRIPS_FRACTION_MAX]
+    runs, count = _runs_of(sparse), 1 + wanted_of(sparse) // _STRIPS_BYTES
+    most = -(-size_of(runs) // (count * BLOCK_BYTES)) * BLOCK_BYTES
+    trips = [Trip(part, lot, is_sparse=True) for part in (_by_size(runs, most) if may_be_wide else by_section(runs))]
+    return sorted(trips + [Trip(part, lot) for part in by_section(_runs_of(dense))])
+
+
+def _by_size(runs: Sequence[Run], most: int) -> Iterator[tuple[Run, ...]]:
+    part, room = list[Run](), most
+    for start, stop in runs:
+        while stop - start >= room:
+            yield (*part, (start, start + room))
+            part, room, start = [], most, start + room
+        if start < stop:
+            part.append((start, stop))
+            room -= stop - start
+    if part:
+        yield tuple(part)
+
+
+def _wants_by_lot(wants: Wants, lots: Lots) -> Iterator[tuple[int, list[_Wanted]]]:
+    """Yield each lot's first row, and what is wanted of it."""
+    edges = np.unique(np.concatenate([wants.start, wants.stop, lots.start, lots.stop]))
+    is_wanted = (want := _rows_with(wants, edges[:-1])) >= 0
+    start, stop, want = edges[:-1][is_wanted], edges[1:][is_wanted], want[is_wanted]
+    lot = np.append(np.searchsorted(lots.number, lots.number), NO_LOT)[_rows_with(lots, start)]
+    order = np.argsort(lot, kind="stable")
+    columns = (each[order].tolist() for each in (lot, start, stop, wants.density()[want]))
+    for first_row, group in groupby(zip(*columns, strict=True), lambda row: row[0]):
+        yield first_row, [_Wanted(*row[1:]) for row in group]
+
+
+def _rows_with(runs: Runs, addresses: Ints) -> Ints:
+    """For each address, the row of the run that it is in, or -1."""
+    row = np.searchsorted(runs.start, addresses, "right") - 1
+    return np.where(addresses < np.append(runs.stop, 0)[row], row, -1)

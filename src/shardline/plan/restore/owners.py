@@ -1,0 +1,252 @@
+"""Which host reads each block from storage, when several want it.
+
+A block that one host wants is that host's own affair. The others are dealt out in lots, and each lot has
+one home, which reads it once and serves the rest. Any host can be a home, so the load is even however
+uneven the demand is. A host that wants only strips of a lot asks for them all at once, so lots are large: the
+number of requests is then the number of lots, and not that of the checkpoint's sections.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, SECTION_BYTES
+from shardline.plan.batches import batched_by_size
+from shardline.plan.boxes import Ints, Table, expand, product, run_starts, starts_of
+from shardline.plan.restore.pieces import Pieces
+
+Floats = NDArray[np.float64]
+
+STRIPS_FRACTION_MAX = 1 / 3
+"""A host that wants more than this of some blocks is sent them whole."""
+ADDRESS_MAX = 1 << 50
+SMALL_EXTENT_BYTES = 4 * MIB
+LOT_BYTES = 1280 * MIB
+"""The mean size of a lot, at most. A home holds a few lots, and 5 TB in strips is 3,840 requests from each host."""
+LOT_BYTES_MAX = 2 * LOT_BYTES + 2 * BLOCK_BYTES
+"""Lots are cut by size and by load together, so one that few hosts want is up to twice the mean."""
+WIDE_LOT_BYTES_MIN = SECTION_BYTES
+"""Lots that are smaller than this on average do not reach across a gap into the next section."""
+DUE_MAX = 1 << 20
+"""When a lot is due is counted from 0, the start of the restore, to this."""
+
+_CELL_BYTES = 1 * MIB
+"""The grain at which a host tells how much it wants. It is about that of the smallest lots."""
+_DENSITY_STEPS = (STRIPS_FRACTION_MAX / 4, STRIPS_FRACTION_MAX)
+_LOTS_PER_HOST = (2, 16)
+"""More lots even the load out, above all when a home is lost, but each is a request from all of its readers."""
+_LOTS_WORTHWHILE = 4096
+"""In all. There are more only if they would be too large otherwise."""
+_REPLY_BYTES_MIN = 1 * MIB
+"""Below about this, a request costs more than its bytes do."""
+_RUNS_AT_ONCE = 1 << 20
+_SPARSE_RUNS_MAX = 4096
+_GAPS_FRACTION = 1 / 16
+_REREAD_FRACTION = 0.02
+"""Neighbours often share just the block at their border. Up to this much of a restore, they both read it."""
+
+
+@dataclass(frozen=True)
+class Runs(Table):
+    """Disjoint runs of whole blocks, in order of address."""
+
+    start: Ints
+    stop: Ints
+
+
+@dataclass(frozen=True)
+class Wants(Runs):
+    size: Ints
+    """The bytes that are really wanted of the run: few, if the host wants only strips."""
+
+    def density(self) -> Floats:
+        return self.size / (self.stop - self.start)
+
+    def are_sound(self) -> bool:
+        edges = np.column_stack([self.start, self.stop]).ravel()
+        is_in_range = all(((column >= 0) & (column <= ADDRESS_MAX)).all() for column in self.columns())
+        is_rising = (self.start < self.stop).all() and (np.diff(edges) >= 0).all()
+        return bool(is_in_range and is_rising and not (edges % BLOCK_BYTES).any())
+
+
+@dataclass(frozen=True)
+class Lots(Runs):
+    """A lot is one or more consecutive rows, which agree in all but their runs."""
+
+    number: Ints
+    home: Ints
+    readers: Ints
+    due_from: Ints
+    due_until: Ints
+    """The part of the restore in which readers should ask for it. Those of one home's lots follow each other."""
+
+
+@dataclass(frozen=True)
+class Candidates(Table):
+    BY_AXIS = ("hosts",)
+
+    hosts: Ints
+    """For each row of some lots, its home and then its stand-ins."""
+
+
+def no_lots() -> Lots:
+    return Lots(*np.zeros((7, 0), np.int64))
+
+
+def demand_of(pieces: Pieces) -> Wants:
+    """In full detail: a run ends wherever the blocks of a piece do. No piece may be empty."""
+    start, stop = pieces.address // BLOCK_BYTES * BLOCK_BYTES, -(-pieces.ends() // BLOCK_BYTES) * BLOCK_BYTES
+    return _add_up([Wants(start, stop, product(pieces.counts) * pieces.itemsize)])
+
+
+def wants_of(demands: Sequence[Wants]) -> Wants:
+    """Sum demands up in few runs. Where much is wanted stays apart from where little is, or a hot spot would hide."""
+    demand = _close_gaps(_add_up(demands))
+    cells = _join(demand, demand.start // _CELL_BYTES)
+    return _join(cells, np.searchsorted(_DENSITY_STEPS, cells.density()))
+
+
+def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
+    """Return the lots, and for each host the rows of those that it reads from."""
+    shared, load = _shared_stretches(hosts)
+    if not len(shared):
+        return no_lots(), [np.zeros(0, np.int64)] * len(hosts)
+    cuts = _even_cuts(shared, load, len(hosts))
+    runs, number, read_by_host, size, load = _weigh_lots(shared, cuts, hosts)
+    # A lot that is part hot and part cold may be sent whole, and then costs up to three times what was foreseen.
+    if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
+        middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
+        runs, number, read_by_host, size, load = _weigh_lots(shared, np.union1d(cuts, middles), hosts)
+    home, readers = _deal(load, size, len(hosts)), np.bincount(np.concatenate(read_by_host), minlength=len(size))
+    rows = np.bincount(number)
+    first_row = starts_of(rows)
+    rows_by_host = [expand(first_row[lots], rows[lots])[1] for lots in read_by_host]
+    columns = (column[number] for column in (home, readers, *_schedule(home, size)))
+    return Lots(runs.start, runs.stop, number, *columns), rows_by_host
+
+
+def _overlay(tables: Sequence[Wants], amount: Callable[[Floats], Floats]) -> tuple[Runs, Floats, Floats]:
+    """Cut at the edges of all runs. Return the stretches, how many runs cover each, and the sum of their amounts.
+
+    `amount` is given the runs' densities. The tables are taken a few at a time, since they can have millions of runs.
+    """
+    batches = list(batched_by_size(tables, len, _RUNS_AT_ONCE))
+    edges = np.zeros(0, np.int64)
+    for batch in batches:
+        edges = np.sort(np.concatenate([edges, *(side for each in batch for side in (each.start, each.stop))]))
+        edges = edges[run_starts(edges)]
+    covers, sums = np.zeros((2, len(edges)))
+    for wants in map(Wants.concatenate, batches):
+        amounts = amount(wants.density())
+        for sign, position in ((1, np.searchsorted(edges, wants.start)), (-1, np.searchsorted(edges, wants.stop))):
+            covers += sign * np.bincount(position, minlength=len(edges))
+            sums += sign * np.bincount(position, amounts, len(edges))
+    return Runs(edges[:-1], edges[1:]), np.cumsum(covers)[:-1], np.cumsum(sums)[:-1]
+
+
+def _add_up(overlapping: Sequence[Wants]) -> Wants:
+    runs, covers, density = _overlay(overlapping, lambda density: density)
+    size = np.round(np.maximum(density, 0) * (runs.stop - runs.start)).astype(np.int64)
+    return Wants(runs.start, runs.stop, size)[covers > 0]
+
+
+def _close_gaps(wants: Wants) -> Wants:
+    """Where a row is longer than a block, columns miss a block or two of every chunk, and each chunk would be a run."""
+    gaps, is_sparse = wants.start[1:] - wants.stop[:-1], wants.density() <= STRIPS_FRACTION_MAX
+    small = np.flatnonzero((gaps > 0) & (gaps <= _CELL_BYTES) & is_sparse[1:] & is_sparse[:-1])
+    if len(small) <= _SPARSE_RUNS_MAX:
+        return wants
+    small = small[np.argsort(gaps[small], kind="stable")]
+    closed = small[np.cumsum(gaps[small]) <= _GAPS_FRACTION * (wants.stop - wants.start)[is_sparse].sum()]
+    stop = wants.stop.copy()
+    stop[closed] += gaps[closed]
+    return Wants(wants.start, stop, wants.size)
+
+
+def _join(wants: Wants, kind: Ints) -> Wants:
+    """Make one run of neighbours that touch and are of a kind."""
+    is_first = run_starts(kind)
+    is_first[1:] |= wants.start[1:] > wants.stop[:-1]
+    size = np.add.reduceat(wants.size, np.flatnonzero(is_first))
+    return Wants(wants.start[is_first], wants.stop[np.roll(is_first, -1)], size)
+
+
+def _fraction_sent(density: Floats) -> Floats:
+    return np.where(density > STRIPS_FRACTION_MAX, 1, density)
+
+
+def _shared_stretches(hosts: Sequence[Wants]) -> tuple[Runs, Ints]:
+    """Return the stretches worth sharing, and about how many bytes serving each of them moves."""
+    stretches, readers, demand = _overlay(hosts, _fraction_sent)
+    lengths = stretches.stop - stretches.start
+    is_shared = readers > 1
+    island = np.cumsum(run_starts(is_shared.astype(np.int64))) - 1
+    rereads = np.bincount(island, np.maximum(readers - 1, 0) * lengths)
+    cheapest = np.argsort(rereads, kind="stable")
+    affordable = cheapest[np.cumsum(rereads[cheapest]) <= _REREAD_FRACTION * lengths[readers > 0].sum()]
+    is_shared &= ~np.isin(island, affordable)
+    return stretches[is_shared], ((1 + demand) * lengths).astype(np.int64)[is_shared]
+
+
+def _even_cuts(shared: Runs, load: Ints, hosts: int) -> Ints:
+    """Where to cut so that no lot is large in bytes or in load. Positions count along the stretches laid end to end."""
+    position, loads = (np.concatenate([[0], np.cumsum(each)]) for each in (shared.stop - shared.start, load))
+    size, sent_to_each = int(position[-1]), int(loads[-1] - position[-1]) // hosts
+    worthwhile = min(size // SMALL_EXTENT_BYTES, sent_to_each // _REPLY_BYTES_MIN, _LOTS_WORTHWHILE) // hosts
+    count = hosts * max(int(np.clip(worthwhile, *_LOTS_PER_HOST)), -(-size // (hosts * LOT_BYTES)))
+    weight = position / position[-1] + loads / loads[-1]
+    cuts: Floats = np.interp(np.linspace(0, 2, count + 1), weight, position)
+    return np.round(cuts / BLOCK_BYTES).astype(np.int64) * BLOCK_BYTES
+
+
+def _cut_into_lots(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
+    position = np.concatenate([[0], np.cumsum(shared.stop - shared.start)])
+    gaps = position[1:-1][shared.start[1:] != shared.stop[:-1]]
+    edges = np.unique(np.concatenate([cuts, gaps]))
+    stretch = np.searchsorted(position, edges[:-1], "right") - 1
+    start = shared.start[stretch] + edges[:-1] - position[stretch]
+    # Small lots end with their section. That costs few requests, and the lots that it adds are what evens the load.
+    are_small = position[-1] < (len(cuts) - 1) * WIDE_LOT_BYTES_MIN
+    number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SECTION_BYTES * are_small)) - 1
+    return Runs(start, start + np.diff(edges)), number
+
+
+def _weigh_lots(shared: Runs, cuts: Ints, hosts: Sequence[Wants]) -> tuple[Runs, Ints, Sequence[Ints], Ints, Ints]:
+    """Return the rows and their lots' numbers, the lots that each host reads from, and each lot's size and load."""
+    runs, number = _cut_into_lots(shared, cuts)
+    read_by_host, sent_by_host = zip(*(_sent_of_lots(wants, runs, number) for wants in hosts), strict=True)
+    size = np.bincount(number, runs.stop - runs.start).astype(np.int64)
+    sent = np.bincount(np.concatenate(read_by_host), np.concatenate(sent_by_host), len(size)).astype(np.int64)
+    return runs, number, read_by_host, size, size + sent
+
+
+def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
+    """Give each lot, largest first, to the host where it adds least to the imbalance of load and of memory."""
+    costs = np.column_stack([load / load.sum(), size / size.sum()])
+    totals, homes = np.zeros((hosts, 2)), np.empty(len(costs), np.int64)
+    for lot in np.argsort(-costs.sum(axis=1), kind="stable"):
+        homes[lot] = home = np.argmin(totals @ costs[lot])
+        totals[home] += costs[lot]
+    return homes
+
+
+def _schedule(home: Ints, size: Ints) -> tuple[Ints, Ints]:
+    """Spread each home's lots over the restore, one after the other and by their sizes."""
+    order, share = np.argsort(home, kind="stable"), np.bincount(home, size).astype(np.int64)
+    before = np.empty_like(size)
+    before[order] = starts_of(size[order]) - starts_of(share)[home[order]]
+    due_from, due_until = (np.round(each / share[home] * DUE_MAX).astype(np.int64) for each in (before, before + size))
+    return due_from, due_until
+
+
+def _sent_of_lots(wants: Wants, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
+    """The lots that a host reads from, and the bytes that it is sent of each, as `plan.trips` will ask for them."""
+    first = np.searchsorted(runs.stop, wants.start, "right")
+    want, row = expand(first, np.searchsorted(runs.start, wants.stop) - first)
+    lengths = np.minimum(wants.stop[want], runs.stop[row]) - np.maximum(wants.start[want], runs.start[row])
+    firsts = np.flatnonzero(run_starts(number[row]))
+    density = wants.density()[want]
+    touched, wanted, sent = (np.add.reduceat(lengths * each, firsts) for each in (1, density, _fraction_sent(density)))
+    return number[row[firsts]], np.where(touched > EXTENT_BYTES, sent, touched * _fraction_sent(wanted / touched))

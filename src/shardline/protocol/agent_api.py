@@ -1,0 +1,212 @@
+"""What a worker and its host's agent say to each other. A worker repeats it all to a new agent."""
+
+import msgspec
+
+from shardline.format.records import Attempt, Natural, Pin, ResumePoint, Verdict
+from shardline.plan.boxes import Tensor
+from shardline.protocol.coordinator_api import CommitFailure, LaunchId, Member, SnapshotStatus, Steps, Successor
+from shardline.protocol.messages import Done, Failure, Message
+
+
+class Hello(Message):
+    launch: LaunchId
+    member: Member
+
+
+class Greeting(Message):
+    """The agent's first message to a worker, which shows that the agent has started."""
+
+    is_service: bool
+
+
+class Adopt(Message):
+    """From an agent to the host's service agent, in place of `Hello`. Comes with a worker's socket."""
+
+    hello: Hello
+    refusals: list[Verdict]
+
+
+class Staged(Message):
+    """Comes with the arena's descriptor. The arena is the agent's until it sends `Decided`."""
+
+    attempt: Attempt
+    layout: bytes
+    samples: bytes
+    deadline: float
+    """On the host's monotonic clock."""
+    late: bool
+    resumed: tuple[ResumePoint, ...]
+    repeated: bool = False
+    """An earlier agent was given it too, and may have reported it."""
+    copied: tuple[float, float] | None = None
+    """When `save` was called and when its copy was done, on the same clock."""
+    sequence: Natural = 0
+    """How many saves and snapshots this rank has begun, this one included."""
+    generation: int = 0
+    """The arena's, after the copy. It moves on if a `save` finds no free arena and takes a snapshot's."""
+    status: SnapshotStatus | None = None
+    """What an earlier agent has said of this snapshot."""
+    stall_seconds: float = 0
+    """How long the call held the trainer up. With `overlap`, that leaves the copy out."""
+
+
+class Refused(Message):
+    """This rank will never stage the attempt."""
+
+    verdict: Verdict
+
+
+class Closing(Message):
+    """The worker wants the newest snapshot committed before it leaves."""
+
+
+class Alive(Message):
+    pass
+
+
+class Ask(Message):
+    """A question that the worker waits on. Whatever answers it carries the same `call`."""
+
+    call: int
+
+
+class Join(Ask):
+    timeout: float
+
+
+class Resolve(Ask):
+    number: int
+    step: int | None
+    rewind: bool = False
+
+
+class Read(Ask):
+    """Answered by any number of `Plan`s, each followed by the `Fill`s that it is for, and then by `Filled`."""
+
+    number: int
+    serial: int
+    layout: bytes
+    timeout: float
+    copied: list[tuple[int, int]] = []
+    """The `runs` of all fills that the worker has copied. If its agent dies, the next one fetches only the rest."""
+
+
+class AskSteps(Ask):
+    pass
+
+
+class AskContents(Ask):
+    serial: int
+    prefix: str
+
+
+class LetGo(Ask):
+    """The worker is short of memory, so the agent should not keep saves whose workers have gone."""
+
+
+class Copied(Message):
+    """The worker is done with the oldest `Fill` that it had not confirmed."""
+
+    call: int
+
+
+class RestoreDone(Message):
+    restores_done: int
+
+
+class Admitted(Message):
+    epoch: int
+    run_has_checkpoints: bool = False
+
+
+class Decided(Message):
+    """The save or snapshot is over, and its arena is the worker's again."""
+
+    verdict: Verdict
+
+
+class Whole(Message):
+    """Every rank has staged the snapshot. It may have its outcome too, but the agent still needs its arena."""
+
+    status: SnapshotStatus
+
+
+class LaunchNews(Message):
+    """What the leader does in the background. The agent sends it again whenever any of it changes."""
+
+    snapshot_commit: Verdict | None = None
+    commit_failure: CommitFailure | None = None
+    successor: Successor | None = None
+
+
+class Fenced(Message):
+    """Why the worker should begin no more saves."""
+
+    reason: str
+
+
+class Resolved(Message):
+    pin: Pin
+
+
+class Contents(Message):
+    tensors: list[Tensor]
+
+
+class Plan(Message):
+    """Comes with the window's descriptor."""
+
+    dimensions: int
+    pieces: list[tuple[int, bytes]]
+    """The columns as they lie in memory. Compressing them would take longer than working them out."""
+
+
+class Placed(msgspec.Struct, array_like=True):
+    """The addresses from `start` to before `stop` are in the window from `offset` on, checked."""
+
+    start: int
+    stop: int
+    offset: int
+
+
+class Fill(Message):
+    ranges: list[Placed]
+    runs: list[tuple[int, int]] = []
+    """The addresses in the save that these come from. They hold all that the worker wants of those addresses."""
+
+
+class Filled(Message):
+    pass
+
+
+class Waiting(Message):
+    """No answer yet. If the worker gives up now, `why` is its error; with no `why` there is progress."""
+
+    why: Failure | None = None
+
+
+Content = Admitted | Resolved | Contents | Plan | Fill | Filled | Steps | Done | Waiting | Failure
+
+
+class Answer(Message):
+    call: int
+    content: Content
+
+
+class GetTraffic(Message):
+    """From a benchmark, in place of `Hello`."""
+
+
+class AgentTraffic(Message):
+    """Of restores: in from nodes and peers, and out to peers."""
+
+    bytes_in: int = 0
+    bytes_out: int = 0
+    bytes_warm: dict[str, int] = {}
+    """By run. Read from a save kept in memory, for peers or for this host."""
+
+
+Question = Join | Resolve | Read | AskSteps | AskContents | LetGo
+FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
+News = Decided | Whole | LaunchNews | Fenced
+FromAgent = Greeting | Answer | News

@@ -1,0 +1,535 @@
+"""What the coordinator can be asked.
+
+For each launch, an agent `Tell`s all that is true on its host, and `Watch`es all that has been decided.
+Neither is a stream of events, so a lost message or a new leader needs no care: the agent tells it again.
+"""
+
+import enum
+from typing import Annotated, Literal
+
+import msgspec
+
+from shardline.format.manifest import Outline
+from shardline.format.records import Attempt, Checkpoint, Natural, Pin, ResumePoint, SaveId, Step, Verdict
+from shardline.format.segments import Segment
+from shardline.format.timeline import NAME_LENGTH_MAX, Account, Kind
+from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
+from shardline.protocol.messages import Failure, Message
+from shardline.protocol.node_api import Origin
+
+Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
+WorldSize = Annotated[int, msgspec.Meta(ge=1, le=WORLD_SIZE_MAX)]
+Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
+"""Which also keeps out NaN, on which no timer would ever fire."""
+PeerAddress = Annotated[str, msgspec.Meta(max_length=300)]
+
+
+class LaunchId(msgspec.Struct, frozen=True, array_like=True):
+    run: str
+    token: Annotated[str, msgspec.Meta(min_length=1, max_length=LAUNCH_CHARACTERS_MAX)]
+
+
+class Member(msgspec.Struct, omit_defaults=True):
+    nonce: int
+    """Tells this worker from another that claims its rank."""
+    rank: Rank
+    world_size: WorldSize
+    read_only: bool
+    keep_last: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """Like the other options of retention, it is None if the launch follows the run."""
+    epoch: int = 0
+    """Zero until the worker is admitted."""
+    restores_done: int = 0
+    left: bool = False
+    keep_every: Natural | None = None
+    keep_hourly: Natural | None = None
+    keep_daily: Natural | None = None
+    overwrite: bool = False
+    is_import: bool = False
+    """An import is no job: it has a check of its own, retires nothing and leaves the run's retention alone."""
+    commit_every: Seconds = 1200
+    save_deadline: Seconds = 600
+    mirror: bool = True
+    is_closing: bool = False
+    """The worker waits for the newest snapshot to be committed, and will then leave."""
+    restores_begun: int = 0
+    """As far as its agent has seen. A restore that raised before it asked anything shows only in `restores_done`."""
+
+
+class Upload(msgspec.Struct, frozen=True):
+    """Every rank has staged this attempt and the layouts fit together: hosts may upload."""
+
+    attempt: Attempt
+    serial: int
+    plan_digest: bytes
+
+
+class Report(msgspec.Struct):
+    """A host's uploads are durable."""
+
+    upload: Upload
+    segments: list[Segment]
+    samples: bytes
+    keeper: PeerAddress
+    """Where the host will serve them from memory, if it will."""
+
+
+SnapshotOutcome = Literal["held", "staged"]
+
+
+class SnapshotStatus(msgspec.Struct, frozen=True, array_like=True):
+    """A leader has found this snapshot whole. Hosts and workers remember that, and tell it to the next leader."""
+
+    attempt: Attempt
+    sequence: Natural
+    outcome: SnapshotOutcome | None = None
+    """None while it is being mirrored."""
+
+
+class PartFailure(msgspec.Struct, frozen=True):
+    """A host cannot do its part, but only the leader can know whether that fails the save."""
+
+    verdict: Verdict
+    serial: int | None = None
+    """The upload that has failed, or None if the host's copy is of no more use at all."""
+
+
+class HostSave(msgspec.Struct, omit_defaults=True):
+    attempt: Attempt
+    ranks: Annotated[list[Rank], msgspec.Meta(min_length=1)]
+    """Those that have staged it."""
+    seconds_left: Seconds
+    latecomers: int
+    """How many of them missed the attempt before. They may be alone in this one."""
+    resumed: Annotated[list[tuple[ResumePoint, ...]], msgspec.Meta(min_length=1)]
+    """What each of them has resumed from, without repeats."""
+    layout_digest: bytes | None = None
+    """Given once every worker on the host has staged."""
+    report: Report | None = None
+    account: Account | None = None
+    renews: bool = False
+    """Whether `seconds_left` may also put the deadline off."""
+    sequence: Natural = 0
+    """How many saves and snapshots the first of the ranks had begun, this one included."""
+    failure: PartFailure | None = None
+    status: SnapshotStatus | None = None
+    is_mirror: bool = False
+    """The ranks are another host's, whose partner this one is."""
+    has_mirror_failed: bool = False
+    is_urgent: bool = False
+    """The agent has been told to stop, and waits for this save or snapshot to be committed."""
+    stall_seconds: float = 0
+    """The longest that the call has held up any of the ranks."""
+
+
+class SlowHost(msgspec.Struct):
+    """A host that a save in flight is waiting for."""
+
+    host: str
+    ranks: str
+    doing: str
+    seconds: float
+
+
+class Tell(Message):
+    launch: LaunchId
+    epoch: int
+    members: list[Member]
+    saves: list[HostSave] = []
+    refusals: list[Verdict] = []
+    restores: dict[Natural, Step | None] = {}
+    """The step asked for, by the restore's number."""
+    layouts: dict[bytes, bytes] = {}
+    asks_who_is_absent: bool = False
+    host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)] = ""
+    """The agent's name, for people to read."""
+    rewinds: set[Natural] = set()
+    """Those of `restores` that also make their step the latest."""
+    agent: int = 0
+    """A random number, which tells this agent from one that it has replaced."""
+    address: PeerAddress = ""
+    """Where the agent takes mirrors. Empty if it takes no connections from its peers."""
+    old_refusals: Natural = 0
+    """How many of the first `refusals` an earlier leader has heard, and so has already logged and counted."""
+    seconds_since_commit: Seconds = 0
+    """Or since the launch began here. A new leader goes on from that to the next commit by the clock."""
+
+    def __post_init__(self) -> None:
+        verdicts = [*self.refusals, *(save.failure.verdict for save in self.saves if save.failure)]
+        if any(each.status not in ("skipped", "failed") or each.warnings for each in verdicts):
+            raise ValueError("Only the coordinator speaks of a commit")
+
+
+class Told(Message):
+    session: int
+    epoch: int
+    admitted: list[int] = []
+    refused: dict[int, Failure] = {}
+    """Both by nonce."""
+    absent: str = ""
+    """The ranks that have yet to join."""
+    unknown_layouts: list[bytes] = []
+    run_has_checkpoints: bool = False
+
+
+class Watch(Message):
+    """Answered once the view differs from this one, or after `hold_seconds`."""
+
+    launch: LaunchId
+    session: int
+    version: int
+    hold_seconds: Seconds
+    workers_are_alive: bool
+    agent: int = 0
+    worker_silence: dict[Rank, Seconds] = {}
+    """For each rank that is connected, how long ago the agent last heard from it."""
+
+
+class Use(enum.IntEnum):
+    """How readily a node is given some kind of work. The larger value is the stricter."""
+
+    YES = 0
+    LAST = 1
+    """Only if the work cannot do without it, as when a stripe would be narrower."""
+    LAST_RESORT = 2
+    """Likewise, and only if the nodes that are `LAST` are not enough."""
+    NO = 3
+
+
+class NodeRow(msgspec.Struct, frozen=True, array_like=True):
+    """What a host must know of one node to write to it."""
+
+    domain: str
+    weight: int = 1
+    """The size of its disk, in percent of the largest."""
+    use: Use = Use.YES
+    disk_trouble: str = ""
+    """A sentence if its disk is sick. The queue in front of such a disk may never move, so nobody waits for it."""
+
+
+class NodeSet(msgspec.Struct, frozen=True):
+    rows: dict[str, NodeRow]
+    """By address. A node that saves must not use is listed only if its disk is sick, so that an error can say so."""
+    total: int
+    """How many failure domains the code is chosen for. More may be up, or fewer."""
+
+    def domains_by_node(self, at_worst: Use = Use.LAST_RESORT) -> dict[str, str]:
+        return {node: row.domain for node, row in self.rows.items() if row.use <= at_worst}
+
+    def weights(self) -> dict[str, int]:
+        return {node: row.weight for node, row in self.rows.items()}
+
+    def offers(self, node: str) -> bool:
+        return node in self.rows and self.rows[node].use != Use.NO
+
+    def is_sick(self, node: str) -> bool:
+        return node in self.rows and bool(self.rows[node].disk_trouble)
+
+
+class CommitFailure(msgspec.Struct, frozen=True):
+    """The last time that a snapshot's commit failed in the background."""
+
+    id: int
+    """Random, since one snapshot can fail twice."""
+    verdict: Verdict
+
+
+class Successor(msgspec.Struct, frozen=True):
+    """A newer job has joined the run, and will want to restore from this launch's memory."""
+
+    steps: tuple[int, ...]
+    """Those that it is reading now."""
+
+
+class View(msgspec.Struct):
+    session: int
+    """Changes when the coordinator has forgotten what it was told."""
+    version: int
+    joining_is_over: bool
+    fenced: str
+    """Why this launch can commit nothing more, if so."""
+    upload: Upload | None
+    nodes: NodeSet
+    verdicts: list[Verdict]
+    restores: int
+    unasked: list[int]
+    pins: list[Pin]
+    awaits_upload: bool
+    """The launch's next restore is waiting for another launch's save, which is making progress."""
+    snapshots: list[SnapshotStatus] = []
+    """Those that the hosts must keep. When one is no longer needed, its outcome moves to `verdicts`."""
+    mirroring: Attempt | None = None
+    fallbacks: list[bytes] = []
+    """The layouts' digests of the parts of `upload` that a partner must upload, since their own host does not."""
+    snapshot_commit: Verdict | None = None
+    """The launch's last commit, if that was of a snapshot."""
+    commit_failure: CommitFailure | None = None
+    successor: Successor | None = None
+
+
+class Watched(Message):
+    view: View | None
+    """None if nothing has changed."""
+    partner: str = ""
+    """Where this host must send its part of the snapshot that the view has `mirroring`."""
+
+
+class GetShare(Message):
+    launch: LaunchId
+    plan_digest: bytes
+    layout_digest: bytes
+
+
+class HostShare(Message):
+    uploads: bytes
+    """A bit for each box of the host's layout."""
+    hashes: bytes
+    """The same, for the boxes that the agent must hash because they have copies."""
+    first_segment: int
+
+
+class GetOutline(Message):
+    """Of a manifest."""
+
+    save: SaveId
+
+
+class Outlined(Message):
+    outline: Outline
+
+
+class GetPages(Message):
+    save: SaveId
+    numbers: list[Natural]
+
+
+class GetListings(Message):
+    """Answered by the `Pages` that list the chunks of these buckets."""
+
+    save: SaveId
+    keys: bytes
+    """Rising, as little-endian int64."""
+
+
+class Pages(Message):
+    pages: list[bytes]
+
+
+class Locate(Message):
+    """Answered by `Placements`, of the segments that have these sections, in order of address."""
+
+    save: SaveId
+    sections: list[tuple[Natural, Natural]]
+    """Ranges, each from its first section to before its second number, and in order."""
+
+
+class Placement(msgspec.Struct, array_like=True):
+    segment: Segment
+    holders: list[tuple[int, str]]
+    """Pairs of fragment index and node address, the most promising first."""
+    keeper: str = ""
+    """An agent that had the segment in memory a moment ago."""
+    is_complete: bool = True
+    """Not so while a node is silent, since it may hold more than the leader knows."""
+
+
+class Placements(Message):
+    placements: list[Placement]
+    first_sections: list[int] = []
+    """In answer to `Locate`, where each segment begins among the save's sections."""
+
+
+class RestoreId(msgspec.Struct, frozen=True, array_like=True):
+    launch: LaunchId
+    number: Natural
+    world_size: WorldSize
+
+
+class Want(Message):
+    """What a host is about to read. Answered by `Homes`, and sent again until that is ready."""
+
+    restore: RestoreId
+    ranks: list[Rank]
+    nonce: int
+    address: PeerAddress
+    """Where the host serves its peers. Empty if it takes no part."""
+    runs: bytes | None
+    """None while the host is still working them out. The others then wait for it a little longer."""
+    hold_seconds: Seconds
+
+
+class Homes(Message):
+    """For the lots that the host wants some of, or is the home of. It reads everything else from storage itself."""
+
+    is_ready: bool
+    lots: bytes = b""
+    candidates: bytes = b""
+    """For each row of the lots, its home and then its stand-ins, as positions in `addresses`."""
+    addresses: list[str] = []
+    is_resumed: bool = False
+    """These ranks were given the same lots before, and the homes may already have counted them as readers."""
+
+
+class Progress(Message):
+    """These ranks have fetched all their lots that are due until `position`. Answered by `Watermark`.
+
+    The leader holds its answer until every rank has got that far. A home that only wants to know names no ranks.
+    """
+
+    restore: RestoreId
+    ranks: list[Rank]
+    position: Natural
+    hold_seconds: Seconds = 0.0
+
+
+class Watermark(Message):
+    position: int
+    """That of the slowest rank which is still heard from. Nobody will ask for a lot that is due until then."""
+
+
+class ListSteps(Message):
+    run: str
+
+
+class Steps(Message):
+    steps: list[int]
+
+
+class Find(Message):
+    """Like a restore, but it pins nothing. Answered by `Found`."""
+
+    run: str
+    step: int | None
+
+
+class Found(Message):
+    checkpoint: Checkpoint
+
+
+class Occasion(msgspec.Struct, frozen=True, array_like=True):
+    """A save or a restore."""
+
+    launch: LaunchId
+    kind: Kind
+    step: int
+    number: int
+    """Of the attempt, or of the restore."""
+    restores: int = 0
+    """Of the attempt."""
+
+
+class Recount(Message):
+    """A host's part in a restore or a failed save. Answered by `Done`, and never sent again."""
+
+    occasion: Occasion
+    account: Account
+
+
+class Recall(Message):
+    """The last restore or failed save of a run. Answered by `Recalled`."""
+
+    run: str
+    kind: Kind
+
+
+class Recalled(Message):
+    timeline: bytes
+
+
+class Describe(Message):
+    save: SaveId
+
+
+class Described(Message):
+    codes: dict[str, int]
+    """How many segments there are of each, such as "4+2"."""
+    timeline: bytes
+
+
+class Announce(Message):
+    """From a storage node."""
+
+    name: str
+    address: str
+    origin: Origin
+    coordinators: list[str]
+    """The addresses in the node's `--store`."""
+    domain: str
+    process_id: int
+
+
+class Announced(Message):
+    is_drained: bool | None
+    """None while the leader cannot know."""
+    nodes: int = 0
+    """How many the leader has. Where they are many, each calls less often."""
+
+
+class Heartbeat(Message):
+    """From a host that has workers, to every coordinator. Answered by `Heard`."""
+
+    host: int
+    """A random number, since hosts' names need not differ."""
+    valid_seconds: Annotated[float, msgspec.Meta(ge=0, le=HEARTBEAT_VALID_SECONDS_MAX)]
+
+
+class Heard(Message):
+    is_leader: bool
+
+
+class Relay(Message):
+    """From a client that cannot reach the leader, to a standby that can. Answered by `Relayed`."""
+
+    request: bytes
+    silence_seconds: Annotated[float, msgspec.Meta(ge=0, le=RELAY_SECONDS_MAX)]
+    is_passed_on: bool = False
+    """Only one hop is allowed, or two standbys that took each other for the leader would pass it back and forth."""
+
+
+class Relayed(Message):
+    reply: bytes
+
+
+class Candidacy(msgspec.Struct):
+    """How well a standby is connected."""
+
+    address: str
+    nodes: list[str] = []
+    hosts: int = 0
+    has_given_way_lately: bool = False
+
+
+class IsLeading(Message):
+    """From a standby. Answered by `Done`, unless the leader gives way to it."""
+
+    standby: Candidacy | None = None
+
+
+class WhichStore(Message):
+    """From a client that has been given several coordinators. Standbys answer it too."""
+
+
+class ThisStore(Message):
+    store_id: str | None
+    """None if the coordinator does not know, or serves none."""
+
+
+class ListCheckpoints(Message):
+    pass
+
+
+class CheckpointInfo(msgspec.Struct, omit_defaults=True):
+    run: str
+    step: int
+    bytes: int
+    world_size: int
+    tolerates: int | None
+    """None while a leader that has just begun has yet to count it."""
+    kept: bool = False
+    rescued: bool = False
+    reasons: list[str] | None = None
+    """Why it stays, unless that is `keep_last` alone. With an empty list, it goes at a job's next commit."""
+
+
+class Checkpoints(Message):
+    checkpoints: list[CheckpointInfo]

@@ -1,0 +1,190 @@
+"""What a storage node can be asked."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from shardline.format.records import Natural, Note, SaveId, Term
+from shardline.format.segments import Segment
+from shardline.limits import EXTENT_BLOCKS
+from shardline.protocol.messages import Message
+
+Extent = Annotated[tuple[int, ...], msgspec.Meta(min_length=1, max_length=EXTENT_BLOCKS)]
+
+
+class Fragment(msgspec.Struct, frozen=True, array_like=True):
+    save: SaveId
+    segment: Segment
+    index: Natural
+
+
+class PutFragment(Message):
+    """The payload is the fragment, streamed a section at a time. `Done` means that it is intact and on disk.
+
+    If the client ends the stream early, the node keeps it as the fragment of a segment that is sealed at that section.
+    """
+
+    fragment: Fragment
+
+
+class GetRecords(Message):
+    """Answered by `Done`, with the records of these blocks as its payload."""
+
+    fragment: Fragment
+    blocks: Extent
+
+
+class Inspect(Message):
+    """The node checks this fragment, and if need be lists it as damaged. Answered by `Inspected`."""
+
+    fragment: Fragment
+    section: Natural | None = None
+    """None for all of them."""
+    is_for_a_drop: bool = False
+    """The caller will delete its own copy if this one is intact. The node refuses while it is about to do the same."""
+
+
+class Inspected(Message):
+    is_intact: bool
+
+
+class Rebuild(Message):
+    """Make this fragment from the others, which are at these pairs of index and address, the best first."""
+
+    fragment: Fragment
+    holders: list[tuple[int, str]]
+
+
+class KeepNotes(Message):
+    """Keep these durably, in order, and delete the saves that they declare dead."""
+
+    notes: list[Note]
+
+
+class DropNotes(Message):
+    """Delete the notes that these terms wrote, and count as emptied until the leader has sent its own."""
+
+    terms: list[Term]
+
+
+class DropStrays(Message):
+    """Delete these segments of a committed save, which its manifest does not name.
+
+    The node refuses unless it has the same note of the run as the leader, and that note has the save as committed.
+    """
+
+    save: SaveId
+    note_version: int
+    term_id: int
+    segment_ids: list[int]
+
+
+class DropSurplus(Message):
+    """Delete this fragment, if the node at `twin` finds its own copy intact, and is keeping it.
+
+    The note is as in `DropStrays`.
+    """
+
+    fragment: Fragment
+    note_version: int
+    term_id: int
+    twin: str
+
+
+class GetNotes(Message):
+    pass
+
+
+class Notes(Message):
+    notes: list[Note]
+
+
+class Ping(Message):
+    """Answered by `Done`, without a look at the disk."""
+
+
+class Cursor(msgspec.Struct, frozen=True, array_like=True):
+    """How much of a node's index a leader has heard. The leader only hands it back."""
+
+    index_id: int
+    began: int
+    """The number of the last change when the first page was made. Saves that had gone by then were never told of."""
+    heard: int
+
+
+class Survey(Message):
+    """Answered by `Inventory`."""
+
+    cursor: Cursor | None = None
+    """From the last page that the caller has taken in."""
+    uploading: list[SaveId] = []
+    """These are in the page, but are not listed anew. Doing so each time one has grown would cost its size squared."""
+    wanted: list[SaveId] = []
+    """These are in the page, as they are on the disk now, whether or not it is their turn."""
+    is_store_busy: bool = False
+    """Some save or restore is under way, so rebuilds must make way, also those that have begun."""
+
+
+class Shelf(msgspec.Struct, array_like=True, gc=False):
+    """What a node holds of one save."""
+
+    save: SaveId
+    holding: bytes | None
+    """As `storage.holding` packs it. None if the node has no folder for the save."""
+
+
+class Page(msgspec.Struct):
+    """Some of the changes to a node's saves."""
+
+    shelves: list[Shelf] = []
+    cursor: Cursor | None = None
+    is_first: bool = True
+    """The caller must forget what it has heard before."""
+    is_last: bool = True
+    """The caller has now heard of every save."""
+
+
+class Traffic(msgspec.Struct):
+    data_requests: int = 0
+    bytes_in: int = 0
+    bytes_out: int = 0
+
+
+class Origin(msgspec.Struct, frozen=True):
+    """Which store a node's disk belongs to, and which of that store's leaders have written to it."""
+
+    store_id: str | None = None
+    terms: tuple[Term, ...] = ()
+    commit_terms: tuple[Term, ...] = ()
+    catalog: tuple[str, ...] = ()
+    """Where the store's catalog is, as far as the node knows."""
+
+
+DiskFaultKind = Literal["slow", "full", "failing", "hung", "unreadable"]
+"""With the first four, what is on the disk can still be read. A node with an unreadable disk counts as down."""
+
+
+class DiskFault(msgspec.Struct, frozen=True):
+    kind: DiskFaultKind
+    detail: str
+    """Continues a sentence that begins with "The disk"."""
+
+    def describe(self, node: str) -> str:
+        return f"The disk of {node} {self.detail}"
+
+
+class Inventory(Message):
+    name: str
+    origin: Origin
+    note_versions: dict[str, int]
+    page: Page
+    traffic: Traffic
+    free_bytes: int
+    total_bytes: int
+    domain: str = ""
+    """The failure domain that the node was started in."""
+    address: str = ""
+    """The address that the node announces."""
+    process_id: int = 0
+    """Random, and new at each start."""
+    disk_fault: DiskFault | None = None

@@ -1,0 +1,72 @@
+"""Both ends prove that they hold the same token, which itself is never sent.
+
+The server's greeting says whether it uses TLS, so that a mismatch has a name. If it does, all starts over inside TLS.
+The client's greeting says which of the two tokens it holds.
+"""
+
+import hmac
+import os
+import ssl
+import struct
+
+from shardline.errors import AuthenticationError, VersionError
+from shardline.protocol import PROTOCOL_VERSION
+from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
+from shardline.rpc.auth.tokens import is_job_token, job_token
+from shardline.rpc.connection import Connection
+
+_MAGIC = b"shardline"
+_GREETING = struct.Struct(f"<{len(_MAGIC)}sH?15s")  # magic, version, what the sender says of itself, nonce
+_PROOF_BYTES = 32
+
+
+async def greet_server(connection: Connection, token: str, tls: Tls | None, address: str) -> None:
+    theirs, ours, certificate = bytes(await connection.read(_GREETING.size)), _greeting(is_job_token(token)), b""
+    magic, version, uses_tls, _ = _GREETING.unpack(theirs)
+    if magic != _MAGIC:
+        raise ConnectionError("that is not a Shardline server")
+    if version != PROTOCOL_VERSION:
+        raise VersionError(f"{address} speaks protocol {version}, and this release speaks {PROTOCOL_VERSION}.")
+    if uses_tls and not tls:
+        raise AuthenticationError(f"{address} uses TLS. Set {TLS_VARIABLE} to a folder of certificates.")
+    if tls and not uses_tls:
+        raise AuthenticationError(f"{address} does not use TLS, but {TLS_VARIABLE} is set here.")
+    if tls:
+        try:
+            certificate = await connection.start_tls(tls.client)
+            theirs = bytes(await connection.read(_GREETING.size))
+        except ssl.SSLError as error:
+            if not isinstance(error, ssl.SSLCertVerificationError) and "ALERT" not in str(error):
+                raise  # the connection broke, and nobody has refused anything
+            raise AuthenticationError(f"TLS with {address} failed over a certificate: {error.strerror}") from error
+    said = theirs + ours + certificate
+    await connection.write(memoryview(ours + _proof(token, b"client", said)))
+    if not hmac.compare_digest(await connection.read(_PROOF_BYTES), _proof(token, b"server", said)):
+        raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
+
+
+async def greet_client(connection: Connection, token: str, tls: Tls | None) -> None:
+    ours = _greeting(tls is not None)
+    await connection.write(memoryview(ours))
+    if tls:
+        await connection.start_tls(tls.server)
+        await connection.write(memoryview(ours))
+    answer = bytes(await connection.read(_GREETING.size + _PROOF_BYTES))
+    theirs, proof = answer[: _GREETING.size], answer[_GREETING.size :]
+    _, _, is_job, _ = _GREETING.unpack(theirs)
+    # With our certificate in it, a proof is no use to a man in the middle who has another from the same authority.
+    token, said = job_token(token) if is_job else token, ours + theirs + (tls.certificate if tls else b"")
+    is_known = hmac.compare_digest(proof, _proof(token, b"client", said))
+    # A stranger gets nothing that depends on the token, so it has nothing to guess against.
+    await connection.write(memoryview(_proof(token, b"server", said) if is_known else bytes(_PROOF_BYTES)))
+    if not is_known:
+        raise ConnectionRefusedError("wrong token")
+    connection.is_operator = not is_job_token(token)
+
+
+def _greeting(flag: bool) -> bytes:
+    return _GREETING.pack(_MAGIC, PROTOCOL_VERSION, flag, os.urandom(15))
+
+
+def _proof(token: str, role: bytes, said: bytes) -> bytes:
+    return hmac.digest(token.encode(), role + said, "sha256")

@@ -1,0 +1,134 @@
+"""Serves requests, one at a time on each connection."""
+
+import asyncio
+import contextlib
+import logging
+import resource
+import socket
+import ssl
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import Any, NoReturn
+
+import msgspec
+
+from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
+from shardline.limits import JOB_REQUEST_BYTES_MAX, MESSAGE_BYTES_MAX, QUEUED_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
+from shardline.protocol.messages import Failure, Message, Queued, as_shardline_error
+from shardline.rpc.auth.handshake import greet_client
+from shardline.rpc.auth.tls import tls_from_environment
+from shardline.rpc.config import family_of, parse_address
+from shardline.rpc.connection import Connection
+from shardline.rpc.transport import TRANSPORT
+from shardline.runtime.tasks import Background, cancel_all
+
+log = logging.getLogger(__name__)
+
+Handler = Callable[[Any, Connection], Awaitable[Message | None]]
+"""Returns the reply, or None if it has sent one itself, with a payload."""
+
+IDLE_SECONDS = 120.0
+NEEDS_OPERATOR = "This takes the operator's token, and SHARDLINE_TOKEN holds a job's."
+_CONNECTION_ERRORS = ConnectionError, TimeoutError, ssl.SSLError
+_ACCEPTS_PER_TURN = 64
+_STRANGER_SECONDS = TRANSFER_SECONDS
+_STRANGERS_MAX = 8192
+"""Well above the 3,072 honest hosts that may connect at once."""
+
+_strangers: OrderedDict[asyncio.Task[Any] | None, asyncio.Timeout] = OrderedDict()
+"""The connections that have proved nothing yet. All listeners count together, as they share the descriptors."""
+
+
+def listen(address: str) -> socket.socket:
+    host, port = parse_address(address)
+    try:
+        return socket.create_server((host, port), family=family_of(host), backlog=4096)
+    except OSError as error:
+        raise UnavailableError(f"Cannot listen on {address}: {error.strerror}.") from error
+
+
+async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.socket], Awaitable[None]]) -> NoReturn:
+    """Until `serve_one` calls `admit`, its client is a stranger: it has little time, and newer ones push it out."""
+    strangers_max = min(_STRANGERS_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+
+    async def serve_and_close(sock: socket.socket) -> None:
+        if len(_strangers) >= strangers_max and not (oldest := _strangers.popitem(last=False)[1]).expired():
+            oldest.reschedule(0)
+        with sock, contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_STRANGER_SECONDS) as _strangers[asyncio.current_task()]:
+                try:
+                    await serve_one(sock)
+                finally:
+                    _strangers.pop(asyncio.current_task(), None)
+
+    listener.setblocking(False)
+    connections, accepted = Background(), 0
+    try:
+        while True:
+            try:
+                sock, _ = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError as error:  # most likely out of descriptors, which passes
+                log.warning("Cannot accept a connection: %s", error)
+                await asyncio.sleep(RETRY_SECONDS)
+            else:
+                connections.spawn(serve_and_close(sock))
+                if (accepted := accepted + 1) % _ACCEPTS_PER_TURN == 0:
+                    await asyncio.sleep(0)  # a flood of new clients must not starve the work already under way
+    finally:
+        await connections.close()
+
+
+def admit() -> None:
+    """The client that this task serves has shown who it is, and may stay."""
+    if (deadline := _strangers.pop(asyncio.current_task(), None)) and not deadline.expired():
+        deadline.reschedule(None)
+
+
+async def serve(listener: socket.socket, token: str, requests: Any, handle: Handler, for_jobs: Any = ()) -> NoReturn:
+    """`requests` is the union of the messages that `handle` takes. The job token allows only those in `for_jobs`."""
+    decoder, tls = msgspec.msgpack.Decoder(requests), tls_from_environment()
+
+    async def attend(connection: Connection) -> None:
+        most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else JOB_REQUEST_BYTES_MAX
+        while True:
+            connection.silence_seconds = IDLE_SECONDS
+            request = await connection.receive(decoder, most_bytes)
+            connection.silence_seconds = TRANSFER_SECONDS
+            try:
+                if not connection.is_operator and not isinstance(request, for_jobs):
+                    raise AuthenticationError(NEEDS_OPERATOR)
+                reply = await handle(request, connection)
+            except Exception as error:
+                if isinstance(error, _CONNECTION_ERRORS) and not isinstance(error, ShardlineError):
+                    raise
+                reply = Failure.of(as_shardline_error(error, "server"))
+            if reply is not None:
+                await connection.discard_payload()
+                await connection.send(reply)
+
+    async def serve_one(sock: socket.socket) -> None:
+        with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
+            await greet_client(connection, token, tls)
+            admit()
+            await attend(connection)
+
+    if transport := TRANSPORT.get():
+        await transport.accept(listener, token, attend)
+    await accept_forever(listener, serve_one)
+
+
+@contextlib.asynccontextmanager
+async def reassuring(connection: Connection, seconds: float = QUEUED_SECONDS) -> AsyncIterator[None]:
+    """Tell the client now and then that its request is not forgotten."""
+
+    async def keep_telling() -> None:
+        await asyncio.sleep(seconds / 8)
+        while True:
+            await connection.send(Queued())
+            await asyncio.sleep(seconds)
+
+    telling = asyncio.create_task(keep_telling())
+    try:
+        yield
+    finally:
+        await cancel_all([telling])

@@ -1,0 +1,54 @@
+"""Counts how each node served the requests of one save or restore."""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from shardline.errors import ShardlineError
+from shardline.format.timeline import NODES_MAX, TALLY
+from shardline.runtime import clock
+
+
+@dataclass
+class _Counts:
+    """In the order of `TALLY`."""
+
+    first: float = field(default_factory=clock.now)
+    last: float = field(default_factory=clock.now)
+    bytes: int = 0
+    requests: int = 0
+    seconds: float = 0
+    failed: int = 0
+    outrun: int = 0
+
+
+class Tally:
+    def __init__(self) -> None:
+        self._nodes: defaultdict[str, _Counts] = defaultdict(_Counts)
+
+    @contextlib.contextmanager
+    def request(self, node: str, size: int) -> Iterator[None]:
+        """One that is cancelled counts for the time that it had taken, or a node that never answers would look fast."""
+        counts, started = self._nodes[node], clock.now()
+        try:
+            yield
+            counts.bytes += size
+        except ShardlineError:
+            counts.failed += 1
+            raise
+        finally:
+            counts.last = clock.now()
+            counts.requests += 1
+            counts.seconds += counts.last - started
+
+    def outrun(self, nodes: Iterable[str]) -> None:
+        for node in nodes:
+            self._nodes[node].outrun += 1
+
+    def pack(self) -> tuple[str, bytes]:
+        """As `Account.nodes` and `Account.tallies`."""
+        nodes = sorted(node for node in self._nodes if node and "\n" not in node)[:NODES_MAX]
+        return "\n".join(nodes), np.array([tuple(vars(self._nodes[node]).values()) for node in nodes], TALLY).tobytes()

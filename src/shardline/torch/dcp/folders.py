@@ -1,0 +1,155 @@
+"""DCP's own folders, for `shardline import` and `shardline export`."""
+
+import contextlib
+import io
+import os
+import pickle
+import zipfile
+from collections.abc import Iterator, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import torch
+import torch.distributed.checkpoint as dcp
+from torch.distributed.checkpoint.planner import TensorWriteData, WriteItemType
+
+from shardline.admin.transfer.exporting import Exporter, Slab
+from shardline.admin.transfer.importing import READ_BYTES, Incoming, incoming_value
+from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
+from shardline.plan.boxes import PER_RANK, Tensor
+from shardline.torch.tensors import bytes_of, dtype_named, name_of
+from shardline.torch.values import from_plain, to_plain
+from shardline.worker.state import Box
+
+
+def read_folder(folder: Path) -> list[Incoming]:
+    """Runs whatever the folder's pickles say."""
+    with _naming_damage(str(folder / ".metadata")), (folder / ".metadata").open("rb") as file:
+        metadata = pickle.load(file)
+    found = []
+    for name, saved in metadata.state_dict_metadata.items():
+        if isinstance(saved, dcp.BytesStorageMetadata):
+            with _open(folder, metadata.storage_data[dcp.metadata.MetadataIndex(name)], name) as part:
+                found.append(incoming_value(name, to_plain(name, torch.load(part, "cpu", weights_only=False))))
+            continue
+        dtype, shape = saved.properties.dtype, tuple(saved.size)
+        for chunk in saved.chunks:
+            box = Box(name, name_of(dtype), shape, tuple(chunk.offsets), tuple(chunk.sizes), dtype.itemsize)
+            place = metadata.storage_data[dcp.metadata.MetadataIndex(name, chunk.offsets)]
+            found.append(Incoming(box, partial(_read_chunk, folder, place, box)))
+    return found
+
+
+class _Window(io.RawIOBase):
+    """A part of a file. DCP has such a class, but that seeks the wrong way from the end, where a zip's index is."""
+
+    def __init__(self, descriptor: int, start: int, length: int) -> None:
+        self._descriptor, self._start, self._length, self._position = descriptor, start, length, 0
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        self._position = offset + {os.SEEK_SET: 0, os.SEEK_CUR: self._position, os.SEEK_END: self._length}[whence]
+        return self._position
+
+    def readinto(self, buffer: Any, /) -> int:
+        room = memoryview(buffer)[: max(0, self._length - self._position)]
+        count = os.preadv(self._descriptor, [room], self._start + self._position)
+        self._position += count
+        return count
+
+
+@contextlib.contextmanager
+def _naming_damage(what: str) -> Iterator[None]:
+    try:
+        yield
+    except ShardlineError:
+        raise
+    except Exception as error:  # a pickle can raise anything
+        raise InvalidInputError(f"{what} is damaged, or cannot be read here: {error!r}") from error
+
+
+@contextlib.contextmanager
+def _open(folder: Path, place: Any, name: str) -> Iterator[Any]:
+    if place.transform_descriptors:
+        raise InvalidInputError(f"{folder} was written with {place.transform_descriptors}, which cannot be imported.")
+    with (folder / place.relative_path).open("rb") as file, _naming_damage(f"{name!r} in {place.relative_path}"):
+        yield _Window(file.fileno(), place.offset, place.length)
+
+
+def _read_chunk(folder: Path, place: Any, box: Box) -> Iterator[bytes]:
+    """A chunk is a zip archive. Reading its member as one checks the CRC, and needs no room for all of it."""
+    with _open(folder, place, box.name) as file:
+        outline = torch.load(file, "meta", weights_only=True)
+        if (name_of(outline.dtype), outline.shape) != (box.dtype, box.shape):
+            raise ValueError("it is not what the metadata says")
+        file.seek(0)
+        if not outline.is_contiguous() or outline.untyped_storage().nbytes() != outline.nbytes:
+            yield bytes_of(torch.load(file, "cpu", weights_only=True)).numpy().tobytes()
+            return
+        archive = zipfile.ZipFile(file)
+        with archive.open(next(name for name in archive.namelist() if name.endswith("/data/0"))) as member:
+            yield from iter(partial(member.read, READ_BYTES), b"")
+
+
+def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) -> list[str]:
+    """Write a file for each batch, as if each were a rank's. Return the names that were left out."""
+    arrays = [tensor for tensor in tensors if tensor.is_array]
+    batches = exporter.plan({tensor: dtype_named(tensor.dtype, tensor.name).itemsize for tensor in arrays})
+    values = {name: from_plain(name, value) for name, value in _values(exporter, tensors).items()}
+    value_items = [dcp.WriteItem(dcp.metadata.MetadataIndex(name), WriteItemType.BYTE_IO) for name in values]
+    plans = [dcp.SavePlan(value_items), *(dcp.SavePlan([_item_of(slab) for slab in batch]) for batch in batches)]
+    plans, metadata = dcp.default_planner.create_default_global_save_plan(plans)
+    metadata.planner_data = {name: (name,) for name in metadata.state_dict_metadata}
+
+    writer = dcp.FileSystemWriter(folder)
+    writer.set_up_storage_writer(is_coordinator=True)
+    value_plan, *plans = writer.prepare_global_plan(plans)
+    results = [_write(writer, value_plan, list(map(_pickled, values.values())))]
+    for plan, batch in zip(plans, batches, strict=True):
+        contents = [_tensor_of(slab, data) for slab, data in zip(batch, exporter.read(batch), strict=True)]
+        results.append(_write(writer, plan, contents))
+        del contents
+    writer.finish(metadata, results)
+    return [tensor.name for tensor in tensors if tensor.name not in metadata.state_dict_metadata]
+
+
+def _values(exporter: Exporter, tensors: Sequence[Tensor]) -> dict[str, Any]:
+    """DCP knows no PerRank, so one becomes the list of all ranks' values."""
+    values = exporter.read_values([each.name for each in tensors if not each.is_array and each.dtype != PER_RANK])
+    for name in (each.name for each in tensors if each.dtype == PER_RANK):
+        try:
+            values[name] = exporter.read_per_rank(name)
+        except NotFoundError:  # not every rank had one
+            continue
+    return values
+
+
+def _item_of(slab: Slab) -> dcp.WriteItem:
+    tensor = slab.tensor
+    chunk = dcp.ChunkStorageMetadata(torch.Size(slab.offset), torch.Size(slab.shape))
+    properties = dcp.metadata.TensorProperties(dtype_named(tensor.dtype, tensor.name))
+    index = dcp.metadata.MetadataIndex(tensor.name, slab.offset)
+    return dcp.WriteItem(index, WriteItemType.SHARD, None, TensorWriteData(chunk, properties, torch.Size(tensor.shape)))
+
+
+def _tensor_of(slab: Slab, data: Any) -> torch.Tensor:
+    dtype = dtype_named(slab.tensor.dtype, slab.tensor.name)
+    return torch.from_numpy(data).view(dtype).view(slab.shape) if slab.size else torch.empty(slab.shape, dtype=dtype)
+
+
+def _pickled(value: object) -> io.BytesIO:
+    torch.save(value, buffer := io.BytesIO())
+    return buffer
+
+
+def _write(writer: dcp.FileSystemWriter, plan: dcp.SavePlan, contents: Sequence[torch.Tensor | io.BytesIO]) -> Any:
+    by_index = {item.index: content for item, content in zip(plan.items, contents, strict=True)}
+
+    class Planner(dcp.DefaultSavePlanner):
+        def resolve_data(self, write_item: dcp.WriteItem) -> torch.Tensor | io.BytesIO:
+            return by_index.pop(write_item.index)
+
+    return writer.write_data(plan, Planner()).wait()

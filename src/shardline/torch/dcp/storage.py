@@ -1,0 +1,303 @@
+"""A backend for `dcp.save`, `dcp.async_save` and `dcp.load`. DCP still plans; Shardline stores and commits."""
+
+import io
+import os
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Container, Iterator, Mapping
+from dataclasses import replace
+from functools import cached_property
+from typing import Any, TypeVar
+
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
+from torch.distributed.checkpoint.storage import WriteResult
+from torch.distributed.tensor import DTensor
+from torch.futures import Future
+
+from shardline.admin.client import Admin
+from shardline.errors import InvalidInputError, LaunchError, NotFoundError, UnavailableError
+from shardline.format.records import check_run_name
+from shardline.plan.boxes import PER_RANK, Tensor
+from shardline.protocol.operator_api import AwaitRescue, Flushed
+from shardline.rpc.client import Leader
+from shardline.rpc.config import parse_store
+from shardline.rpc.manifests import list_tensors, look_at
+from shardline.torch.by_name import optimizer_of_group
+from shardline.torch.dcp.launches import Seat, job_of
+from shardline.torch.group import identity
+from shardline.torch.optimizers import refuse_reordered_groups
+from shardline.torch.tensors import Sharder, data_of, dtype_named
+from shardline.torch.tree import refuse_fresh_optimizer
+from shardline.torch.values import from_plain, to_plain
+from shardline.worker import Checkpointer, Shard
+from shardline.worker.state import gains_keys, require_saved_keys
+
+T = TypeVar("T")
+Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
+
+_LISTING_SECONDS = 30.0
+
+
+class StorageWriter(dcp.StorageWriter):
+    """Saves one step. `options` are those of `shardline.Checkpointer`, and count at a job's first save of the run.
+
+    The step is committed when `dcp.save` returns, and if it is skipped or fails, that raises.
+    """
+
+    _last_dealt = ""
+    """The launch that is in the plans that DCP has cached."""
+
+    def __init__(self, store: str, run: str, step: int, **options: Any) -> None:
+        parse_store(store)
+        self.step = step
+        self._store, self._run = store, check_run_name(run)
+        self._options = options
+        self._seat: Seat | None = None
+        self._has_coordinator = True
+
+    def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
+        self._seat = job_of(self._store, self._run).seat_of(kwargs.get("rank", 0))
+        self._has_coordinator = kwargs.get("use_collectives", True) or not dist.is_initialized()
+        if not self._has_coordinator and not self._seat:
+            self._seat = Seat(**identity(None))
+
+    def prepare_local_plan(self, plan: dcp.SavePlan) -> dcp.SavePlan:
+        return replace(plan, storage_data=self._seat)
+
+    def prepare_global_plan(self, plans: list[dcp.SavePlan]) -> list[dcp.SavePlan]:
+        """Go on with the launch if all ranks are still in it."""
+        if not self._has_coordinator:
+            return [replace(plan, storage_data=self._seat) for plan in plans]
+        if not all(plan.usable for plan in plans):
+            return _seated(plans, StorageWriter._last_dealt)
+        launch = self._seat.launch if self._seat else ""
+        if any(plan.storage_data != (rank, len(plans), launch) for rank, plan in enumerate(plans)):
+            launch = secrets.token_hex(8)
+        StorageWriter._last_dealt = launch
+        return _seated(plans, launch)
+
+    def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
+        launch = job_of(self._store, self._run).join(plan.storage_data, self._options)
+        with launch.turns:
+            try:
+                state = _state_to_save(plan, planner)
+            except BaseException as error:
+                launch.checkpointer._decline(self.step, False, error)
+                raise
+            save = launch.checkpointer.save(self.step, state)
+        outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
+        if outcome.status != "committed":
+            protocol = launch.checkpointer._protocol
+            if protocol.fenced:
+                raise LaunchError(protocol.fenced)
+            raise protocol.continuity.not_saved(f"Step {self.step} is not saved ({outcome.status}). {outcome.reason}")
+        return _done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
+
+    def finish(self, metadata: dcp.Metadata, results: list[list[WriteResult]]) -> None:
+        """Nothing is left to do: the store has committed once every rank had written."""
+
+    def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
+        _refuse(checkpoint_id)
+
+    @classmethod
+    def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
+        return False
+
+    def __getstate__(self) -> tuple[dict[str, Any], torch.Tensor]:
+        """`async_save` is sending this to its background process. Each must know what the other has done."""
+        job = job_of(self._store, self._run)
+        job.leave_all()
+        return vars(self), job.share_memory()
+
+    def __setstate__(self, state: tuple[dict[str, Any], torch.Tensor]) -> None:
+        vars(self).update(state[0])
+        job_of(self._store, self._run).share_memory(state[1])
+
+
+class StorageReader(dcp.StorageReader):
+    """Loads a step, by default the latest. After `dcp.load`, `step` says which it was."""
+
+    def __init__(self, store: str, run: str, step: int | None = None, **options: Any) -> None:
+        parse_store(store)
+        self.step = step
+        self._store, self._run, self._asked_step = store, check_run_name(run), step
+        self._options = options
+
+    def read_metadata(self) -> dcp.Metadata:
+        """Each rank asks alone, so this serves only for planning. `read_data` chooses the step, once for all."""
+        seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
+        try:
+            tensors = Admin(self._store, timeout=seconds).converse(self._list)
+        except NotFoundError:  # A job that has just failed may have left the step in its hosts' memory.
+            tensors = Admin(self._store, timeout=_LISTING_SECONDS).converse(self._list_rescued)
+        self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
+        described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
+        return dcp.Metadata(described, planner_data={name: _path_of(name, self._saved) for name in described})
+
+    def set_up_storage_reader(self, metadata: dcp.Metadata, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
+        pass
+
+    def prepare_local_plan(self, plan: dcp.LoadPlan) -> dcp.LoadPlan:
+        return plan
+
+    def prepare_global_plan(self, plans: list[dcp.LoadPlan]) -> list[dcp.LoadPlan]:
+        return _seated(plans, secrets.token_hex(8))
+
+    def read_data(self, plan: dcp.LoadPlan, planner: dcp.LoadPlanner) -> Future[None]:
+        seat: Seat = plan.storage_data
+        with Checkpointer(self._store, self._run, read_only=True, **seat._asdict(), **self._options) as checkpointer:
+            _refuse_strided(planner)
+            branches = list(_branches_of("", getattr(planner, "original_state_dict", {})))
+            for name, branch in branches:
+                refuse_fresh_optimizer(name, branch, self._saved)
+                if gains_keys(branch):
+                    require_saved_keys(name, branch, self._saved.values())
+            state: dict[str, Any] = defaultdict(list)
+            tensors = [self._aim(item, planner, state) for item in plan.items if item.type == LoadItemType.TENSOR]
+            values = [item for item in plan.items if item.type == LoadItemType.BYTE_IO]
+            state.update((item.storage_index.fqn, None) for item in values)
+            with checkpointer._pinning(self._asked_step) as pinned:  # it counts as a restore only if nothing raises
+                if pinned is None:
+                    raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
+                checkpointer._fill(pinned, state)
+                for name, branch in branches:
+                    refuse_reordered_groups(name, branch, state)
+                for item, target, filled in tensors:
+                    if filled is not target:
+                        target.copy_(filled)
+                    planner.commit_tensor(item, target)
+                for item in values:
+                    _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
+        self.step = pinned.checkpoint.step
+        return _done(None)
+
+    def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
+        _refuse(checkpoint_id)
+
+    @classmethod
+    def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
+        return False
+
+    async def _list(self, leader: Leader) -> list[Tensor]:
+        return await look_at(leader, self._run, self._asked_step, lambda _, save: list_tensors(leader, save))
+
+    async def _list_rescued(self, leader: Leader) -> list[Tensor]:
+        deadline = time.monotonic() + self._options.get("timeout", 600)
+        while not (await leader.call(AwaitRescue(self._run, self._asked_step), Flushed)).is_done:
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"The store is still committing the last step of run {self._run!r}. Try again.")
+        return await self._list(leader)
+
+    def _aim(
+        self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
+    ) -> tuple[dcp.ReadItem, torch.Tensor, torch.Tensor]:
+        """Add the item to the state. Return its tensor, and the one to fill: another if DCP would cast."""
+        saved, target = self._saved[item.storage_index.fqn], planner.resolve_tensor(item).detach()
+        dtype = dtype_named(saved.dtype, saved.name)
+        filled = target if target.dtype == dtype else torch.empty_like(target, dtype=dtype)
+        state[saved.name].append(Shard(data_of(saved.name, filled), saved.shape, tuple(item.storage_offsets)))
+        return item, target, filled
+
+
+class _Entries(dict[str, Any]):
+    """DCP's planner looks each name up here before the reader sees the state, so only here can a miss be explained."""
+
+    def __contains__(self, name: object) -> bool:
+        if super().__contains__(name):
+            return True
+        for optimizer in self._optimizers_by_name:
+            if str(name).startswith((f"{optimizer}.state.", f"{optimizer}.param_groups.")):
+                raise InvalidInputError(
+                    f"{optimizer!r} was saved under its parameters' names, so `dcp.load` cannot find {name!r}. Restore "
+                    "it beside its model with `shardline.torch.Checkpointer`, which a `StorageWriter` may then follow, "
+                    "or leave it out of this load."
+                )
+        return False
+
+    @cached_property
+    def _optimizers_by_name(self) -> set[str]:
+        return set(filter(None, map(optimizer_of_group, self)))
+
+
+def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
+    state: dict[str, Any] = defaultdict(list)
+    for item in plan.items:
+        name = item.index.fqn
+        if item.type == WriteItemType.BYTE_IO or item.tensor_data is None:
+            state[name] = to_plain(name, planner.lookup_object(item.index))  # `resolve_data` would pickle it
+        else:
+            data, chunk = planner.resolve_data(item), item.tensor_data.chunk
+            data = data if data.numel() else data.new_empty(chunk.sizes)
+            state[name].append(Shard(data_of(name, data), tuple(item.tensor_data.size), tuple(chunk.offsets)))
+    return state
+
+
+def _load_value(planner: Any, item: dcp.ReadItem, value: object) -> None:
+    """DCP's planner would put a value whose key is 3 under a new key "3", and leave the old value where it was."""
+    node, is_misplaced = getattr(planner, "original_state_dict", None), False
+    for key in getattr(planner, "mappings", {}).get(item.dest_index.fqn, ()):
+        if isinstance(node, Mapping) and key not in node:
+            key, is_misplaced = next((each for each in node if str(each) == key), key), True
+        try:
+            parent, node = node, node[key]  # type: ignore[index]
+        except (LookupError, TypeError):  # A planner of the program's own has its paths in another form.
+            is_misplaced = False
+            break
+    if is_misplaced:
+        parent[key] = value  # type: ignore[index]
+    else:
+        torch.save(value, buffer := io.BytesIO())  # Planners expect a pickle. This one is made from a plain value.
+        planner.load_bytes(item, io.BytesIO(buffer.getvalue()))
+
+
+def _refuse_strided(planner: object) -> None:
+    """DCP plans one box for a rank's part of a DTensor, even where that part is several. Only a save notices."""
+    sharder = Sharder()
+    for name, value in getattr(planner, "state_dict", {}).items():
+        if isinstance(value, DTensor) and (placing := sharder.placing(name, value)) and len(placing.boxes) > 1:
+            raise InvalidInputError(f"DCP misplaces the strided shards of {name!r}. Use shardline.torch.Checkpointer.")
+
+
+def _branches_of(prefix: str, parent: Any) -> Iterator[tuple[str, Any]]:
+    """Yield every dict and list within `parent`, with its dotted name."""
+    for key, value in parent.items() if isinstance(parent, Mapping) else enumerate(parent):
+        if isinstance(value, Mapping | list):
+            yield f"{prefix}{key}", value
+            yield from _branches_of(f"{prefix}{key}.", value)
+
+
+def _path_of(name: str, names: Container[str]) -> tuple[str, ...]:
+    """Say where a load with no template puts an entry. DCP also selects entries by the beginnings of these paths.
+
+    A checkpoint has only dotted names, so each dot counts as a level, but for one that follows another entry's name.
+    """
+    parts = name.split(".")
+    depth = next(depth for depth in range(len(parts)) if ".".join(parts[: depth + 1]) in names)
+    return *parts[:depth], ".".join(parts[depth:])
+
+
+def _describe(tensor: Tensor) -> dcp.TensorStorageMetadata | dcp.BytesStorageMetadata:
+    """As one chunk, so that DCP asks for each local box whole, and leaves the resharding to us."""
+    if not tensor.is_array:
+        return dcp.BytesStorageMetadata()
+    properties, size = dcp.metadata.TensorProperties(dtype_named(tensor.dtype, tensor.name)), torch.Size(tensor.shape)
+    return dcp.TensorStorageMetadata(properties, size, [dcp.ChunkStorageMetadata(torch.Size([0] * len(size)), size)])
+
+
+def _seated(plans: list[Plan], launch: str) -> list[Plan]:
+    return [replace(plan, storage_data=Seat(rank, len(plans), launch)) for rank, plan in enumerate(plans)]
+
+
+def _refuse(checkpoint_id: object) -> None:
+    if checkpoint_id:
+        raise InvalidInputError("Shardline names a checkpoint by its run and step. Leave `checkpoint_id` out.")
+
+
+def _done(result: T) -> Future[T]:
+    future: Future[T] = Future()
+    future.set_result(result)
+    return future

@@ -1,3 +1,0 @@
-"""How the roles talk: framing, authentication, messages and clients."""
-
-PROTOCOL_VERSION = 8

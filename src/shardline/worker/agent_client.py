@@ -1,0 +1,219 @@
+"""The worker's end of the channel to its agent.
+
+One thread sleeps on the socket. It moves no data: it takes verdicts, and replaces an agent that has died.
+"""
+
+import contextlib
+import logging
+import os
+import queue
+import select
+import socket
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from shardline.errors import ShardlineError, UnavailableError
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, Member
+from shardline.protocol.messages import Failure, Message
+from shardline.rpc.host_channel import Channel, SharedMemory
+from shardline.worker.continuity import memory_of
+from shardline.worker.copy_thread import Sideline
+from shardline.worker.flights import Arenas
+from shardline.worker.outcome import log_trouble
+from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.spawn import AgentFinder
+
+C = TypeVar("C")
+
+log = logging.getLogger("shardline")
+
+_DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
+_HEARTBEAT_SECONDS = 1.0
+
+
+class _Received(NamedTuple):
+    answer: api.Answer
+    memory: SharedMemory | None
+    channel: Channel[api.FromAgent] | None
+
+
+class AgentLink:
+    def __init__(self, store: str, host: str, token: str, launch: LaunchId, member: Member, arenas: Arenas) -> None:
+        self.protocol = WorkerProtocol(launch, member, self.send, arenas, memory_of(store, launch.run))
+        self.lock = threading.RLock()
+        """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
+        self._sideline = Sideline("shardline-calls")
+        self._finder = AgentFinder(store, host, token)
+        self._closed = threading.Event()
+        self._channel: Channel[api.FromAgent] | None = None
+        self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
+        self._calls = 0
+        self._ask: api.Ask | None = None
+        self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
+        self._thread.start()
+        _links.add(self)
+
+    def locked(self, job: Callable[[], C]) -> C:
+        """Run the job under the lock, and never on the main thread.
+
+        A signal handler that saved while its own thread had the lock would wait for ever for the copy and the outcome,
+        since the threads that bring those need the lock too.
+        """
+
+        def run() -> C:
+            with self.lock:
+                return job()
+
+        return self._sideline.call(run)
+
+    def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
+        """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters.
+
+        Return False if no agent can have received the message.
+        """
+        with self.lock:
+            if self._channel:
+                try:
+                    self._channel.send(message, memory)
+                except OSError:
+                    self._hang_up()
+            return self._channel is not None
+
+    def ask(self, make: Callable[[int], api.Ask], timeout: float) -> Iterator[tuple[api.Content, SharedMemory | None]]:
+        """Yield the answers to a question. Raise a failure, or if there is no progress for `timeout` seconds."""
+        ask = self.locked(lambda: self._begin_asking(make))
+        silence = UnavailableError(f"The store did not answer in {timeout:g} s. {self._finder.where_to_look()}")
+        why: ShardlineError = silence
+        deadline = time.monotonic() + timeout
+        try:
+            while True:
+                try:
+                    answer, memory, channel = self._answers.get(timeout=min(max(deadline - time.monotonic(), 0), 1e6))
+                except queue.Empty:
+                    raise why from None
+                match answer.content:
+                    case _ if answer.call != ask.call:
+                        pass
+                    case Failure() as failure:
+                        raise failure.error()
+                    case api.Waiting(Failure() as failure):
+                        why = failure.error()
+                    case content:
+                        if not isinstance(content, api.Waiting):
+                            yield content, memory
+                        if isinstance(content, api.Fill):  # the caller is back for more, so it has copied this
+                            self._confirm_copy(ask.call, channel)
+                        why, deadline = silence, time.monotonic() + timeout
+        finally:
+            with self.lock:
+                self._ask = None if self._ask is ask else self._ask
+
+    def ask_for(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float) -> C:
+        return next(content for content, _ in self.ask(make, timeout) if isinstance(content, kind))
+
+    def close(self) -> None:
+        self._closed.set()
+        self._sideline.close()
+        with self.lock:
+            self._hang_up()
+        self._thread.join(CONTROL_SECONDS)  # it cannot end if this is a signal handler, inside a call that has the lock
+
+    def _begin_asking(self, make: Callable[[int], api.Ask]) -> api.Ask:
+        self._calls += 1
+        self._ask = ask = make(self._calls)
+        self.send(ask)
+        return ask
+
+    def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
+        """Only to the agent that sent the fill. Its successor would take it as leave to overwrite one of its own."""
+        self.locked(lambda: channel is self._channel and self.send(api.Copied(call)))
+
+    def _hang_up(self) -> None:
+        if self._channel:
+            with contextlib.suppress(OSError):
+                self._channel.socket.shutdown(socket.SHUT_RDWR)
+
+    def _listen(self) -> None:
+        pause = RETRY_SECONDS / 8
+        while not self._closed.is_set():
+            connected = time.monotonic()
+            try:
+                with self._finder.connect() as sock:
+                    try:
+                        self._converse(Channel(sock, _DECODER))
+                    finally:
+                        with self.lock:
+                            self._channel = None
+            except Exception as error:  # without this thread, no save would ever get its outcome
+                if not isinstance(error, OSError):
+                    log.exception("The connection to the agent failed, and is made again")
+                if not self._closed.is_set():
+                    self._note_loss(error)
+            # Back off only from an agent that dies as it starts.
+            pause = RETRY_SECONDS / 8 if time.monotonic() - connected > 2 else min(2 * pause, 2)
+            self._closed.wait(pause)
+
+    def _note_loss(self, error: Exception) -> None:
+        self._finder.lost(error)
+        with self.lock:
+            if self._ask and self._finder.trouble:
+                failure = Failure.of(UnavailableError(self._finder.trouble))
+                content = failure if self._finder.is_hopeless else api.Waiting(failure)
+                self._answers.put(_Received(api.Answer(self._ask.call, content), None, None))
+            self.protocol.no_agent = self._finder.trouble if self._finder.is_hopeless else ""
+            verdicts = self.protocol.fail_if_unsent()
+        for verdict in verdicts:
+            log_trouble(verdict)
+
+    def _converse(self, channel: Channel[api.FromAgent]) -> None:
+        with self.lock:
+            self._channel = channel
+            self.protocol.repeat()
+            if self._ask:
+                self.send(self._ask)
+        poller = select.poll()
+        last_heartbeat = time.monotonic()
+        while not self._closed.is_set():
+            poller.register(channel.socket, select.POLLIN | (select.POLLOUT if channel.outbox else 0))
+            poller.poll(_HEARTBEAT_SECONDS * 1000)
+            while received := channel.receive():
+                self._take(*received)
+            with self.lock:
+                channel.flush()
+                if not channel.outbox and time.monotonic() - last_heartbeat >= _HEARTBEAT_SECONDS:
+                    channel.send(api.Alive())
+                    last_heartbeat = time.monotonic()
+
+    def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
+        if isinstance(message, api.Answer):
+            return self._answers.put(_Received(message, memory, self._channel))
+        if isinstance(message, api.Decided) and self.protocol.awaits(message.verdict):
+            log_trouble(message.verdict)
+        elif isinstance(message, api.LaunchNews):
+            for verdict in self.protocol.unheard_commits(message):
+                log_trouble(verdict, "background commit")
+        with self.lock:
+            if isinstance(message, api.Greeting):
+                self.protocol.no_agent = ""
+                return self._finder.greeted(message.is_service)
+            return self.protocol.hear(message, time.time())
+
+
+_links: weakref.WeakSet[AgentLink] = weakref.WeakSet()
+
+
+def _let_go_in_child() -> None:
+    """A data loader's forked processes must not keep a dead trainer looking alive."""
+    for link in _links:
+        if link._channel:
+            link._channel.socket.close()
+
+
+os.register_at_fork(after_in_child=_let_go_in_child)

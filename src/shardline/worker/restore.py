@@ -1,0 +1,151 @@
+"""Copies restored blocks from the agent's window into the caller's state."""
+
+from collections.abc import MutableMapping, MutableSequence
+from typing import Any
+
+import numpy as np
+
+from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
+from shardline.format.tables import load_columns
+from shardline.format.values import unpack_value
+from shardline.native.copy import Copies
+from shardline.plan.boxes import PER_RANK, dot
+from shardline.plan.restore.pieces import PieceFinder, Pieces, boxes_within
+from shardline.protocol.agent_api import Fill, Plan
+from shardline.rpc.host_channel import SharedMemory
+from shardline.worker.aliases import Aliases, one_object_error
+from shardline.worker.devices import DeviceArray
+from shardline.worker.state import Box, Flat, Slot, State, layout_of, locate
+
+
+class Filling:
+    def __init__(self, state: State, rank: int, world_size: int, saved_world_size: int) -> None:
+        flat = Flat(state)
+        for box, array in zip(flat.boxes, flat.arrays, strict=True):
+            if isinstance(array, np.ndarray) and not array.flags.writeable:
+                raise InvalidInputError(f"{box.name!r} on rank {rank} is a read-only array, and cannot be filled.")
+        self.growing, self.short = flat.growing, flat.short
+        self._aliases = Aliases(flat)
+        self._rank, self._is_resized = rank, world_size != saved_world_size
+        self._arrays: list[Any] = flat.arrays
+        self._value_boxes: list[tuple[Slot, range]] = []
+        # In order of name, since a `merge` may use collectives and ranks may have built their dicts differently.
+        for slot in sorted(flat.slots, key=lambda slot: slot.name):
+            boxes = self._boxes_of(slot, rank, world_size, saved_world_size)
+            self._value_boxes.append((slot, range(len(flat.boxes), len(flat.boxes) + len(boxes))))
+            flat.boxes += boxes
+        self._first_value = len(self._arrays)
+        # How large a value is comes with the plan.
+        self._arrays += [np.empty((), "V0")] * (len(flat.boxes) - self._first_value)
+        self.layout, self._box_of_row = layout_of(flat.boxes, rank)
+        self.copied: list[tuple[int, int]] = []
+        """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
+
+    def begin(self, plan: Plan, window: SharedMemory) -> None:
+        """A large restore has many plans, one after the other."""
+        pieces = load_columns(Pieces, plan.pieces, plan.dimensions)
+        boxes = np.array(self._box_of_row, np.int64)[pieces.box]
+        for piece in np.flatnonzero(boxes >= self._first_value):
+            if self._arrays[boxes[piece]].itemsize != pieces.itemsize[piece]:  # or an earlier plan has filled a part
+                self._arrays[boxes[piece]] = np.empty((), f"V{pieces.itemsize[piece]}")
+        arrays = [self._arrays[box] for box in self._box_of_row]
+        wanted = self.layout.boxes.widened(max(self.layout.boxes.dimensions, pieces.counts.shape[1]))
+        pointers, strides = locate(arrays, wanted.dimensions)
+        axes = slice(pieces.counts.shape[1])
+        extents, strides = (each[:, axes].take(pieces.box, axis=0) for each in (wanted.hi - wanted.lo, strides))
+        itemsizes = np.array([array.itemsize for array in arrays], np.int64)[pieces.box]
+        if (
+            (pieces.offset < 0).any()
+            or (pieces.offset + pieces.counts > extents).any()
+            or (pieces.itemsize != itemsizes).any()
+        ):
+            raise ShardlineError("The agent's plan does not fit the arrays.")
+        self._window, self._devices = window.mapped(), None
+        targets = pointers[pieces.box] + dot(pieces.offset, strides)
+        if any(are_on_device := [isinstance(array, DeviceArray) for array in arrays]):
+            on_host = ~np.array(are_on_device)[pieces.box]
+            self._devices = _DeviceFilling(pieces[~on_host], arrays, self._window)
+            pieces, targets, strides = pieces[on_host], targets[on_host], strides[on_host]
+        self._copies = Copies.of(pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides)
+        self._finder = PieceFinder(pieces)
+
+    def copy(self, fill: Fill) -> None:
+        for placed in fill.ranges:
+            rows = self._finder.within(placed.start, placed.stop)
+            if rows.stop > rows.start:
+                self._copies[rows].run_from(placed.start, placed.stop, self._window.pointer + placed.offset)
+            if self._devices:
+                self._devices.copy(placed.start, placed.stop, placed.offset)
+        self.copied += fill.runs
+
+    def finish(self) -> None:
+        self._aliases.refuse_different()
+        places: dict[tuple[int, Any], tuple[str, bytes]] = {}
+        for slot, boxes in self._value_boxes:
+            values = [unpack_value(self._arrays[box].tobytes()) for box in boxes if self._arrays[box].itemsize]
+            if slot.kind == PER_RANK:
+                slot.value.value = self._choose(slot, values)
+            elif values:  # none for an empty list that stood for no boxes of a tensor
+                packed = self._arrays[boxes[0]].tobytes()
+                first, first_packed = places.setdefault((id(slot.parent), slot.key), (slot.name, packed))
+                if packed != first_packed:
+                    raise one_object_error(first, slot.name)
+                slot.parent[slot.key] = values[0]
+
+    def _choose(self, slot: Slot, values: list[Any]) -> Any:
+        """Return this rank's PerRank value. `values` leaves out the ranks that saved none."""
+        if self._must_merge(slot):
+            return slot.value.merge(values)
+        if not values:
+            # Merging here alone would mix two layouts, since the ranks that did save a value take their own.
+            raise NotFoundError(
+                f"Rank {self._rank} saved no {slot.name!r}, though other ranks did. Leave it out on this rank, or if "
+                "the ranks have changed roles, give PerRank a `merge` and `always_merge=True` on all that have it."
+            )
+        return _settle(slot.value.value, *values)
+
+    def _must_merge(self, slot: Slot) -> bool:
+        return self._is_resized or bool(slot.value.always_merge)
+
+    def _boxes_of(self, slot: Slot, rank: int, world_size: int, saved_world_size: int) -> list[Box]:
+        if slot.kind != PER_RANK:
+            if not isinstance(slot.parent, MutableMapping | MutableSequence):
+                raise InvalidInputError(f"{slot.name!r} is in a read-only container, and cannot be set.")
+            return [Box(slot.name, slot.kind, (), (), (), 0)]
+        if slot.value.always_merge and slot.value.merge is None:
+            raise InvalidInputError(f"{slot.name!r} is a PerRank with `always_merge`, so it needs a `merge`.")
+        if self._is_resized and slot.value.merge is None:
+            raise InvalidInputError(
+                f"{slot.name!r} is a PerRank value of {saved_world_size} ranks, and the world size is now "
+                f"{world_size}. Leave it out, or give PerRank a `merge` that turns all saved values into this rank's."
+            )
+        ranks = range(saved_world_size) if self._must_merge(slot) else [rank]
+        return [Box(slot.name, PER_RANK, (saved_world_size,), (each,), (1,), 0) for each in ranks]
+
+
+class _DeviceFilling:
+    """The pieces that our own loop cannot copy. `arrays` are by the pieces' boxes."""
+
+    def __init__(self, pieces: Pieces, arrays: list[DeviceArray], window: SharedMemory) -> None:
+        self._pieces, self._arrays, self._window = pieces, arrays, window
+        self._finder = PieceFinder(pieces)
+
+    def copy(self, start: int, stop: int, place: int) -> None:
+        """The addresses [start, stop) are at `place` in the window."""
+        columns = (column.tolist() for column in self._pieces[self._finder.within(start, stop)].columns())
+        for box, offset, counts, address, strides, itemsize in zip(*columns, strict=True):
+            array = self._arrays[box]
+            axes = slice(len(array.shape))
+            offset, counts, strides = [*offset[axes], 0], [*counts[axes], itemsize], [*strides[axes], 1]
+            for first, sides in boxes_within(address, counts, strides, start, stop):
+                host = np.ndarray(tuple(map(len, sides)), np.uint8, self._window.view, place + first - start, strides)
+                array.write(tuple(slice(at + s.start, at + s.stop) for at, s in zip(offset, sides, strict=True)), host)
+
+
+def _settle(old: Any, new: Any) -> Any:
+    """Fill an array in place, as everywhere else in the state."""
+    are_arrays = isinstance(old, np.ndarray) and isinstance(new, np.ndarray)
+    if are_arrays and old.flags.writeable and (old.shape, old.dtype) == (new.shape, new.dtype):
+        old[...] = new
+        return old
+    return new
