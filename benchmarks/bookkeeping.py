@@ -19,23 +19,23 @@ from functools import partial
 import msgspec
 import typer
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.registry import Fleet, consult
+from shardline.coordinator.nodes.registry import NodeRegistry, consult
 from shardline.coordinator.upkeep.repair_plan import assess, list_jobs
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import SECTION_BYTES
 from shardline.protocol.listing import pack_holding
 from shardline.rpc.client import Client
-from shardline.runtime.tasks import Background, run_all
+from shardline.runtime.tasks import TaskScope, run_all
 
 SAVE = SaveId("run", 1)
 HOSTS = 384
 """Each wants a quarter of the weights, and its share of the rest."""
 
 
-def fleet_holding(segments: list[Segment], nodes: int, disks: int, is_crowded: bool) -> Fleet:
+def registry_holding(segments: list[Segment], nodes: int, disks: int, is_crowded: bool) -> NodeRegistry:
     listings: list[list[tuple[int, int, bool]]] = [[] for _ in range(nodes)]
     for segment in segments:
         spread = [
@@ -43,12 +43,12 @@ def fleet_holding(segments: list[Segment], nodes: int, disks: int, is_crowded: b
         ]
         for index, number in enumerate(random.sample(range(nodes), segment.width) if is_crowded else spread):
             listings[number].append((segment.id, index, True))
-    fleet = Fleet(Client(""), Background())
+    registry = NodeRegistry(Client(""), TaskScope())
     for number, listing in enumerate(listings):
         holdings = {SAVE: pack_holding(listing)}
         name, address, domain = str(number), f"10.0.0.{number}:7100", f"server{number // disks}"
-        fleet.nodes[name] = NodeState(name, address, up=True, holdings=holdings, domain=domain)
-    return fleet
+        registry.nodes[name] = NodeState(name, address, up=True, holdings=holdings, domain=domain)
+    return registry
 
 
 async def timed(name: str, work: Awaitable[object]) -> dict[str, float]:
@@ -63,17 +63,17 @@ async def timed(name: str, work: Awaitable[object]) -> dict[str, float]:
 
 async def measure(size: float, nodes: int, disks: int, is_crowded: bool) -> dict[str, float]:
     segments = [Segment(random.getrandbits(63), SECTION_BYTES, 8, 2) for _ in range(int(size / SECTION_BYTES))]
-    fleet = fleet_holding(segments, nodes, disks, is_crowded)
-    up = fleet.up()
+    registry = registry_holding(segments, nodes, disks, is_crowded)
+    up = registry.up()
 
     weights, optimizer = segments[: len(segments) * 16 // 100], segments[len(segments) * 16 // 100 :]
     wanted_by_host = [weights[host % 4 :: 4] + optimizer[host::HOSTS] for host in range(HOSTS)]
 
     async def locate(wanted: list[Segment]) -> None:
-        msgspec.msgpack.encode(await fleet.placements(SAVE, wanted))
+        msgspec.msgpack.encode(await registry.placements(SAVE, wanted))
 
     return (
-        await timed("confirm", consult(up, SAVE, segments, Census.tolerance))
+        await timed("confirm", consult(up, SAVE, segments, FragmentMap.tolerance))
         | await timed("examine_healthy", consult(up, SAVE, segments, partial(assess, up)))
         | await timed("examine_node_lost", consult(up, SAVE, segments, partial(list_jobs, SAVE, up[1:], up[1:])))
         | await timed("locate_for_all_hosts", run_all(map(locate, wanted_by_host), HOSTS))

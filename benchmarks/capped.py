@@ -11,9 +11,9 @@ from typing import Annotated
 import links
 import typer
 
-from shardline.bench.job import Job, Settings, own_store, unwind_on_signals
+from shardline.bench.job import BenchJob, BenchSettings, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
-from shardline.bench.workload import Layout, Model, Workload
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 
 
 def main(
@@ -28,12 +28,12 @@ def main(
     links.enter_own_network()
     unwind_on_signals()
     workload = Workload(model, int(gib * 2**30), writers)
-    settings = Settings(workload, (), saves=1, workers_per_host=workers_per_host, threads=writers > 64, warm=0.84)
-    with own_store(nodes=nodes) as store, Job(settings, store, Machines(), lambda _: None) as job:
+    settings = BenchSettings(workload, (), saves=1, workers_per_host=workers_per_host, threads=writers > 64, warm=0.84)
+    with own_store(nodes=nodes) as store, BenchJob(settings, store, Machines(), lambda _: None) as job:
         links.cap({process.port: mbit for process in store.processes if process.role == "node"})
-        (save,), warm = job.save(), job.restore(Layout(readers))
+        (save,), warm = job.save(), job.restore(WorkloadLayout(readers))
         job.lose_hosts(surviving=0)
-        restore = job.restore(Layout(readers))
+        restore = job.restore(WorkloadLayout(readers))
     limit = nodes * mbit * 1e6 / 8
     figures = {
         "commit_seconds": save["commit_seconds"],

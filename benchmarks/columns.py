@@ -23,7 +23,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from shardline import Shard
 from shardline.bench.figures import Figures
-from shardline.bench.workload import Layout, Model, Workload
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 from shardline.cli.options import parse_size
 from shardline.coordinator.launch import owners
 from shardline.format.lookup import Lookup
@@ -31,19 +31,19 @@ from shardline.format.manifest import Index, build_index
 from shardline.format.tables import dump_columns, pack_table, unpack_table
 from shardline.limits import MIB
 from shardline.plan.layout import combine
-from shardline.plan.restore.fetches import NO_LOT, plan_trips
+from shardline.plan.restore.fetches import NO_LOT, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.owners import Lots, no_lots
 from shardline.plan.save import plan_save
 from shardline.protocol.agent_api import Plan
 from shardline.protocol.coordinator_api import Homes, LaunchId, RestoreId, Want
 from shardline.rpc.host_channel import SharedMemory
-from shardline.worker.restore import Filling
+from shardline.worker.restore import RestoreTarget
 
 WORKERS_PER_HOST = 8
 
 
-def fillings_of(workload: Workload, layout: Layout, host: int) -> list[Filling]:
+def fillings_of(workload: Workload, layout: WorkloadLayout, host: int) -> list[RestoreTarget]:
     """The arrays have their real shapes, but all items of one are the same item."""
 
     def state_of(rank: int) -> dict[str, Shard]:
@@ -56,16 +56,18 @@ def fillings_of(workload: Workload, layout: Layout, host: int) -> list[Filling]:
         }
 
     ranks = range(host * WORKERS_PER_HOST, (host + 1) * WORKERS_PER_HOST)
-    return [Filling(state_of(rank), rank, layout.workers, workload.writers) for rank in ranks]
+    return [RestoreTarget(state_of(rank), rank, layout.workers, workload.writers) for rank in ranks]
 
 
 def index_of(workload: Workload) -> Index:
-    hosts = (fillings_of(workload, Layout(workload.writers), n) for n in range(workload.writers // WORKERS_PER_HOST))
+    hosts = (
+        fillings_of(workload, WorkloadLayout(workload.writers), n) for n in range(workload.writers // WORKERS_PER_HOST)
+    )
     plan = plan_save(combine(filling.layout for filling in host) for host in hosts)
     return build_index(plan.tensors, plan.chunks)
 
 
-def look_up(index: Index, fillings: list[Filling]) -> tuple[Lookup, Overlaps]:
+def look_up(index: Index, fillings: list[RestoreTarget]) -> tuple[Lookup, Overlaps]:
     lookup = Lookup(index.root.outline(), [filling.layout for filling in fillings])
     keys = lookup.keys({number: index.pages[number] for number in lookup.tensor_pages()})
     overlaps = lookup.overlaps([index.pages[number] for number in index.root.pages_of_keys(keys)])
@@ -73,7 +75,7 @@ def look_up(index: Index, fillings: list[Filling]) -> tuple[Lookup, Overlaps]:
     return lookup, overlaps
 
 
-def wants_of_host(workload: Workload, layout: Layout, index: Index, host: int) -> bytes:
+def wants_of_host(workload: Workload, layout: WorkloadLayout, index: Index, host: int) -> bytes:
     return pack_table(look_up(index, fillings_of(workload, layout, host))[1].wants)
 
 
@@ -95,16 +97,16 @@ def lead(wants: list[Want]) -> tuple[Figures, dict[int, Homes]]:
     return figures | {"leader_peak_mib": peak_mib()}, answers
 
 
-def plan(workload: Workload, layout: Layout, index: Index, host: int, homes: Homes) -> Figures:
-    """Does what `Delivery` and `Source` do, short of sending and copying."""
+def plan(workload: Workload, layout: WorkloadLayout, index: Index, host: int, homes: Homes) -> Figures:
+    """Does what `HostRestore` and `BlockFetcher` do, short of sending and copying."""
     fillings, window = fillings_of(workload, layout, host), SharedMemory.create("window", MIB)
     figures: Figures = dict.fromkeys(["requests", "rounds", "fetched_bytes", "worker_pieces"], 0)
     with timed(figures, "look_up"):
         lookup, overlaps = look_up(index, fillings)
     with timed(figures, "host"):
         lots = unpack_table(Lots, homes.lots) if homes.lots else no_lots()
-        trips = plan_trips(overlaps.wants, lots, np.random.default_rng(0), layout.workers)
-        for fetches, pieces in overlaps.rounds(trips, lambda trip: trip.lot != NO_LOT):
+        block_fetches = plan_fetches(overlaps.wants, lots, np.random.default_rng(0), layout.workers)
+        for fetches, pieces in overlaps.rounds(block_fetches, lambda block_fetch: block_fetch.lot != NO_LOT):
             figures["rounds"] += 1
             figures["requests"] += len(fetches)
             figures["fetched_bytes"] += sum(fetch.size for fetch in fetches)
@@ -128,7 +130,7 @@ def main(
     workload, spawn = Workload(model, parse_size(size), writers), multiprocessing.get_context("spawn")
     index = index_of(workload)
     for workers in readers:
-        layout, hosts = Layout(workers, transposed=transposed), workers // WORKERS_PER_HOST
+        layout, hosts = WorkloadLayout(workers, transposed=transposed), workers // WORKERS_PER_HOST
         restore = RestoreId(LaunchId("run", "launch"), 0, workers)
         with ProcessPoolExecutor(processes, spawn) as pool:
             runs = pool.map(partial(wants_of_host, workload, layout, index), range(hosts), chunksize=4)

@@ -16,7 +16,7 @@ from shardline import Shard
 from shardline.limits import KIB, MIB
 from shardline.plan import fingerprints
 from shardline.torch.tensors import OnDevice
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Stager
 
 OPTIONS: dict[str, dict[str, float]] = {
@@ -38,7 +38,7 @@ def on_device(array: Any) -> OnDevice:
 
 def describe_stall(state: dict[str, Shard]) -> str:
     """Report the least CPU time of 21 saves, which other programs disturb less than they do the wall time."""
-    stager, times = Stager(0, 1, Sideline()), []
+    stager, times = Stager(0, 1, CopyThread()), []
     stager.prepare(state)
     for step in range(21):
         started = time.thread_time()
@@ -77,7 +77,7 @@ def measure_detection() -> None:
         "1% of the items": chance.random(same.shape) < 0.01,
         "one item": (5000, 1000),
     }
-    stager = Stager(0, 1, Sideline())
+    stager = Stager(0, 1, CopyThread())
 
     def fingerprint(array: Any, step: int) -> bytes | None:
         return stager.plan({"w": Shard(array, array.shape, (0, 0), 0, 64)}, step).make(math.inf)

@@ -26,7 +26,7 @@ import msgspec
 from shardline.admin.client import Admin
 from shardline.catalog import SqliteCatalog
 from shardline.cli.serving import run_server
-from shardline.coordinator.leader import Settings
+from shardline.coordinator.leader import LeaderSettings
 from shardline.coordinator.records import rules
 from shardline.coordinator.server import Coordinator
 from shardline.format.manifest import Manifest, pack_manifest
@@ -216,15 +216,15 @@ class CrowdedStore:
         run_server(serve_all, None, list)
 
     def _lead(self, adds_kept: bool) -> None:
-        settings = Settings(self.address, len(self._addresses), PATIENCE, is_catalog_embedded=True)
+        settings = LeaderSettings(self.address, len(self._addresses), PATIENCE, is_catalog_embedded=True)
         coordinator = Coordinator(SqliteCatalog(self.folder / "catalog.sqlite"), settings)
 
         async def add_kept() -> None:
             copies = Copies(self.folder, self.servers, self.disks)
-            while not (coordinator._reign and coordinator._reign._is_serving):
+            while not (coordinator._acting_leader and coordinator._acting_leader._is_serving):
                 await asyncio.sleep(0.1)
             for run in map(kept_run, range(copies.original.runs)):
-                await coordinator._reign._ledger.update(run, partial(_commit_copies, copies))
+                await coordinator._acting_leader._records.update(run, partial(_commit_copies, copies))
 
         async def lead() -> None:
             leading = coordinator.run(listen(self.address), token_from_environment())

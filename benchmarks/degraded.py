@@ -11,9 +11,9 @@ from typing import Annotated
 import links
 import typer
 
-from shardline.bench.job import Job, Settings, own_store, unwind_on_signals
+from shardline.bench.job import BenchJob, BenchSettings, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
-from shardline.bench.workload import Layout, Model, Workload
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 from shardline.local import LocalStore
 
 VICTIM = "node-2"
@@ -65,14 +65,14 @@ def main(
         raise typer.BadParameter("A slow node needs --mbit.")
     links.enter_own_network()
     unwind_on_signals()
-    settings = Settings(Workload(Model.DENSE, int(gib * 2**30), writers=16), readers=(), saves=1, keep_last=1)
+    settings = BenchSettings(Workload(Model.DENSE, int(gib * 2**30), writers=16), readers=(), saves=1, keep_last=1)
     for each in fault:
         with own_store() as store:
             saboteur = Saboteur(store, each, mbit)
-            with Job(settings, store, Machines(), saboteur.hear, count_traffic=False) as job:
-                (save,), restore = job.save(), job.restore(Layout(24))
+            with BenchJob(settings, store, Machines(), saboteur.hear, count_traffic=False) as job:
+                (save,), restore = job.save(), job.restore(WorkloadLayout(24))
                 saboteur.cue = "Restoring"
-                degraded_restore = job.restore(Layout(24))
+                degraded_restore = job.restore(WorkloadLayout(24))
                 saboteur.heal()
                 saboteur.cue = "Saving"
                 (degraded_save,) = job.save()

@@ -17,7 +17,7 @@ from typing import Annotated, Any
 import numpy as np
 import typer
 
-from shardline.bench.workload import Layout, Model, Workload
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 from shardline.plan.layout import owned_parts, sizes_of
 from shardline.worker.state import Box, layout_of
 
@@ -41,7 +41,7 @@ def run(*command: object) -> Any:
 def staged_bytes(workload: Workload, rank: int) -> int:
     boxes = [
         Box(each.name, "any", each.global_shape, each.offset, each.shape, each.item_bytes, each.replica, each.replicas)
-        for each in workload.pieces(Layout(WRITERS), rank)
+        for each in workload.pieces(WorkloadLayout(WRITERS), rank)
     ]
     return int(sizes_of(owned_parts(layout_of(boxes, rank)[0])).sum())
 

@@ -22,9 +22,9 @@ import floors
 import typer
 
 from shardline.bench.figures import Figures
-from shardline.bench.job import Job, Settings, Trainer, own_store, unwind_on_signals
+from shardline.bench.job import BenchJob, BenchSettings, Trainer, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
-from shardline.bench.workload import Layout, Model, Workload
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, check, encode, spans_of
 from shardline.limits import SECTION_BYTES
@@ -35,7 +35,7 @@ from shardline.rpc.config import token_from_environment
 from shardline.runtime.buffers import carve
 
 GIB = 1 << 30
-USUAL = Settings(Workload(Model.DENSE, 4 * GIB, writers=16), readers=(), saves=4, keep_last=1)
+USUAL = BenchSettings(Workload(Model.DENSE, 4 * GIB, writers=16), readers=(), saves=4, keep_last=1)
 IN_MEMORY = Path("/dev/shm")
 
 Listener = Callable[[str], None]
@@ -43,20 +43,20 @@ Results = dict[str, Sequence[float]]
 
 
 @contextmanager
-def job_of(settings: Settings, parent: Path | None = None, hear: Listener = lambda _: None) -> Iterator[Job]:
-    with own_store(parent) as store, Job(settings, store, Machines(), hear, count_traffic=False) as job:
+def job_of(settings: BenchSettings, parent: Path | None = None, hear: Listener = lambda _: None) -> Iterator[BenchJob]:
+    with own_store(parent) as store, BenchJob(settings, store, Machines(), hear, count_traffic=False) as job:
         yield job
     os.sync()
 
 
-def saves_of(settings: Settings, hear: Listener = lambda _: None) -> list[Figures]:
+def saves_of(settings: BenchSettings, hear: Listener = lambda _: None) -> list[Figures]:
     with job_of(settings, hear=hear) as job:
         saves = job.save()
-        job.restore(Layout(settings.workload.writers))  # checks every byte
+        job.restore(WorkloadLayout(settings.workload.writers))  # checks every byte
     return saves
 
 
-def stall(settings: Settings = USUAL) -> Results:
+def stall(settings: BenchSettings = USUAL) -> Results:
     """The last figure is the first save of a launch that has restored."""
     with job_of(settings) as job:
         saves = [*job.save(), job.resume()]
@@ -124,7 +124,7 @@ def agent() -> Results:
     """One agent feeds 8 workers, from nodes whose files are in memory. Read-only, so they prepare no save."""
     with job_of(replace(USUAL, workload=Workload(Model.DENSE, 12 * GIB, writers=16), saves=1), IN_MEMORY) as job:
         job.save()
-        restores = [job.restore(Layout(8, read_only=True)) for _ in range(3)]
+        restores = [job.restore(WorkloadLayout(8, read_only=True)) for _ in range(3)]
     raw, rates = floors.loopback(8 * GIB), [each["unique_bytes"] / each["restore_seconds"] for each in restores]
     return {
         "gb_per_second": [rate / 1e9 for rate in rates],
@@ -187,16 +187,16 @@ def four_runs() -> Results:
                 together.wait()
 
         reader, *writers = (
-            stack.enter_context(Job(small, store.store, Machines(), start_together, count_traffic=False))
+            stack.enter_context(BenchJob(small, store.store, Machines(), start_together, count_traffic=False))
             for _ in range(5)
         )
         reader.save()
-        restores = [reader.restore(Layout(4))]
+        restores = [reader.restore(WorkloadLayout(4))]
         together = Barrier(4)
-        seconds = max(saves[0]["commit_seconds"] for saves in threads.map(Job.save, writers))
+        seconds = max(saves[0]["commit_seconds"] for saves in threads.map(BenchJob.save, writers))
         together = Barrier(5)
-        restoring = threads.submit(reader.restore, Layout(4))
-        among = max(saves[0]["commit_seconds"] for saves in threads.map(Job.save, writers))
+        restoring = threads.submit(reader.restore, WorkloadLayout(4))
+        among = max(saves[0]["commit_seconds"] for saves in threads.map(BenchJob.save, writers))
         restores.append(restoring.result())
     return {
         "commit_seconds_one_four_and_four_with_a_restore": [alone["commit_seconds"], seconds, among],

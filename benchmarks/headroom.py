@@ -24,11 +24,11 @@ import typer
 
 from shardline.admin.client import Admin
 from shardline.agent import calls
-from shardline.agent.context import Services
+from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch
-from shardline.agent.restore.sources import Source, look_up
+from shardline.agent.restore.sources import BlockFetcher, look_up
 from shardline.agent.save.state import Staging
-from shardline.agent.worker_channel import Call, Link
+from shardline.agent.worker_channel import Call, WorkerChannel
 from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import own_store, unwind_on_signals
@@ -82,12 +82,12 @@ class Host:
         self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
         self.layouts = [layout_of(rank, world_size, writers, self.columns) for rank in self.ranks]
         self.world_size = world_size
-        self.services = Services(
+        self.context = AgentContext(
             store, token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}"
         )
-        self.launch = HostLaunch(launch, self.services)
+        self.launch = HostLaunch(launch, self.context)
         self.mailbox = Mailbox()
-        self.link = cast(Link, self.mailbox)
+        self.link = cast(WorkerChannel, self.mailbox)
         self.arena = Arena.create("arena", (64 + 3 * self.columns) * TENSORS)
         self.restores = 0
 
@@ -118,12 +118,12 @@ class Host:
         self.saved = SaveId(self.launch.id.run, resolved.pin.checkpoint.serial)
         restore = RestoreId(self.launch.id, self.restores, self.world_size)
         self.restores += 1
-        source = Source(self.services, self.saved, await self.look_up(), PATIENCE)
+        source = BlockFetcher(self.context, self.saved, await self.look_up(), PATIENCE)
         assert len(await source.plan(restore, self.ranks, lambda: None))
 
     async def look_up(self) -> Wants:
         """The lookup itself checks that the pieces fill every box."""
-        lookup, overlaps = await look_up(self.services, self.saved, self.layouts)
+        lookup, overlaps = await look_up(self.context, self.saved, self.layouts)
         assert not lookup.errors, lookup.errors
         return overlaps.wants
 

@@ -21,7 +21,7 @@ from torch.distributed import tensor as dtensor
 from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
 
 from shardline.bench.content import Array
-from shardline.bench.workload import Piece
+from shardline.bench.workload import WeightPiece
 
 logging.disable(logging.WARNING)  # DCP warns for each tensor of each save
 
@@ -41,7 +41,7 @@ class _Reader(dcp.FileSystemReader):
 
 
 class Dcp:
-    def __init__(self, place: Place, arrays: dict[Piece, Array]) -> None:
+    def __init__(self, place: Place, arrays: dict[WeightPiece, Array]) -> None:
         self._folder, self._rank = Path(place.store), place.rank
         os.environ.update(RANK=str(place.rank), WORLD_SIZE=str(place.world_size), DCP_USE_PREFIX_STORE="1")
         dist.init_process_group("gloo")

@@ -12,9 +12,9 @@ from typing import Any, NamedTuple, Protocol
 
 from shardline import Checkpointer, Shard
 from shardline.bench import content
-from shardline.bench.workload import Piece
+from shardline.bench.workload import WeightPiece
 from shardline.worker.pinned import Pinned
-from shardline.worker.restore import Filling
+from shardline.worker.restore import RestoreTarget
 from shardline.worker.state import State
 
 TENSORS, SHAPE = 24, (1020, 1020)
@@ -59,13 +59,13 @@ class _TimedCheckpointer(Checkpointer):
 
     moments = 0.0, 0.0
 
-    def _fill(self, pinned: Pinned, state: State) -> Filling:
+    def _fill(self, pinned: Pinned, state: State) -> RestoreTarget:
         self.moments = time.monotonic(), pinned.checkpoint.committed_at
         return super()._fill(pinned, state)
 
 
 class Shardline:
-    def __init__(self, place: Place, arrays: dict[Piece, content.Array]) -> None:
+    def __init__(self, place: Place, arrays: dict[WeightPiece, content.Array]) -> None:
         self._place = place
         self._state = {piece.name: Shard(array, SHAPE, piece.offset) for piece, array in arrays.items()}
 
@@ -98,7 +98,7 @@ class Shardline:
 
 class Rank:
     def __init__(self, place: Place) -> None:
-        wholes = (Piece(f"tensor{number}", 4, SHAPE, (0, 0), SHAPE) for number in range(TENSORS))
+        wholes = (WeightPiece(f"tensor{number}", 4, SHAPE, (0, 0), SHAPE) for number in range(TENSORS))
         pieces = (whole.cut(place.axis, place.rank, place.world_size) for whole in wholes)
         self._place = place
         self._arrays = {piece: content.allocate(piece) for piece in pieces}

@@ -46,7 +46,7 @@ from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import agent_pid, stop_agent
 from shardline.rpc.server import listen, serve
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Stager
 
 HOSTS, WORKERS = 2, 8
@@ -116,7 +116,7 @@ def play_agent(pipe: Pipe, stagings: dict[int, Staging], listener: socket.socket
 @contextmanager
 def bare_hosts(share: int) -> Iterator[Hosts]:
     def stage(rank: int) -> Staging:
-        copy = Stager(rank, HOSTS * WORKERS, Sideline()).plan(state_of(rank, share), 0)
+        copy = Stager(rank, HOSTS * WORKERS, CopyThread()).plan(state_of(rank, share), 0)
         samples, attempt = copy.make(float("inf")) or b"", Attempt(0, 0)
         staged = Staged(attempt, copy.layout, samples, 0, False, (), generation=copy.arena.generation)
         return Staging(None, staged, copy.arena)

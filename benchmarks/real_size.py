@@ -39,7 +39,7 @@ from shardline.format.records import Checkpoint, SaveId
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.operator_api import LocateAll, Status
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 from shardline.storage.reader import SegmentReader
 
 REAL_BYTES, WRITERS, READERS, RUNS = 5 * 10**12, 2048, 3072, 20
@@ -90,13 +90,13 @@ class Host(headroom.Host):
 
     def __init__(self, store: str, launch: api.LaunchId, number: int, world_size: int, writers: int) -> None:
         super().__init__(store, launch, number, world_size, writers)
-        self.services.leader = Leader(self.services.client, store, PATIENCE)  # a real restore also asks again
+        self.context.leader = LeaderClient(self.context.client, store, PATIENCE)  # a real restore also asks again
 
     async def locate_all(self) -> None:
         """This is the most that a host can ask, as it does when rows become columns."""
         sections = WRITERS // headroom.WORKERS_PER_HOST * -(-self.share_bytes // SECTION_BYTES)
         request = api.Locate(self.saved, [(0, sections)])
-        placements = (await self.services.leader.call(request, api.Placements)).placements
+        placements = (await self.context.leader.call(request, api.Placements)).placements
         assert all(len(each.holders) >= each.segment.k for each in placements)
 
     @property
@@ -231,7 +231,7 @@ class Measurement:
         return (self._store.folder / "leader.log").read_text().count(" is down")
 
     def _latest(self, run: str) -> tuple[Checkpoint, Manifest]:
-        async def read(leader: Leader) -> tuple[Checkpoint, Manifest]:
+        async def read(leader: LeaderClient) -> tuple[Checkpoint, Manifest]:
             checkpoint = (await leader.call(api.Find(run, None), api.Found)).checkpoint
             save, reader, data = SaveId(run, checkpoint.serial), SegmentReader(leader.client), bytearray()
             for each in (await leader.call(LocateAll(save), api.Placements)).placements[: len(checkpoint.manifest)]:

@@ -2,9 +2,10 @@
 
     PYTHONPATH=tests python benchmarks/repair.py --disks 1
 
-The placement, and the leader's repair, fleet, library and census, are the product's. They run on the simulator's
-virtual time, in which the leader's own work takes none, so its CPU time is given beside it. The nodes are a model
-without payloads: a rebuild occupies the links of its server and of the first k holders, at 25 Gbit/s each way.
+The placement, and the leader's repair, node registry, manifest store and fragment map, are the product's. They run on
+the simulator's virtual time, in which the leader's own work takes none, so its CPU time is given beside it. The nodes
+are a model without payloads: a rebuild occupies the links of its server and of the first k holders, at 25 Gbit/s each
+way.
 """
 
 import asyncio
@@ -21,8 +22,8 @@ import typer
 from simulation.loop import Loop
 
 from shardline.coordinator.nodes.health import SURVEY_SECONDS, NodeState
-from shardline.coordinator.nodes.manifests import Library, _Summary
-from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.nodes.manifests import ManifestStore, _Summary
+from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.format.records import Checkpoint, Run, SaveId
 from shardline.format.segments import Segment
@@ -37,17 +38,19 @@ LINK_BYTES_PER_SECOND = 25e9 / 8
 
 
 class Store:
-    """Stands in for the ledger, and for the client that calls the nodes."""
+    """Stands in for the record store, and for the client that calls the nodes."""
 
     def __init__(self, disks: int, kept_per_run: int) -> None:
         self.runs = {f"run{number}": Run(f"run{number}") for number in range(RUNS)}
         self.store = mock.Mock(draining=[])
-        self.fleet = Fleet(mock.Mock(), mock.Mock())
+        self.registry = NodeRegistry(mock.Mock(), mock.Mock())
         self.domains = {f"node{number}": f"server{number // disks}" for number in range(SERVERS * disks)}
-        self.fleet.nodes = {name: NodeState(name, name, True, domain=domain) for name, domain in self.domains.items()}
-        ledger: Any = self
-        self.library = Library(mock.Mock(), ledger, self.fleet, len(self.domains))
-        self.repair = Repair(ledger, ledger, self.fleet, self.library)
+        self.registry.nodes = {
+            name: NodeState(name, name, True, domain=domain) for name, domain in self.domains.items()
+        }
+        records: Any = self
+        self.manifest_store = ManifestStore(mock.Mock(), records, self.registry, len(self.domains))
+        self.repair = Repair(records, records, self.registry, self.manifest_store)
         self.bytes_read = Counter[str]()
         self.finished: list[tuple[float, SaveId]] = []
         self._free_at = defaultdict[tuple[str, str], float](float)
@@ -83,9 +86,9 @@ class Store:
             await asyncio.sleep(SURVEY_SECONDS)
             while self._unsurveyed:
                 name, request = self._unsurveyed.pop()
-                node, fragment = self.fleet.nodes[name], request.fragment
+                node, fragment = self.registry.nodes[name], request.fragment
                 added = pack_holding([(fragment.segment.id, fragment.index, True)])
-                self.fleet.set_holding(node, fragment.save, node.holdings.get(fragment.save, b"") + added)
+                self.registry.set_holding(node, fragment.save, node.holdings.get(fragment.save, b"") + added)
 
     def _commit(self, run: Run, serial: int) -> None:
         save, held, stripes = SaveId(run.name, serial), defaultdict(list), self._stripes(run.name)
@@ -94,9 +97,9 @@ class Store:
             for index, node in enumerate(stripe):
                 held[node].append((segment.id, index, True))
         for node, fragments in held.items():
-            self.fleet.set_holding(self.fleet.nodes[node], save, pack_holding(fragments))
+            self.registry.set_holding(self.registry.nodes[node], save, pack_holding(fragments))
         run.checkpoints.append(Checkpoint(serial, serial, 1, 2048, SAVE_BYTES, ()))
-        self.library._summaries[save] = _Summary(segments=segments)
+        self.manifest_store._summaries[save] = _Summary(segments=segments)
 
 
 async def measure(disks: int, kept_per_run: int, seconds: float) -> dict[str, float]:
@@ -110,7 +113,7 @@ async def measure(disks: int, kept_per_run: int, seconds: float) -> dict[str, fl
     tasks = [asyncio.create_task(job) for job in (store.repair.run(), store.keep_surveying())]
     await asyncio.sleep(20)
     idle = await cpu_share(20)
-    dead, began = store.fleet.nodes["node0"], clock.now()
+    dead, began = store.registry.nodes["node0"], clock.now()
     dead.up = False  # it was last seen long ago, so repair does not wait for it
     working = await cpu_share(seconds)
     reads = [store.bytes_read[name] for name in store.domains if name != dead.name]

@@ -44,7 +44,7 @@ STEP_SECONDS, MIRROR_SECONDS, COPIES_SECONDS = 20.0, 10.0, 0.5
 class Host(headroom.Host):
     async def join(self) -> None:
         listener, requests = listen("127.0.0.1:0"), BeginMirror | PutMirror
-        self.services.peer_address = "{}:{}".format(*listener.getsockname())
+        self.context.peer_address = "{}:{}".format(*listener.getsockname())
         self.serving = asyncio.create_task(
             serve(listener, token_from_environment(), requests, self._serve_peer, for_jobs=requests)
         )

@@ -14,9 +14,9 @@ from unittest import mock
 
 import typer
 
-from shardline.bench.job import Job, Settings, own_store, unwind_on_signals
+from shardline.bench.job import BenchJob, BenchSettings, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
-from shardline.bench.workload import Layout, Model, Workload
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 
 
 def make_certificates(folder: Path) -> Path:
@@ -28,9 +28,9 @@ def make_certificates(folder: Path) -> Path:
     return folder / "localhost"
 
 
-def measure(settings: Settings) -> dict[str, float]:
-    with own_store() as store, Job(settings, store, Machines(), lambda _: None, count_traffic=False) as job:
-        save, restore = job.save()[-1], job.restore(Layout(24))
+def measure(settings: BenchSettings) -> dict[str, float]:
+    with own_store() as store, BenchJob(settings, store, Machines(), lambda _: None, count_traffic=False) as job:
+        save, restore = job.save()[-1], job.restore(WorkloadLayout(24))
     figures = {}
     for name, step in (("commit", save), ("restore", restore)):
         figures[f"{name}_seconds"] = step[f"{name}_seconds"]
@@ -41,7 +41,7 @@ def measure(settings: Settings) -> dict[str, float]:
 def main(gib: float = 2, rounds: int = 3) -> None:
     """16 workers save and 24 restore. Prints a line of JSON for each run, and then the medians and their ratios."""
     unwind_on_signals()
-    settings = Settings(Workload(Model.DENSE, int(gib * 2**30), writers=16), readers=(), saves=2, keep_last=1)
+    settings = BenchSettings(Workload(Model.DENSE, int(gib * 2**30), writers=16), readers=(), saves=2, keep_last=1)
     runs: dict[str, list[dict[str, float]]] = {"plain": [], "tls": []}
     with tempfile.TemporaryDirectory() as folder:
         for mode, certificates in [("plain", ""), ("tls", str(make_certificates(Path(folder))))] * rounds:

@@ -108,7 +108,7 @@ Four tests expected refusals of programs that now work. Each keeps its assertion
 stays when each node is told to rely on the other, when the other copy has rotted, and when a node is named as its own twin. The first is now tried with the requests at once, 10 ms apart and 1 s apart. If they come at once,
 both copies may stay; otherwise exactly the second must. With a rotten twin, only the node with the good copy is asked, since the other may now rightly delete its rotten one. Without the mark that replaces seniority, three of the five cases fail.
 
-`test_a_census_agrees_with_plain_lists` had the defect in its own model, which counted two fragments on one node as both in place. It now counts one, and also asks that no node is chosen twice.
+`test_a_fragment_map_agrees_with_plain_lists` had the defect in its own model, which counted two fragments on one node as both in place. It now counts one, and also asks that no node is chosen twice.
 ## Only a look at the status handles a failure
 
 These changed because [the rules](handling-failures.md) did.

@@ -10,7 +10,7 @@ import sys
 from functools import partial
 from typing import Any
 
-from shardline.agent.restore.peer_server import Home
+from shardline.agent.restore.peer_server import PeerServer
 from shardline.cli import main
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Served
@@ -18,7 +18,7 @@ from shardline.rpc.connection import Connection
 from shardline.storage.reader import SegmentReader
 
 ailment = sys.argv.pop(1)
-serve = Home.serve
+serve = PeerServer.serve
 
 
 class Tampering:
@@ -43,7 +43,7 @@ async def never_answer(*_: object, **__: object) -> None:
     await asyncio.Event().wait()
 
 
-async def serve_badly(home: Home, request: GetBlocks, connection: Any) -> None:
+async def serve_badly(home: PeerServer, request: GetBlocks, connection: Any) -> None:
     print("asked for", "strips" if request.strips else "blocks", flush=True)
     if ailment in ("dead", "frozen"):
         os.kill(os.getpid(), signal.SIGKILL if ailment == "dead" else signal.SIGSTOP)
@@ -57,7 +57,7 @@ async def serve_badly(home: Home, request: GetBlocks, connection: Any) -> None:
     await serve(home, request, connection)
 
 
-setattr(Home, "serve", serve_badly)  # noqa: B010
+setattr(PeerServer, "serve", serve_badly)  # noqa: B010
 if ailment == "cut off from storage":
     setattr(SegmentReader, "read", never_answer)  # noqa: B010
 main()

@@ -10,7 +10,7 @@ from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import Gateway
 from shardline.errors import UnavailableError
 from shardline.local.etcd.member import find_etcd, is_serving
-from shardline.local.layout import Layout
+from shardline.local.layout import StoreLayout
 from shardline.local.ports import Ports
 from shardline.local.processes import Children
 
@@ -19,7 +19,7 @@ TOKEN = "the-operators-token"
 
 
 class EtcdCluster:
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: StoreLayout) -> None:
         self.dir = layout.dir
         self.ports = layout.ports
         self.members = {process.name: process for process in layout.etcd_processes(find_etcd())}
@@ -58,7 +58,7 @@ def etcd_cluster(dir: Path, size: int) -> Iterator[EtcdCluster]:
     with ExitStack() as undo:
         ports = Ports()
         undo.callback(ports.close)
-        cluster = EtcdCluster(Layout(dir, nodes=0, etcd=size).with_ports(ports.claim_any))
+        cluster = EtcdCluster(StoreLayout(dir, nodes=0, etcd=size).with_ports(ports.claim_any))
         undo.callback(cluster.children.stop)
         cluster.start(*cluster.members)
         cluster.await_serving(*cluster.members)

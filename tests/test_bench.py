@@ -16,26 +16,26 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardline.bench import content
-from shardline.bench.crew import Crew
+from shardline.bench.crew import WorkerPool
 from shardline.bench.figures import BenchError
 from shardline.bench.machines import Machines
-from shardline.bench.rank import Launch, Rank
-from shardline.bench.workload import Layout, Model, Piece, Workload
+from shardline.bench.rank import BenchLaunch, Rank
+from shardline.bench.workload import Model, WeightPiece, Workload, WorkloadLayout
 from shardline.local import LocalStore
 from shardline.rpc.auth.tokens import job_token
 
 GIB = 2**30
 BENCH = (sys.executable, "-m", "shardline", "bench", "--size", "8MiB", "--workers-per-host", "2")
-BOX = Piece("tensor", item_bytes=2, global_shape=(900, 400), offset=(100, 50), shape=(700, 300))
+BOX = WeightPiece("tensor", item_bytes=2, global_shape=(900, 400), offset=(100, 50), shape=(700, 300))
 
 
 @settings(max_examples=25)
 @given(
     st.builds(Workload, st.sampled_from(Model), size=st.integers(1, 2**20), writers=st.integers(1, 20)),
-    st.builds(Layout, st.integers(1, 20), weights_only=st.booleans(), transposed=st.booleans()),
+    st.builds(WorkloadLayout, st.integers(1, 20), weights_only=st.booleans(), transposed=st.booleans()),
 )
-def test_any_layout_tiles_every_tensor_exactly(workload: Workload, layout: Layout) -> None:
-    tensors: dict[str, list[Piece]] = defaultdict(list)
+def test_any_layout_tiles_every_tensor_exactly(workload: Workload, layout: WorkloadLayout) -> None:
+    tensors: dict[str, list[WeightPiece]] = defaultdict(list)
     for rank in range(layout.workers):
         for piece in workload.pieces(layout, rank):
             tensors[piece.name].append(piece)
@@ -58,20 +58,20 @@ def test_size_and_ratios(model: Model, size: int, writers: int) -> None:
     workload = Workload(model, size, writers)
     assert workload.unique_bytes() == pytest.approx(size, rel=0.01)
     assert workload.unique_bytes(weights_only=True) == pytest.approx(0.16 * size, rel=0.01)
-    assert len(list(workload.pieces(Layout(writers), writers - 1))) >= 300
+    assert len(list(workload.pieces(WorkloadLayout(writers), writers - 1))) >= 300
 
 
 @pytest.mark.parametrize("model", [Model.DENSE, Model.FSDP])
 def test_full_count_has_over_600_000_chunks(model: Model) -> None:
     workload = Workload(model, 2 * GIB, 2048)
     for rank in range(0, 2048, 67):
-        chunks = sum(p.nbytes > 0 and p.replica == 0 for p in workload.pieces(Layout(2048), rank))
+        chunks = sum(p.nbytes > 0 and p.replica == 0 for p in workload.pieces(WorkloadLayout(2048), rank))
         assert chunks * 2048 > 600_000
 
 
 def test_full_count_has_over_100_000_tensors_of_experts() -> None:
     workload = Workload(Model.MOE, 2 * GIB, 2048)
-    weights = {p.name for rank in range(32) for p in workload.pieces(Layout(2048, weights_only=True), rank)}
+    weights = {p.name for rank in range(32) for p in workload.pieces(WorkloadLayout(2048, weights_only=True), rank)}
     assert len(weights) * 4 > 100_000
 
 
@@ -79,19 +79,19 @@ def test_full_count_restore_is_a_broadcast_onto_another_split() -> None:
     workload = Workload(Model.DENSE, 2 * GIB, 2048)
     assert workload.grid(2048).copies == 64
     assert workload.grid(1536).tensor != workload.grid(2048).tensor != workload.grid(3072).tensor
-    one_copy = sum(p.nbytes for rank in range(32) for p in workload.pieces(Layout(3072, True), rank))
+    one_copy = sum(p.nbytes for rank in range(32) for p in workload.pieces(WorkloadLayout(3072, True), rank))
     delivered = workload.unique_bytes() + one_copy * (workload.grid(3072).copies - 1)
     assert delivered / workload.unique_bytes() == pytest.approx(16, abs=0.5)
 
 
 def test_a_transposed_split_turns_rows_into_columns() -> None:
     workload = Workload(Model.FSDP, GIB, 4)
-    rows, columns = (next(workload.pieces(Layout(4, transposed=flag), 1)) for flag in (False, True))
+    rows, columns = (next(workload.pieces(WorkloadLayout(4, transposed=flag), 1)) for flag in (False, True))
     assert rows.shape[1] == rows.global_shape[1] > columns.shape[1]
     assert columns.shape[0] == columns.global_shape[0] > rows.shape[0]
 
 
-def filled(piece: Piece, seed: int = 0, save: int = 1) -> content.Array:
+def filled(piece: WeightPiece, seed: int = 0, save: int = 1) -> content.Array:
     array = content.allocate(piece)
     content.fill(array, piece, seed, save)
     return array
@@ -135,17 +135,19 @@ def test_a_restore_starts_with_every_byte_wrong() -> None:
 
 
 def test_bytes_that_were_not_restored_fail_the_run() -> None:
-    launch = Launch("unused", "run", "launch", Workload(Model.DENSE, 2**20, 2), Layout(2), 0, 1, timeout=300)
-    crew = Crew(launch, Machines())
+    launch = BenchLaunch(
+        "unused", "run", "launch", Workload(Model.DENSE, 2**20, 2), WorkloadLayout(2), 0, 1, timeout=300
+    )
+    pool = WorkerPool(launch, Machines())
     try:
-        crew.add([0, 1], "host")
-        crew.take(Rank.train, 1)
-        crew.take(Rank.check, 1)
-        crew.take(Rank.forget, 1)
+        pool.add([0, 1], "host")
+        pool.take(Rank.train, 1)
+        pool.take(Rank.check, 1)
+        pool.take(Rank.forget, 1)
         with pytest.raises(BenchError, match=r"rank 0: .*wrong bytes restored in weights.embedding at \(0, 0\)"):
-            crew.take(Rank.check, 1)
+            pool.take(Rank.check, 1)
     finally:
-        crew.kill()
+        pool.kill()
 
 
 def agents_and_servers_of(marker: Path) -> list[str]:

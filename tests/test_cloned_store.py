@@ -19,7 +19,7 @@ from proxy import before_nodes, holding
 from shardline.admin.client import Admin
 from shardline.coordinator.records import lineage, recovery
 from shardline.errors import RefusedError
-from shardline.format.records import TERM_SHIFT, Checkpoint, Note, Quorum, Run, Store, Term
+from shardline.format.records import TERM_SHIFT, Checkpoint, Quorum, RecordCopy, Run, Store, Term
 from shardline.format.segments import Segment
 from shardline.local.ports import Ports
 from shardline.protocol.operator_api import Deletion
@@ -246,14 +246,16 @@ def test_a_disk_from_before_the_oldest_remembered_term_is_not_taken_for_a_copy()
     assert lineage.outside([Term(5, 7)], [Term(4, 0), Term(4, 8), Term(6, 0)]) == [Term(4, 8), Term(6, 0)]
 
 
-def holder(name: str, terms: list[Term], steps: list[int], roster: str = "ab") -> recovery.Holder:
+def holder(name: str, terms: list[Term], steps: list[int], roster: str = "ab") -> recovery.RecordHolder:
     """A node whose notes the last of these terms has written. A step has the same serial in every history."""
     term, store = terms[-1], Store(dict.fromkeys(roster, ""))
     saved = [Checkpoint(step, step, 1, 1, 1, (Segment(step, 1, 1, 1),)) for step in steps]
     bodies = {"store": encode(store), "run.run": encode(Run("run", next_serial=steps[-1] + 1, checkpoints=saved))}
     version = term.number << TERM_SHIFT
-    notes = {key: Note("id", key, version, body, term_id=term.id, lineage=tuple(terms)) for key, body in bodies.items()}
-    return recovery.Holder(name, name, notes)
+    notes = {
+        key: RecordCopy("id", key, version, body, term_id=term.id, lineage=tuple(terms)) for key, body in bodies.items()
+    }
+    return recovery.RecordHolder(name, name, notes)
 
 
 FIRST, SECOND, COPY = Term(1, 11), Term(2, 22), Term(2, 99)
@@ -293,14 +295,14 @@ def test_force_does_not_follow_a_node_that_its_own_notes_do_not_list(steps: list
         assert (plan.left_out, plan.deletions) == ([theirs], [])
 
 
-def plan_after_a_short_term(steps: list[int], address: str = "") -> recovery.Plan:
+def plan_after_a_short_term(steps: list[int], address: str = "") -> recovery.RecoveryPlan:
     """The catalog is lost, and its last term had reached only two of five witnesses. They list these steps."""
     names = "abcde"
     store = Store({name: name for name in names}, quorum=Quorum({name: name for name in names}, 2, 1))
     holders = [holder(name, [FIRST], [1, 2]) for name in "abc"] + [holder(n, [FIRST, SECOND], steps) for n in "de"]
     for number, (name, _, notes) in enumerate(holders):
         notes = {**notes, "store": replace(notes["store"], body=encode(store))}
-        holders[number] = recovery.Holder(name, address if address and name in "de" else name, notes)
+        holders[number] = recovery.RecordHolder(name, address if address and name in "de" else name, notes)
     return recovery.plan({}, holders, False, False)
 
 

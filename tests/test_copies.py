@@ -19,12 +19,12 @@ from shardline import Checkpointer, InvalidInputError, Outcome, Shard
 from shardline.limits import MIB
 from shardline.plan.fingerprints import BUDGET_BYTES, SMALL_BYTES, differ
 from shardline.torch.tensors import OnDevice
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Stager
 
 LARGE = (BUDGET_BYTES // 4096 + 1024, 1024)
 """Of int32. No worker hashes this whole."""
-SIDELINE = Sideline()
+COPY_THREAD = CopyThread()
 
 
 def replica(data: Any, rank: int, replicas: int = 2) -> Shard:
@@ -55,7 +55,7 @@ def assert_fails_for(outcome: Outcome, name: str, ranks: str = "ranks 0, 1") -> 
 
 def workers_see_a_difference(first: State, second: State) -> Callable[[int], bool]:
     """Return a function of the step. It needs no store."""
-    stagers = [Stager(rank, 2, SIDELINE) for rank in range(2)]
+    stagers = [Stager(rank, 2, COPY_THREAD) for rank in range(2)]
 
     def at(step: int) -> bool:
         made = [stager.plan(state, step).make(math.inf) for stager, state in zip(stagers, (first, second), strict=True)]

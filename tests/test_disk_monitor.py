@@ -84,9 +84,9 @@ def test_repair_turns_from_a_node_that_fails_though_it_says_that_its_disk_is_wel
         assert list(await repair._find_jobs()) == [{"d": "e", "e": "d"}[first]]
 
     shelves = Shelves(1, lambda: None)
-    fleet: Any = shelves.fleet
-    del fleet.nodes["c"]
-    fleet.nodes |= {name: NodeState(name, name, up=True) for name in "de"}
+    registry: Any = shelves.registry
+    del registry.nodes["c"]
+    registry.nodes |= {name: NodeState(name, name, up=True) for name in "de"}
     client = mock.Mock(call=mock.AsyncMock(side_effect=UnavailableError("no route to the other nodes")))
-    repair = Repair(client, mock.Mock(runs={}), fleet, mock.Mock(wraps=shelves))
+    repair = Repair(client, mock.Mock(runs={}), registry, mock.Mock(wraps=shelves))
     asyncio.run(main())

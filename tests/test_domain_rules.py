@@ -9,17 +9,17 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.records.quorum import is_commit_witnessed, meets_every_witness, next_quorums
 from shardline.coordinator.upkeep import repair_plan
 from shardline.coordinator.upkeep.repair_plan import assign
-from shardline.format.records import STORE_KEY, Note, SaveId, Store
+from shardline.format.records import STORE_KEY, RecordCopy, SaveId, Store
 from shardline.format.segments import Segment
 from shardline.protocol.listing import pack_holding
 from shardline.storage.placement import choose_stripe, first_with_room, placement_order, stripe_width
 
-NOTE, STORE_NOTE = Note("store", "run.a", 1, b""), Note("store", STORE_KEY, 1, b"")
+NOTE, STORE_NOTE = RecordCopy("store", "run.a", 1, b""), RecordCopy("store", STORE_KEY, 1, b"")
 
 
 def disks(sizes: list[int]) -> dict[str, str]:
@@ -68,8 +68,8 @@ def test_repair_lists_only_its_most_urgent_jobs_and_still_counts_all(monkeypatch
     nodes = [NodeState(name, name, up=True) for name in "abcd"]
     for index, held in enumerate([segments, segments, segments[:-1]]):  # only the last segment has no margin left
         nodes[index].holdings[save] = pack_holding((each.id, index, True) for each in held)
-    census = Census.take(nodes, save, segments)
-    jobs, health = repair_plan.list_jobs(save, nodes, nodes, census), repair_plan.assess(nodes, census)
+    fragment_map = FragmentMap.take(nodes, save, segments)
+    jobs, health = repair_plan.list_jobs(save, nodes, nodes, fragment_map), repair_plan.assess(nodes, fragment_map)
     assert [(job.margin, job.fragment.segment.id) for _, job in jobs] == [(0, 20), (0, 20), (1, 1), (1, 2), (1, 3)]
     assert health == repair_plan.Health(tolerates=0, lacking=21, homeless=0)
 
@@ -84,11 +84,11 @@ def test_as_many_fragments_are_in_place_as_can_each_have_a_node_of_their_own(cop
     nodes = [NodeState(name, name, up=True, domain=domain) for name, domain in domains.items()]
     for each in nodes:
         each.holdings[save] = pack_holding((segment.id, index, True) for index, name in copies if name == each.name)
-    census = Census.take(nodes, save, [segment])
+    fragment_map = FragmentMap.take(nodes, save, [segment])
     most = max(size for size in range(7) if any(map(is_spread, combinations(copies, size))))
-    (in_place,) = (tuple(each.items()) for each in census.intact())
+    (in_place,) = (tuple(each.items()) for each in fragment_map.intact())
     assert set(in_place) <= copies and is_spread(in_place)
-    assert len(in_place) == most == segment.width - census.lacking()[0]
+    assert len(in_place) == most == segment.width - fragment_map.lacking()[0]
 
 
 def node(name: str, domain: str, holds: bool) -> NodeState:

@@ -17,11 +17,11 @@ from shardline.catalog import Entry
 from shardline.catalog.gateway import Gateway
 from shardline.local.etcd.certificate import PeerTls
 from shardline.local.etcd.member import find_etcd, is_serving
-from shardline.local.etcd.rules import Running, Verdict, Waiting, decide
+from shardline.local.etcd.rules import RunningMember, StartDecision, WaitingMember, decide
 from shardline.local.etcd.wal import EMPTY, Position, read_position
 
 Disk = Literal["intact", "empty", "old"]
-Seen = Running | Position | None
+Seen = RunningMember | Position | None
 A, B, C = EVERYONE = ("etcd-0", "etcd-1", "etcd-2")
 
 
@@ -139,7 +139,7 @@ def test_members_wait_for_the_one_that_may_hold_the_last_write(cluster: EtcdClus
     cluster.kill(A)
     earlier = {name: len(cluster.log(name)) for name in (B, C)}
     cluster.start(B, C)
-    wait_for(lambda: all(Verdict.AWAIT_SILENT.value in cluster.log(n)[earlier[n] :] for n in (B, C)))
+    wait_for(lambda: all(StartDecision.AWAIT_SILENT.value in cluster.log(n)[earlier[n] :] for n in (B, C)))
     time.sleep(3)  # time enough for an election
     assert not any(runs_etcd(cluster, name) or is_serving(cluster.urls[name], TOKEN) for name in (B, C))
 
@@ -196,8 +196,8 @@ def test_the_position_is_that_of_the_last_entry_written(tmp_path: Path) -> None:
     assert read_position(cluster.members[A].dir) == (int(status["raftTerm"]), int(status["raftIndex"]))
 
 
-def running(*, has_served: bool = True, leads: bool = False) -> Running:
-    return Running(has_served, leads)
+def running(*, has_served: bool = True, leads: bool = False) -> RunningMember:
+    return RunningMember(has_served, leads)
 
 
 OLD, NEW = Position(term=2, entry=90), Position(term=3, entry=50)
@@ -206,21 +206,23 @@ OLD, NEW = Position(term=2, entry=90), Position(term=3, entry=50)
 @pytest.mark.parametrize(
     ("a", "b", "c", "verdict"),
     [
-        (EMPTY, EMPTY, EMPTY, Verdict.FOUND),
-        (EMPTY, running(has_served=False), EMPTY, Verdict.FOUND),
-        (EMPTY, EMPTY, None, Verdict.AWAIT_SILENT),
-        (EMPTY, running(), EMPTY, Verdict.AWAIT_DATA),
-        (EMPTY, running(), running(), Verdict.REJOIN),
-        (NEW, running(), running(), Verdict.REJOIN),
-        (NEW, running(), None, Verdict.AWAIT_SILENT),
-        (NEW, OLD, EMPTY, Verdict.RESUME),
-        (OLD, NEW, EMPTY, Verdict.AWAIT_FRESHER),
-        (OLD, running(), EMPTY, Verdict.RESUME),
-        (OLD, running(), OLD, Verdict.AWAIT_FRESHER),
-        (OLD, running(leads=True), EMPTY, Verdict.AWAIT_ABDICATION),
-        (OLD, running(), running(has_served=False), Verdict.REJOIN),
+        (EMPTY, EMPTY, EMPTY, StartDecision.FOUND),
+        (EMPTY, running(has_served=False), EMPTY, StartDecision.FOUND),
+        (EMPTY, EMPTY, None, StartDecision.AWAIT_SILENT),
+        (EMPTY, running(), EMPTY, StartDecision.AWAIT_DATA),
+        (EMPTY, running(), running(), StartDecision.REJOIN),
+        (NEW, running(), running(), StartDecision.REJOIN),
+        (NEW, running(), None, StartDecision.AWAIT_SILENT),
+        (NEW, OLD, EMPTY, StartDecision.RESUME),
+        (OLD, NEW, EMPTY, StartDecision.AWAIT_FRESHER),
+        (OLD, running(), EMPTY, StartDecision.RESUME),
+        (OLD, running(), OLD, StartDecision.AWAIT_FRESHER),
+        (OLD, running(leads=True), EMPTY, StartDecision.AWAIT_ABDICATION),
+        (OLD, running(), running(has_served=False), StartDecision.REJOIN),
     ],
 )
-def test_what_member_a_does(a: Position, b: Seen, c: Seen, verdict: Verdict) -> None:
-    others = {name: Waiting(seen) if isinstance(seen, Position) else seen for name, seen in {"b": b, "c": c}.items()}
-    assert decide("a", Waiting(a), others) is verdict
+def test_what_member_a_does(a: Position, b: Seen, c: Seen, verdict: StartDecision) -> None:
+    others = {
+        name: WaitingMember(seen) if isinstance(seen, Position) else seen for name, seen in {"b": b, "c": c}.items()
+    }
+    assert decide("a", WaitingMember(a), others) is verdict

@@ -19,7 +19,7 @@ from shardline import CatalogLostError
 from shardline.catalog import EtcdCatalog
 from shardline.local.etcd.member import is_serving
 from shardline.local.etcd.origin import is_intact, mark_intact
-from shardline.local.etcd.rules import GRACE_SECONDS, Running, Sighting, Verdict, Waiting, decide
+from shardline.local.etcd.rules import GRACE_SECONDS, RunningMember, Sighting, StartDecision, WaitingMember, decide
 from shardline.local.etcd.wal import Position, read_position
 
 
@@ -32,7 +32,7 @@ def members(tmp_path: Path) -> Iterator[EtcdCluster]:
 def assert_b_waits(members: EtcdCluster) -> None:
     earlier = len(members.log(B))
     members.start(B)
-    wait_for(lambda: Verdict.AWAIT_SILENT.value in members.log(B)[earlier:] or runs_etcd(members, B))
+    wait_for(lambda: StartDecision.AWAIT_SILENT.value in members.log(B)[earlier:] or runs_etcd(members, B))
     with pytest.raises(AssertionError, match="in vain"):
         wait_for(lambda: runs_etcd(members, B) or is_serving(members.urls[A], TOKEN), GRACE_SECONDS + 3)
 
@@ -161,31 +161,34 @@ def test_a_snapshot_that_passes_for_intact_loses_no_checkpoint(tmp_path: Path) -
         cluster.assert_restores("run", 2)
 
 
-RUNS, RUNS_IN_DOUBT = Running(True, leads=False, is_intact=True), Running(True, leads=False)
+RUNS, RUNS_IN_DOUBT = RunningMember(True, leads=False, is_intact=True), RunningMember(True, leads=False)
 
 
 @pytest.mark.parametrize(
     ("others", "verdict"),
     [
-        ([RUNS, None], Verdict.RESUME),
-        ([Running(True, leads=True, is_intact=True), None], Verdict.AWAIT_ABDICATION),
-        ([RUNS_IN_DOUBT, None], Verdict.AWAIT_SILENT),
-        ([Waiting(Position(1, 1)), None], Verdict.AWAIT_SILENT),
-        ([Waiting(Position(1, 1), is_intact=True), None], Verdict.RESUME),
-        ([Waiting(Position(3, 1), is_intact=True), None], Verdict.AWAIT_FRESHER),
-        ([None, None], Verdict.AWAIT_SILENT),
-        ([RUNS, RUNS], Verdict.REJOIN),
-        ([RUNS, RUNS, None, None], Verdict.RESUME),
-        ([RUNS, None, None, None], Verdict.AWAIT_SILENT),
+        ([RUNS, None], StartDecision.RESUME),
+        ([RunningMember(True, leads=True, is_intact=True), None], StartDecision.AWAIT_ABDICATION),
+        ([RUNS_IN_DOUBT, None], StartDecision.AWAIT_SILENT),
+        ([WaitingMember(Position(1, 1)), None], StartDecision.AWAIT_SILENT),
+        ([WaitingMember(Position(1, 1), is_intact=True), None], StartDecision.RESUME),
+        ([WaitingMember(Position(3, 1), is_intact=True), None], StartDecision.AWAIT_FRESHER),
+        ([None, None], StartDecision.AWAIT_SILENT),
+        ([RUNS, RUNS], StartDecision.REJOIN),
+        ([RUNS, RUNS, None, None], StartDecision.RESUME),
+        ([RUNS, None, None, None], StartDecision.AWAIT_SILENT),
     ],
 )
-def test_what_an_intact_member_does(others: list[Sighting], verdict: Verdict) -> None:
-    me = Waiting(Position(2, 9), is_intact=True)
+def test_what_an_intact_member_does(others: list[Sighting], verdict: StartDecision) -> None:
+    me = WaitingMember(Position(2, 9), is_intact=True)
     assert decide("a", me, dict(zip("bcde", others, strict=False)), GRACE_SECONDS) is verdict
 
 
 def test_a_member_that_has_only_just_fallen_silent_is_waited_for() -> None:
-    assert decide("a", Waiting(Position(2, 9), is_intact=True), {"b": RUNS, "c": None}, 0.5) is Verdict.AWAIT_GRACE
+    assert (
+        decide("a", WaitingMember(Position(2, 9), is_intact=True), {"b": RUNS, "c": None}, 0.5)
+        is StartDecision.AWAIT_GRACE
+    )
 
 
 def test_whoever_hears_whom_no_two_that_start_lack_a_committed_write() -> None:
@@ -197,12 +200,12 @@ def test_whoever_hears_whom_no_two_that_start_lack_a_committed_write() -> None:
         logs = {n: 3 if n in holders and n != copied else end for n, end in zip("abc", ends, strict=True)}
         if running == copied and running != "-" and logs[running] < 3:
             continue  # a copy runs only if it was the freshest, or has caught up
-        states = {name: Waiting(Position(1, logs[name]), is_intact=name != copied) for name in "abc"}
-        seen: dict[str, Sighting] = {**states, running: Running(True, False, is_intact=running != copied)}
+        states = {name: WaitingMember(Position(1, logs[name]), is_intact=name != copied) for name in "abc"}
+        seen: dict[str, Sighting] = {**states, running: RunningMember(True, False, is_intact=running != copied)}
         may_run = {running} - {"-"}
         for name, hears in itertools.product("abc".replace(running, ""), views):
             others = {n: seen[n] if heard else None for n, heard in zip("abc".replace(name, ""), hears, strict=True)}
-            if decide(name, states[name], others, GRACE_SECONDS) is Verdict.RESUME:
+            if decide(name, states[name], others, GRACE_SECONDS) is StartDecision.RESUME:
                 may_run.add(name)
         assert sum(logs[name] < 3 for name in may_run) < 2, (logs, copied, running)
 

@@ -26,7 +26,7 @@ from shardline.errors import UnavailableError
 from shardline.local.etcd.certificate import PeerTls
 from shardline.local.etcd.gate import STRANGERS_MAX
 from shardline.local.etcd.member import HANDOVER_SECONDS, find_etcd, is_serving
-from shardline.local.etcd.rules import Verdict
+from shardline.local.etcd.rules import StartDecision
 from shardline.local.ports import HOST, Ports
 from shardline.local.processes import Children
 from shardline.rpc.auth.tokens import job_token
@@ -167,7 +167,7 @@ def test_the_token_is_changed_by_starting_all_with_the_new_one(tmp_path: Path) -
         stack.callback(renewed.stop)
         cluster.kill(A)
         renewed.start(cluster.members[A])
-        wait_for(lambda: Verdict.AWAIT_SILENT.value in (tmp_path / "renewed" / f"{A}.log").read_text())
+        wait_for(lambda: StartDecision.AWAIT_SILENT.value in (tmp_path / "renewed" / f"{A}.log").read_text())
 
         cluster.kill(B, C)
         for name in (B, C):

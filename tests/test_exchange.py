@@ -11,7 +11,7 @@ from shardline.format.tables import pack_table
 from shardline.limits import MIB
 from shardline.plan.restore.owners import Wants
 from shardline.protocol.coordinator_api import LaunchId, RestoreId, Want
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 
 RESTORE = RestoreId(LaunchId("run", "launch"), 0, 2)
 RUNS = pack_table(Wants(*np.array([[0], [64 * MIB], [MIB]])))
@@ -28,15 +28,15 @@ def test_a_host_that_is_still_planning_is_waited_for_but_not_for_ever(
     monkeypatch.setattr(owners, "clock", SimpleNamespace(now=lambda: clock.now))
 
     async def is_given_lots() -> bool:
-        background = Background()
-        desk = owners.Exchange(2, LINGER, background)
-        await desk.ask(Want(RESTORE, [0], 1, "early:1", RUNS, 0))
+        background = TaskScope()
+        handlers = owners.OwnerAssignment(2, LINGER, background)
+        await handlers.ask(Want(RESTORE, [0], 1, "early:1", RUNS, 0))
         for _ in range(2 * lingers_late):
             clock.now += LINGER / 2
             if says_so:
-                await desk.ask(Want(RESTORE, [], 0, "", None, 0))
+                await handlers.ask(Want(RESTORE, [], 0, "", None, 0))
             await asyncio.sleep(2 * LINGER)  # the exchange's own timer is due sooner, so it looks at the clock first
-        while not (homes := await desk.ask(Want(RESTORE, [1], 2, "late:1", RUNS, 1))).is_ready:
+        while not (homes := await handlers.ask(Want(RESTORE, [1], 2, "late:1", RUNS, 1))).is_ready:
             pass
         await background.close()
         return bool(homes.lots)

@@ -13,9 +13,9 @@ from proxy import GET, PUT, TRANSACTION, before_etcd, before_nodes, holding
 
 from shardline import InvalidInputError, UnavailableError
 from shardline.catalog import SqliteCatalog
-from shardline.coordinator.election.connectivity import Reach
+from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import campaign
-from shardline.coordinator.leader import Reign, Settings
+from shardline.coordinator.leader import Leader, LeaderSettings
 from shardline.protocol.coordinator_api import LaunchId, Tell
 from shardline.protocol.operator_api import GetStatus
 from shardline.rpc.client import Client
@@ -146,14 +146,14 @@ def test_a_deposed_leader_does_not_fence_a_launch_that_only_its_successor_knows(
     """Its hosts would report `failed` for a save that the successor may be committing."""
 
     async def ask_just_after_it_is_deposed(catalog: SqliteCatalog, client: Client, address: str) -> None:
-        settings = Settings(address, nodes=6, pin_seconds=600)
-        reign = Reign(await campaign(catalog, client, address), client, settings, Reach(client))
-        leading = asyncio.create_task(reign.run())
-        while isinstance((await asyncio.gather(reign.handle(GetStatus()), return_exceptions=True))[0], Exception):
+        settings = LeaderSettings(address, nodes=6, pin_seconds=600)
+        leader = Leader(await campaign(catalog, client, address), client, settings, Connectivity(client))
+        leading = asyncio.create_task(leader.run())
+        while isinstance((await asyncio.gather(leader.handle(GetStatus()), return_exceptions=True))[0], Exception):
             await asyncio.sleep(0.05)
         catalog.transact({}, {"leader": b"the successor"})
         with pytest.raises(UnavailableError):
-            await reign.handle(Tell(LaunchId("run", "newer"), epoch=1, members=[]))
+            await leader.handle(Tell(LaunchId("run", "newer"), epoch=1, members=[]))
         await leading
 
     with Cluster(tmp_path) as cluster:

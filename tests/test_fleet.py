@@ -12,9 +12,9 @@ from harness import PATIENCE
 from hypothesis import given
 from hypothesis import strategies as st
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, spans_of
 from shardline.node.server import Node
@@ -22,59 +22,59 @@ from shardline.protocol.coordinator_api import NodeRow, NodeSet
 from shardline.protocol.listing import pack_holding
 from shardline.rpc.client import Client
 from shardline.rpc.server import listen
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 from shardline.storage.writer import SegmentWriter, coding_buffers
 
 SAVE = SaveId("run", 1)
 
 
 @contextlib.asynccontextmanager
-async def uploaded_to_two_nodes(folder: Path) -> AsyncIterator[tuple[Fleet, Segment]]:
-    background, client = Background(), Client("token")
-    fleet = Fleet(client, background)
-    fleet.set_open_saves(SAVE.run, [SAVE.serial])
+async def uploaded_to_two_nodes(folder: Path) -> AsyncIterator[tuple[NodeRegistry, Segment]]:
+    background, client = TaskScope(), Client("token")
+    registry = NodeRegistry(client, background)
+    registry.set_open_saves(SAVE.run, [SAVE.serial])
     try:
         for name in "ab":
             listener = listen("127.0.0.1:0")
             address = f"127.0.0.1:{listener.getsockname()[1]}"
             background.spawn(Node(name, folder / name, "token").run(listener, address, "shardline://127.0.0.1:1"))
-            fleet.add(name, address)
-        nodes = NodeSet({node.address: NodeRow(node.address) for node in fleet.nodes.values()}, 2)
+            registry.add(name, address)
+        nodes = NodeSet({node.address: NodeRow(node.address) for node in registry.nodes.values()}, 2)
         written = await SegmentWriter(client, coding_buffers(), SAVE, lambda: nodes).write(spans_of(bytes(999)), 0)
-        await survey_all(fleet)
-        yield fleet, written.segment
+        await survey_all(registry)
+        yield registry, written.segment
     finally:
         await background.close()
         client.close()
 
 
-async def survey_all(fleet: Fleet) -> None:
+async def survey_all(registry: NodeRegistry) -> None:
     async with asyncio.timeout(PATIENCE):
-        for node in fleet.nodes.values():
-            await fleet.survey(node)
+        for node in registry.nodes.values():
+            await registry.survey(node)
 
 
 def test_a_save_is_listed_from_its_confirmation_on_and_not_while_it_grows(tmp_path: Path) -> None:
     async def main() -> None:
-        async with uploaded_to_two_nodes(tmp_path) as (fleet, segment):
-            assert all(SAVE in node.holdings for node in fleet.nodes.values())  # a drain must wait for it
-            assert not (await fleet.placements(SAVE, [segment]))[0].holders
-            assert await fleet.confirm(SAVE, [segment])
-            fleet.set_open_saves(SAVE.run, [SAVE.serial])
-            await survey_all(fleet)
-            assert len((await fleet.placements(SAVE, [segment]))[0].holders) == 2
+        async with uploaded_to_two_nodes(tmp_path) as (registry, segment):
+            assert all(SAVE in node.holdings for node in registry.nodes.values())  # a drain must wait for it
+            assert not (await registry.placements(SAVE, [segment]))[0].holders
+            assert await registry.confirm(SAVE, [segment])
+            registry.set_open_saves(SAVE.run, [SAVE.serial])
+            await survey_all(registry)
+            assert len((await registry.placements(SAVE, [segment]))[0].holders) == 2
 
     asyncio.run(main())
 
 
 def test_what_a_node_has_lost_is_neither_confirmed_nor_located(tmp_path: Path) -> None:
     async def main() -> None:
-        async with uploaded_to_two_nodes(tmp_path) as (fleet, segment):
-            assert await fleet.confirm(SAVE, [segment])
-            assert len((await fleet.placements(SAVE, [segment]))[0].holders) == 2
+        async with uploaded_to_two_nodes(tmp_path) as (registry, segment):
+            assert await registry.confirm(SAVE, [segment])
+            assert len((await registry.placements(SAVE, [segment]))[0].holders) == 2
             shutil.rmtree(tmp_path / "a/saves/run/1")
-            assert not await fleet.confirm(SAVE, [segment])
-            assert len((await fleet.placements(SAVE, [segment]))[0].holders) == 1
+            assert not await registry.confirm(SAVE, [segment])
+            assert len((await registry.placements(SAVE, [segment]))[0].holders) == 1
 
     asyncio.run(main())
 
@@ -103,7 +103,7 @@ def most_in_place(held: list[tuple[int, NodeState]], limit: int) -> int:
 
 
 @given(st.lists(st.tuples(st.booleans(), fragments, st.sampled_from(DOMAINS)), max_size=6))
-def test_a_census_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[int, int], bool], str]]) -> None:
+def test_a_fragment_map_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[int, int], bool], str]]) -> None:
     nodes = [NodeState(str(number), str(number), up, domain=at) for number, (up, _, at) in enumerate(listings)]
     plain = []
     for node, (_, held, _) in zip(nodes, listings, strict=True):
@@ -111,28 +111,32 @@ def test_a_census_agrees_with_plain_lists(listings: list[tuple[bool, dict[tuple[
             node.holdings[SAVE] = pack_holding((*key, is_intact) for key, is_intact in held.items())
         plain += [(id_, not node.up, not is_intact, index, node.address) for (id_, index), is_intact in held.items()]
 
-    census = Census.take(nodes, SAVE, SEGMENTS)
+    fragment_map = FragmentMap.take(nodes, SAVE, SEGMENTS)
     ranked = [sorted(row[1:] for row in plain if row[0] == segment.id) for segment in SEGMENTS]
-    intact = census.intact()
-    assert census.copies() == [[row[2:] for row in rows] for rows in ranked]
+    intact = fragment_map.intact()
+    assert fragment_map.copies() == [[row[2:] for row in rows] for rows in ranked]
     slow = {node.address for node in nodes[::2]}
     slow_last = (sorted(rows, key=lambda row: (*row[:2], row[3] in slow)) for rows in ranked)
-    assert census.copies(slow=nodes[::2]) == [[row[2:] for row in rows] for rows in slow_last]
-    for segment, rows, chosen, tolerated in zip(SEGMENTS, ranked, intact, census.tolerances(), strict=True):
-        holders, limit = [row[2:] for row in rows if not row[1]], census.limits[segment.width]
+    assert fragment_map.copies(slow=nodes[::2]) == [[row[2:] for row in rows] for rows in slow_last]
+    for segment, rows, chosen, tolerated in zip(SEGMENTS, ranked, intact, fragment_map.tolerances(), strict=True):
+        holders, limit = [row[2:] for row in rows if not row[1]], fragment_map.limits[segment.width]
         by_domain = [(index, nodes[int(address)].domain) for index, address in holders]
         by_node = [(index, nodes[int(address)]) for index, address in holders]
         assert chosen.items() <= set(holders)
         assert len(chosen) == len(set(chosen.values())) == most_in_place(by_node, limit)
         assert max(Counter(nodes[int(each)].domain for each in chosen.values()).values(), default=0) <= limit
         assert tolerated == tolerated_by_trying(by_domain, segment.k)
-    assert census.readable() == [{row[2] for row in rows if not row[1]} for rows in ranked]
-    assert census.damaged() == [dict(sorted(row[2:] for row in rows if row[1])) for rows in ranked]
-    assert census.has_damage().tolist() == [any(row[1] for row in rows) for rows in ranked]
-    assert census.lacking().tolist() == [each.width - len(held) for each, held in zip(SEGMENTS, intact, strict=True)]
+    assert fragment_map.readable() == [{row[2] for row in rows if not row[1]} for rows in ranked]
+    assert fragment_map.damaged() == [dict(sorted(row[2:] for row in rows if row[1])) for rows in ranked]
+    assert fragment_map.has_damage().tolist() == [any(row[1] for row in rows) for rows in ranked]
+    assert fragment_map.lacking().tolist() == [
+        each.width - len(held) for each, held in zip(SEGMENTS, intact, strict=True)
+    ]
     writable = nodes[::2]
-    for segment, rows, short in zip(SEGMENTS, ranked, census.unplaceable(writable), strict=True):
+    for segment, rows, short in zip(SEGMENTS, ranked, fragment_map.unplaceable(writable), strict=True):
         with_room = Counter(each.domain for each in {*writable, *(nodes[int(row[3])] for row in rows if not row[1])})
-        assert short == max(segment.width - sum(min(n, census.limits[segment.width]) for n in with_room.values()), 0)
-    assert census.tolerance() == min(census.tolerances())
-    assert census.among(nodes[1:]).copies() == Census.take(nodes[1:], SAVE, SEGMENTS).copies()
+        assert short == max(
+            segment.width - sum(min(n, fragment_map.limits[segment.width]) for n in with_room.values()), 0
+        )
+    assert fragment_map.tolerance() == min(fragment_map.tolerances())
+    assert fragment_map.among(nodes[1:]).copies() == FragmentMap.take(nodes[1:], SAVE, SEGMENTS).copies()

@@ -35,7 +35,7 @@ from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.segments import Segment
 from shardline.format.strips import Cutter, unpack_strips
 from shardline.format.tables import pack_layout, pack_table, unpack_layout, unpack_table
-from shardline.format.timeline import Account, Span
+from shardline.format.timeline import HostTrace, Span
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES, JOB_REQUEST_BYTES_MAX, MIB, WORLD_SIZE_MAX
 from shardline.plan.layout import sizes_of
@@ -48,7 +48,7 @@ from shardline.protocol.peer_api import GetBlocks, IsKept, Lot, Segments
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.connection import Connection
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 from shardline.worker.state import Box, layout_of
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")  # that is how NumPy tells of an overflow
@@ -180,7 +180,7 @@ def with_server(talk: Callable[[int], Any]) -> None:
 
     async def run() -> None:
         with server.listen("127.0.0.1:0") as listener:
-            background = Background()
+            background = TaskScope()
             background.spawn(server.serve(listener, "token", Done, done))
             try:
                 await asyncio.to_thread(talk, listener.getsockname()[1])
@@ -219,11 +219,14 @@ def test_a_crawling_stranger_runs_out_of_time_but_a_client_may_stay(monkeypatch:
     monkeypatch.setattr(server, "_STRANGER_SECONDS", 3)
 
     def talk(port: int) -> None:
-        with authenticated(port, "token") as client, socket.create_connection(("127.0.0.1", port), PATIENCE) as crawler:
-            crawler.recv(GREETING_BYTES, socket.MSG_WAITALL)
+        with (
+            authenticated(port, "token") as client,
+            socket.create_connection(("127.0.0.1", port), PATIENCE) as straggler,
+        ):
+            straggler.recv(GREETING_BYTES, socket.MSG_WAITALL)
             with pytest.raises(ConnectionError):
                 for _ in range(50):  # too few for a whole answer, and never silent for long
-                    crawler.sendall(b"x")
+                    straggler.sendall(b"x")
                     threading.Event().wait(0.5)
             client.sendall(frame(encode(Done())))
             assert b"Done" in client.recv(100)
@@ -318,7 +321,7 @@ def test_junk_huge_lengths_and_idle_connections(cluster: Cluster) -> None:
 def hostile_tell(run: str, layout: bytes) -> api.Tell:
     """Takes a save of one rank in a new run all the way to the brink of its commit."""
     attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
-    account = Account("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
+    account = HostTrace("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
     save = api.HostSave(attempt, [0], 5.0, 0, [()], b"digest", account=account)
     (gathering := SaveBarrier(attempt, 1, Membership(), 0, 0)).add(save, 0, 0)
     upload = api.Upload(attempt, 1, gathering.plan_digest())
@@ -337,7 +340,7 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         (index,) = (index for index, node in placement.holders if node.endswith(f":{ports['node']}"))
         fragment, restore = Fragment(save, placement.segment, index), api.RestoreId(reader, 0, 1)
         joining = api.Tell(reader, 0, [api.Member(1, 0, 1, True, 1)], restores={0: None})
-        account = Account("host", [0], 1.0, [Span("fetching", 0.0, 1.0)], True, 1, "node", bytes(56))
+        account = HostTrace("host", [0], 1.0, [Span("fetching", 0.0, 1.0)], True, 1, "node", bytes(56))
         lot, wanted = Lot(((0, 2 * BLOCK_BYTES),), 2), ((BLOCK_BYTES, 2 * BLOCK_BYTES),)
         blocks = GetBlocks(save, Segments([placement], [0]), lot, wanted, 1.0, pack_table(STRIPS))
         sound: dict[str, list[Message]] = {

@@ -17,7 +17,7 @@ from proxy import Proxy, holding
 
 from shardline import AuthenticationError, UnavailableError
 from shardline.admin.client import Admin
-from shardline.coordinator.election.transfer import Connections, Succession, why_give_way
+from shardline.coordinator.election.transfer import Connections, LeadershipTransfer, why_give_way
 from shardline.protocol.coordinator_api import Candidacy, Relay, Relayed
 from shardline.protocol.operator_api import GetStatus
 from shardline.rpc.auth.tokens import job_token
@@ -47,8 +47,8 @@ def replicated(tmp_path: Path) -> Iterator[Cluster]:
         yield cluster
 
 
-def leader_with(nodes: int, hosts: int) -> Succession:
-    return Succession(
+def leader_with(nodes: int, hosts: int) -> LeadershipTransfer:
+    return LeadershipTransfer(
         lambda names, count: Connections(len(names), len(names) >= 5, count),
         lambda: Connections(nodes, nodes >= 5, hosts),
     )

@@ -13,7 +13,7 @@ from shardline import UnavailableError
 from shardline.admin.transfer import importing
 from shardline.protocol.coordinator_api import Tell
 from shardline.protocol.messages import Message
-from shardline.rpc.client import Client, Leader, R
+from shardline.rpc.client import Client, LeaderClient, R
 from shardline.worker.state import Box
 
 LEASE_SECONDS = 8
@@ -24,7 +24,7 @@ def import_step(
 ) -> None:
     """`before_call` hears whether the call is the one that reports the upload."""
 
-    class Meddled(Leader):
+    class Meddled(LeaderClient):
         async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
             is_report = isinstance(request, Tell) and any(save.report for save in request.saves)
             await asyncio.to_thread(before_call, is_report)

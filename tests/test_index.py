@@ -13,8 +13,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.registry import Fleet
-from shardline.format.records import Note, SaveId
+from shardline.coordinator.nodes.registry import NodeRegistry
+from shardline.format.records import RecordCopy, SaveId
 from shardline.format.segments import Segment
 from shardline.node import index
 from shardline.node.disk import Disk
@@ -64,12 +64,12 @@ class Picture:
     """One leader's, of one node."""
 
     def __init__(self) -> None:
-        self.fleet, self.node = Fleet(mock.Mock(), mock.Mock()), NodeState("node", "node", up=True)
-        self.fleet.nodes["node"] = self.node
+        self.registry, self.node = NodeRegistry(mock.Mock(), mock.Mock()), NodeState("node", "node", up=True)
+        self.registry.nodes["node"] = self.node
 
     def survey(self, disk: Disk, *wanted: SaveId) -> bool:
         page = disk.page(self.node.cursor, (), wanted)
-        self.fleet._take_page(self.node, page, wanted)
+        self.registry._take_page(self.node, page, wanted)
         return page.is_last
 
     def catch_up(self, disk: Disk) -> None:
@@ -95,7 +95,7 @@ def test_sweeps_take_the_runs_in_turn_and_reach_all(tmp_path: Path) -> None:
     saves = [SaveId(f"run{number}", 1) for number in range(10)]
     disk = disk_with(tmp_path, [], Files())
     for save in saves:
-        disk.keep(Note("store", f"run.{save.run}", 1, b"", next_serial=2))
+        disk.keep(RecordCopy("store", f"run.{save.run}", 1, b"", next_serial=2))
     paths = [add_save(tmp_path, save) for save in saves]
     disk.sweep()
     assert 0 < sum(path.exists() for path in paths) < 10
@@ -108,11 +108,11 @@ def test_a_save_is_unknown_until_its_page_comes_or_it_is_asked_for(tmp_path: Pat
     saves = [SaveId(run, serial) for serial in (3, 2, 1) for run in "ab"]
     disk, picture = disk_with(tmp_path, saves, Files(), page_saves=2), Picture()
     assert not picture.survey(disk)
-    assert [picture.fleet.is_listed(save) for save in saves] == [True] * 2 + [False] * 4
-    assert not picture.fleet.is_complete(saves[-1])
+    assert [picture.registry.is_listed(save) for save in saves] == [True] * 2 + [False] * 4
+    assert not picture.registry.is_complete(saves[-1])
     picture.survey(disk, saves[-1], absent := SaveId("a", 0))
-    assert picture.node.holdings[saves[-1]] == WHOLE and picture.fleet.is_complete(saves[-1])
-    assert absent not in picture.node.holdings and picture.fleet.is_complete(absent)
+    assert picture.node.holdings[saves[-1]] == WHOLE and picture.registry.is_complete(saves[-1])
+    assert absent not in picture.node.holdings and picture.registry.is_complete(absent)
 
 
 def test_a_slow_disk_is_listed_over_several_surveys(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

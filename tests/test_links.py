@@ -14,26 +14,26 @@ import numpy as np
 import pytest
 from harness import PATIENCE
 
-from shardline.agent.context import Services
-from shardline.agent.restore.peer_client import Peers
-from shardline.agent.restore.peer_server import Home
+from shardline.agent.context import AgentContext
+from shardline.agent.restore.peer_client import PeerClient
+from shardline.agent.restore.peer_server import PeerServer
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, checksums_in, encode, spans_of
 from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS, SECTION_BYTES
-from shardline.node.admission import AT_ONCE_MAX, AT_ONCE_MIN, Turnstile
-from shardline.plan.restore.fetches import Trip
-from shardline.plan.restore.overlaps import Fetch
+from shardline.node.admission import AT_ONCE_MAX, AT_ONCE_MIN, AdmissionControl
+from shardline.plan.restore.fetches import Fetch
+from shardline.plan.restore.overlaps import PageFetch
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import NodeRow, NodeSet, Placement
 from shardline.protocol.messages import Done, Message, Queued
 from shardline.protocol.peer_api import GetBlocks, Lot, Segments, Served
-from shardline.rpc.client import Client, Leader
+from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.runtime.buffers import Buffers
 from shardline.storage.reader import SegmentReader
-from shardline.storage.stats import Tally
+from shardline.storage.stats import NodeStats
 from shardline.storage.writer import SECTIONS_AT_ONCE, SegmentWriter, coding_buffers
 
 Run = Callable[[Coroutine[Any, Any, Any]], Any]
@@ -82,11 +82,11 @@ class Waiter:
 
 
 class Link:
-    """The transfers that the turnstile lets in share the link equally."""
+    """The transfers that the admission control lets in share the link equally."""
 
     def __init__(self, bytes_per_second: float) -> None:
         self.bytes_per_second = bytes_per_second
-        self._turnstile = Turnstile(Buffers(64, 4 * MIB))
+        self._admission_control = AdmissionControl(Buffers(64, 4 * MIB))
         self._under_way = 0
         self.last_let_in_at = 0.0
 
@@ -96,7 +96,7 @@ class Link:
 
     async def _transfer(self, pause: float) -> int:
         waiter = Waiter()
-        async with self._turnstile.enter(cast(Connection, waiter)) as (_, end_turn):
+        async with self._admission_control.enter(cast(Connection, waiter)) as (_, end_turn):
             waiter.let_in_at, waiter.moves_from = time.monotonic(), time.monotonic() + pause
             self.last_let_in_at = time.monotonic()
             crowd = self._under_way = self._under_way + 1
@@ -273,7 +273,7 @@ def test_nodes_that_take_a_save_for_aborted_fail_it_for_that_reason_but_one_alon
 def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool]:
     """Ask a home for each time. Until then, it says that it waits for storage."""
     segment, fragments = zeros(1, 1)
-    fetch = Fetch(Trip(FIRST_BLOCK, 0), None, FIRST_BLOCK, BLOCK_BYTES)
+    fetch = PageFetch(Fetch(FIRST_BLOCK, 0), None, FIRST_BLOCK, BLOCK_BYTES)
 
     async def call(home: str, *_: object, on_heard: Heard, **__: object) -> Served:
         while time.monotonic() < float(home):
@@ -283,7 +283,7 @@ def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool
 
     async def fetch_all() -> list[bool]:
         services = SimpleNamespace(peer_address="own", client=SimpleNamespace(call=call), traffic=AgentTraffic())
-        peers = Peers(cast(Services, services), timeout)
+        peers = PeerClient(cast(AgentContext, services), timeout)
         request = GetBlocks(SAVE, Segments([Placement(segment, [])], [0]), Lot(FIRST_BLOCK, 2), FIRST_BLOCK, 1)
         out = memoryview(bytearray(segment.size))
         return await asyncio.gather(*(peers.fetch(str(when), request, fetch, out) for when in ready_at))
@@ -303,7 +303,7 @@ def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run
         into[:] = fragments[0]
         return Done()
 
-    async def serve_after(home: Home, seconds: int) -> None:
+    async def serve_after(home: PeerServer, seconds: int) -> None:
         for _ in range(seconds):
             await asyncio.sleep(1)
             home.forget_idle()
@@ -315,8 +315,8 @@ def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run
     async def serve() -> None:
         client = cast(Client, SimpleNamespace(call=call))
         reader = SegmentReader(client)
-        home = Home("own", Leader(client, "shardline://leader:1"), reader, WarmCache(), AgentTraffic())
-        with reader.counting(SAVE, Tally()):
+        home = PeerServer("own", LeaderClient(client, "shardline://leader:1"), reader, WarmCache(), AgentTraffic())
+        with reader.counting(SAVE, NodeStats()):
             await serve_after(home, 0)
             await serve_after(home, 100)
         await serve_after(home, 100)

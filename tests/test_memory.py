@@ -20,7 +20,7 @@ from shardline import Checkpointer, StagingError
 from shardline.limits import MIB
 from shardline.runtime.memory import available_bytes
 from shardline.worker import arenas, staging
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 
 LIMIT = 400 * MIB
 
@@ -122,7 +122,7 @@ def prepare_in_process(pids: Any, rank: int, pauses: bool, results: Any) -> None
             os.kill(os.getpid(), signal.SIGSTOP)
         return free
 
-    pids[rank], stager = os.getpid(), staging.Stager(rank, 2, Sideline())
+    pids[rank], stager = os.getpid(), staging.Stager(rank, 2, CopyThread())
     with mock.patch.object(arenas, "available_bytes", available):
         try:
             stager.prepare(state_of(250))

@@ -15,7 +15,7 @@ from shardline.protocol.agent_api import Staged
 from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
 from shardline.protocol.peer_api import BeginMirror, PutMirror
 from shardline.rpc.host_channel import Arena
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Stager
 
 LAUNCH, SIZE = LaunchId("run", "only"), 4096
@@ -23,7 +23,7 @@ LAUNCH, SIZE = LaunchId("run", "only"), 4096
 
 async def begin(mirrors: Mirrors, step: int) -> Arena:
     attempt = Attempt(step, 0, is_snapshot=True)
-    layout = Stager(0, 1, Sideline()).plan({"w": np.zeros(SIZE, np.uint8)}, step).layout
+    layout = Stager(0, 1, CopyThread()).plan({"w": np.zeros(SIZE, np.uint8)}, step).layout
     staged = Staged(attempt, layout, b"", 0, False, ())
     assert not await mirrors.begin(BeginMirror(LAUNCH, SnapshotStatus(attempt, step), {0: staged}))
     return mirrors.parts[-1].arenas[0]

@@ -13,10 +13,10 @@ from harness import PATIENCE, Cluster
 from shardline import DataLossError, NotFoundError, VersionError
 from shardline.admin.client import Admin
 from shardline.errors import DiskError
-from shardline.format.records import Note, SaveId
+from shardline.format.records import RecordCopy, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
-from shardline.node.disk import Disk, Draft
+from shardline.node.disk import Disk, PartialFragment
 from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.listing import DAMAGED, unpack_holdings
 from shardline.protocol.messages import Done
@@ -26,7 +26,7 @@ from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import reassuring, serve
 from shardline.runtime.buffers import Buffers
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 from shardline.storage.reader import SegmentReader
 
 
@@ -38,7 +38,7 @@ def fragment_of(serial: int) -> tuple[Fragment, memoryview]:
 
 
 def put(disk: Disk, fragment: Fragment, records: memoryview) -> None:
-    disk.append(Draft(fragment), records)
+    disk.append(PartialFragment(fragment), records)
 
 
 def held(disk: Disk) -> set[int]:
@@ -113,7 +113,7 @@ def test_a_node_that_queues_a_read_for_ever_is_read_around() -> None:
         await connection.send(Done(), records)
 
     async def read() -> None:
-        nodes, holders = Background(), []
+        nodes, holders = TaskScope(), []
         for index, handler in ((1, stuck), (0, well)):
             listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
             nodes.spawn(serve(listener, "token", GetRecords, handler))
@@ -142,9 +142,9 @@ def test_only_saves_that_a_note_declares_dead_are_deleted(tmp_path: Path) -> Non
     for serial in (1, 2, 3, 4):
         put(disk, *fragment_of(serial))
 
-    disk.keep(Note("store", "run.other", 1, b"", next_serial=9))
-    disk.keep(Note("store", "run.run", 5, b"", next_serial=4, live_serials=(2,)))
-    disk.keep(Note("store", "run.run", 4, b"", next_serial=9))  # from a deposed leader
+    disk.keep(RecordCopy("store", "run.other", 1, b"", next_serial=9))
+    disk.keep(RecordCopy("store", "run.run", 5, b"", next_serial=4, live_serials=(2,)))
+    disk.keep(RecordCopy("store", "run.run", 4, b"", next_serial=9))  # from a deposed leader
 
     assert held(disk) == {2, 4}
     with pytest.raises(NotFoundError):

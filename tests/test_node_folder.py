@@ -11,12 +11,12 @@ from harness import PATIENCE
 from test_node import fragment_of, held, put
 
 from shardline import InvalidInputError
-from shardline.format.records import Note
+from shardline.format.records import RecordCopy
 from shardline.node.disk import Disk
 from shardline.node.filesystem import FileSystem
 
 IDENTITY = "shardline-disk"
-NOTE = Note("ours", "run.run", 1, b"")
+NOTE = RecordCopy("ours", "run.run", 1, b"")
 
 
 class Unlocked(FileSystem):
@@ -111,7 +111,7 @@ def test_a_disk_whose_notes_have_rotted_still_knows_its_store(tmp_path: Path) ->
     start(tmp_path).keep(NOTE)
     fill(tmp_path, "notes/run.run")
     with pytest.raises(InvalidInputError, match="another store"):
-        start(tmp_path).keep(Note("theirs", "run.run", 2, b"", next_serial=9))
+        start(tmp_path).keep(RecordCopy("theirs", "run.run", 2, b"", next_serial=9))
 
 
 def test_a_folder_that_is_emptied_under_its_node_is_marked_again(tmp_path: Path) -> None:
@@ -127,7 +127,7 @@ def test_a_folder_that_is_emptied_under_its_node_is_marked_again(tmp_path: Path)
 @pytest.mark.parametrize("other", ["another node's", "somebody else's"])
 def test_a_node_stops_when_another_folder_is_mounted_in_the_place_of_its_own(tmp_path: Path, other: str) -> None:
     disk = start(folder := tmp_path / "node")
-    disk.keep(Note("ours", "run.run", 1, b"", next_serial=9))
+    disk.keep(RecordCopy("ours", "run.run", 1, b"", next_serial=9))
     shutil.rmtree(folder)
     put(start(folder), *fragment_of(1)) if other == "another node's" else fill(folder, "saves/run/1/slot", "game.exe")
     before = contents(folder)

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from shardline.coordinator.nodes.health import Evidence, NodeState, conclude_health
-from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.nodes.suspects import Suspicion
 from shardline.protocol.coordinator_api import NodeSet, Use
 from shardline.protocol.node_api import DiskFault, DiskFaultKind
@@ -47,25 +47,25 @@ def test_the_evidence_decides_a_state_and_the_strictest_use(evidence: dict[str, 
     assert health.sentence == sentence
 
 
-def fleet_of(names: str) -> Fleet:
-    fleet = Fleet(mock.Mock(), mock.Mock())
-    fleet.nodes.update({name: NodeState(name, name, up=True, survey_seconds=1000) for name in names})
-    return fleet
+def registry_of(names: str) -> NodeRegistry:
+    registry = NodeRegistry(mock.Mock(), mock.Mock())
+    registry.nodes.update({name: NodeState(name, name, up=True, survey_seconds=1000) for name in names})
+    return registry
 
 
 def test_hosts_readers_and_repair_all_hear_of_a_node_that_was_blamed() -> None:
-    fleet = fleet_of("abcde")
-    fleet.suspects._suspicions["a"] = Suspicion("Node a was outrun.", None, 4, 4)
-    fleet.nodes["b"].disk_fault, fleet.nodes["c"].up = DiskFault("hung", "is hung"), False
-    nodes = msgspec.msgpack.decode(msgspec.msgpack.encode(fleet.node_set(5)), type=NodeSet)
+    registry = registry_of("abcde")
+    registry.suspects._suspicions["a"] = Suspicion("Node a was outrun.", None, 4, 4)
+    registry.nodes["b"].disk_fault, registry.nodes["c"].up = DiskFault("hung", "is hung"), False
+    nodes = msgspec.msgpack.decode(msgspec.msgpack.encode(registry.node_set(5)), type=NodeSet)
     assert [nodes.rows[node].use for node in "abde"] == [Use.LAST, Use.NO, Use.YES, Use.YES] and "c" not in nodes.rows
     assert nodes.is_sick("b") and list(nodes.domains_by_node()) == ["a", "d", "e"]
-    assert fleet.read_last() == {fleet.nodes["a"]} and fleet.repair_avoids() == {"a", "b"}
+    assert registry.read_last() == {registry.nodes["a"]} and registry.repair_avoids() == {"a", "b"}
 
 
 @pytest.mark.parametrize(("late", "offered"), [("a", "bcde"), ("ab", "cde"), ("abc", "abcde")])
 def test_no_node_is_to_blame_where_most_answer_late(late: str, offered: str) -> None:
-    fleet = fleet_of("abcde")
+    registry = registry_of("abcde")
     for name in late:
-        fleet.nodes[name].answer_seconds.extend([1.5, 0.1, 1.5])
-    assert list(fleet.node_set(5).domains_by_node()) == list(offered)
+        registry.nodes[name].answer_seconds.extend([1.5, 0.1, 1.5])
+    assert list(registry.node_set(5).domains_by_node()) == list(offered)

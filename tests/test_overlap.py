@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, in_background, outcome_of, split, tensor_of
 
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Copy
 
 ENDINGS = {
@@ -109,12 +109,12 @@ def test_a_save_from_a_signal_handler_in_the_middle_of_a_copy_is_skipped(healthy
 def test_a_copy_that_was_queued_by_a_save_that_raised_is_called_off(healthy: Cluster) -> None:
     queued: list[Callable[[], None]] = []
 
-    def queue_and_raise(_: Sideline, job: Callable[[], None]) -> None:
+    def queue_and_raise(_: CopyThread, job: Callable[[], None]) -> None:
         queued.append(job)
         raise KeyboardInterrupt
 
     with healthy.launch("called-off", 1) as job:
-        with mock.patch.object(Sideline, "run", queue_and_raise), pytest.raises(KeyboardInterrupt):
+        with mock.patch.object(CopyThread, "run", queue_and_raise), pytest.raises(KeyboardInterrupt):
             job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
         saves = job.begin(2)
         queued[0]()
@@ -127,20 +127,20 @@ def test_a_copy_that_was_queued_by_a_save_that_raised_is_called_off(healthy: Clu
 def test_a_save_that_is_interrupted_during_its_copy_raises_only_when_that_is_over(
     healthy: Cluster, overlap: bool
 ) -> None:
-    begun, make, submit, state = threading.Event(), Copy.make, Sideline.run, {"w": tensor_of(1)}
+    begun, make, submit, state = threading.Event(), Copy.make, CopyThread.run, {"w": tensor_of(1)}
 
     def make_slowly(copy: Copy, deadline: float) -> bytes | None:
         begun.set()
         time.sleep(0.5)
         return make(copy, deadline)
 
-    def submit_and_raise(sideline: Sideline, job: Callable[[], None]) -> None:
-        submit(sideline, job)
+    def submit_and_raise(copy_thread: CopyThread, job: Callable[[], None]) -> None:
+        submit(copy_thread, job)
         assert begun.wait(PATIENCE)
         raise KeyboardInterrupt
 
     with healthy.launch(f"ctrl-c-{overlap}", 1) as job, mock.patch.object(Copy, "make", make_slowly):
-        with mock.patch.object(Sideline, "run", submit_and_raise), pytest.raises(KeyboardInterrupt):
+        with mock.patch.object(CopyThread, "run", submit_and_raise), pytest.raises(KeyboardInterrupt):
             job.ranks[0].save(1, state, overlap=overlap)
         state["w"][...] = 0
     healthy.assert_restores(f"ctrl-c-{overlap}", 1)

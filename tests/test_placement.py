@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.storage.placement import Stripe, placement_order
 
 
@@ -34,9 +34,12 @@ def test_one_save_loads_the_nodes_evenly_and_a_lost_server_is_repaired_from_all_
 
 
 def test_disks_of_unequal_size_fill_evenly() -> None:
-    fleet, sizes = Fleet(mock.Mock(), mock.Mock()), {str(node): (4, 8, 16)[node % 3] * 10**12 for node in range(64)}
-    fleet.nodes = {name: NodeState(name, name, True, inventory=mock.Mock(total_bytes=sizes[name])) for name in sizes}
-    nodes = fleet.node_set(10)
+    registry, sizes = (
+        NodeRegistry(mock.Mock(), mock.Mock()),
+        {str(node): (4, 8, 16)[node % 3] * 10**12 for node in range(64)},
+    )
+    registry.nodes = {name: NodeState(name, name, True, inventory=mock.Mock(total_bytes=sizes[name])) for name in sizes}
+    nodes = registry.node_set(10)
     load = Counter(node for stripe in stripes_of_a_save(nodes.domains_by_node(), nodes.weights()) for node in stripe)
     fills = [load[node] / size for node, size in sizes.items()]
     assert max(fills) <= 1.03 * min(fills)

@@ -25,24 +25,24 @@ from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
 from shardline.plan.restore import overlaps, owners
-from shardline.plan.restore.fetches import by_section, plan_trips
+from shardline.plan.restore.fetches import by_section, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.owners import no_lots, share_out
 from shardline.plan.save import compare_copies, plan_save
 from shardline.plan.tiling import find_flaw
 from shardline.protocol.agent_api import Fill, Placed, Plan
 from shardline.rpc.host_channel import SharedMemory
-from shardline.worker.copy_thread import Sideline
-from shardline.worker.restore import Filling
+from shardline.worker.copy_thread import CopyThread
+from shardline.worker.restore import RestoreTarget
 from shardline.worker.staging import Stager
 from shardline.worker.state import Box, layout_of
 
-SIDELINE = Sideline()
+COPY_THREAD = CopyThread()
 
 
 def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     """Two ranks to a host. Return the index, and the segments by number."""
-    copies = [Stager(rank, len(states), SIDELINE).plan(state, step=1) for rank, state in enumerate(states)]
+    copies = [Stager(rank, len(states), COPY_THREAD).plan(state, step=1) for rank, state in enumerate(states)]
     hosts = [list(range(len(states)))[first : first + 2] for first in range(0, len(states), 2)]
     packings = [HostLayout(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
     plan = plan_save([unpack_layout(packing.layout) for packing in packings])
@@ -68,25 +68,25 @@ def look_up(index: Index, readers: Sequence[Layout]) -> tuple[Lookup, Overlaps, 
 
 def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence[Any], from_peers: bool = False) -> int:
     """All readers are on one host. Return the number of rounds."""
-    fillings = [Filling(state, rank, len(states), 1) for rank, state in enumerate(states)]
+    fillings = [RestoreTarget(state, rank, len(states), 1) for rank, state in enumerate(states)]
     lookup, found, _ = look_up(index, [filling.layout for filling in fillings])
     window = SharedMemory.create("test", SECTION_BYTES)
     lots = share_out([found.wants] * 4)[0] if from_peers else no_lots()
-    rounds = list(found.rounds(plan_trips(found.wants, lots, np.random.default_rng(0)), lambda _: from_peers))
+    rounds = list(found.rounds(plan_fetches(found.wants, lots, np.random.default_rng(0)), lambda _: from_peers))
     for fetches, pieces in rounds:
         for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):
             filling.begin(Plan(own.counts.shape[1], dump_columns(own)), window)
-        for trip, strips, ranges, _ in fetches:
+        for fetch, strips, ranges, _ in fetches:
             parts = [
                 (start, memoryview(segments[start // SECTION_BYTES])[start % SECTION_BYTES :][: stop - start])
-                for runs in by_section(trip.runs)
+                for runs in by_section(fetch.runs)
                 for start, stop in runs
             ]
             if strips is None:
                 data = b"".join(part for _, part in parts)
                 window.view[: len(data)] = data
             else:
-                Cutter(trip.runs, strips).cut(parts, window.view)
+                Cutter(fetch.runs, strips).cut(parts, window.view)
             offsets = accumulate((stop - start for start, stop in ranges), initial=0)
             fill = Fill([Placed(*addresses, offset) for addresses, offset in zip(ranges, offsets, strict=False)])
             for filling in fillings:
@@ -183,7 +183,7 @@ def test_a_host_plans_its_workers_neighbouring_columns_as_one() -> None:
     plan = plan_save([rows_of(rank, 64, 768, 10) for rank in range(64)])
     readers = [layout_of([Box("t0", "float32", (768, 64), (0, n), (768, 1), 4)], n)[0] for n in range(8)]
     lookup, found, _ = look_up(build_index(plan.tensors, plan.chunks), readers)
-    (only,) = found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0)), lambda _: False)
+    (only,) = found.rounds(plan_fetches(found.wants, no_lots(), np.random.default_rng(0)), lambda _: False)
     assert [len(only.pieces), *map(len, lookup.by_reader(only.pieces))] == [64] * 9
 
 
@@ -201,7 +201,7 @@ def test_planning_columns_from_rows_takes_no_more_memory_for_more_pieces() -> No
         tracemalloc.start()
         try:
             lookup, found, _ = look_up(index, readers)
-            rounds = found.rounds(plan_trips(found.wants, no_lots(), np.random.default_rng(0)), lambda _: False)
+            rounds = found.rounds(plan_fetches(found.wants, no_lots(), np.random.default_rng(0)), lambda _: False)
             pieces = (own for each in rounds for own in lookup.by_reader(each.pieces))
             assert sum(map(len, pieces)) >= workers * writers * tensors
             return tracemalloc.get_traced_memory()[1]

@@ -10,13 +10,13 @@ import pytest
 
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.records import quorum as witnesses
-from shardline.format.records import STORE_KEY, Note, Store
+from shardline.format.records import STORE_KEY, RecordCopy, Store
 
 RUN_KEY = "run.a"
 
 
 class Life:
-    """A leader that does what the ledger does, while nodes come and go and miss notes."""
+    """A leader that does what the record store does, while nodes come and go and miss notes."""
 
     def __init__(self, domains: int, disks: int) -> None:
         self.nodes = [
@@ -25,7 +25,7 @@ class Life:
             for disk in range(disks)
         ]
         self.store = Store({node.name: "" for node in self.nodes}, quorum=witnesses.quorum_of(self.nodes))
-        self.notes: dict[str, Note] = {}
+        self.notes: dict[str, RecordCopy] = {}
         self.catalogs: list[tuple[Store, dict[str, int]]] = []
         """Every state that the catalog has had: the store's record, and the version of each note."""
         self.acknowledged = 0
@@ -34,7 +34,7 @@ class Life:
         self.deliver(self.nodes)
 
     def write(self, key: str) -> None:
-        self.notes[key] = Note("store", key, len(self.catalogs) + 1, b"")
+        self.notes[key] = RecordCopy("store", key, len(self.catalogs) + 1, b"")
         self.catalogs.append((self.store, {key: note.version for key, note in self.notes.items()}))
 
     def deliver(self, nodes: list[NodeState]) -> None:

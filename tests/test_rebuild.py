@@ -11,7 +11,7 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.node import rebuild, scrub
-from shardline.node.disk import Draft
+from shardline.node.disk import PartialFragment
 from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.node_api import Fragment
 from shardline.runtime import clock
@@ -35,7 +35,9 @@ class Bench:
             coded[0][0] = section
 
         with mock.patch.object(rebuild, "encode", encode):
-            await self.rebuilder.rebuild(Draft(Fragment(SaveId("run", 1), SEGMENT, 0)), Placement(SEGMENT, []))
+            await self.rebuilder.rebuild(
+                PartialFragment(Fragment(SaveId("run", 1), SEGMENT, 0)), Placement(SEGMENT, [])
+            )
         assert self.written == list(range(SEGMENT.sections))
 
     async def _read(self, *_: Any) -> None:
@@ -45,11 +47,11 @@ class Bench:
         await asyncio.sleep(self._read_seconds * clock.random().uniform(0.5, 1.5))
         self.reading -= 1
 
-    async def _write(self, _: str, __: object, draft: Draft, records: memoryview) -> None:
+    async def _write(self, _: str, __: object, partial: PartialFragment, records: memoryview) -> None:
         self.writes_beside_reads += bool(self.reading)
         await asyncio.sleep(clock.random().uniform(0, 0.01))
         self.written.append(records[0])
-        draft.sections += 1
+        partial.sections += 1
 
 
 @pytest.mark.parametrize(("read_seconds", "reads_at_once"), [(0.01, 2), (5, 1)])

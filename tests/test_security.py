@@ -33,7 +33,7 @@ from proxy import Proxy, before_nodes, tap
 from shardline import AuthenticationError
 from shardline.cli.coordinator import coordinator
 from shardline.cli.node import node
-from shardline.format.records import Note, SaveId
+from shardline.format.records import RecordCopy, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.protocol.agent_api import GetTraffic
 from shardline.protocol.messages import Done
@@ -150,7 +150,7 @@ def test_a_job_can_neither_replace_nor_add_to_what_is_committed(healthy: Cluster
 
 def test_a_note_from_before_there_were_two_tokens_is_readable() -> None:
     old = {"store_id": "s", "key": "run.r", "version": 1, "body": b"", "next_serial": 2, "live_serials": [1]}
-    assert msgspec.convert(old, Note).committed_serials == ()
+    assert msgspec.convert(old, RecordCopy).committed_serials == ()
 
 
 def test_tokens_are_not_on_the_wire_nor_in_command_lines_or_logs(

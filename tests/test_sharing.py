@@ -17,7 +17,7 @@ from hypothesis import strategies as st
 from shardline import Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB
-from shardline.plan.restore.fetches import NO_LOT, Trip, plan_trips, size_of
+from shardline.plan.restore.fetches import NO_LOT, Fetch, plan_fetches, size_of
 from shardline.plan.restore.owners import STRIPS_FRACTION_MAX, Wants, share_out, wants_of
 from shardline.rpc.host_channel import agent_pid, agent_traffic
 
@@ -34,8 +34,8 @@ def blocks_of(start: int, stop: int) -> set[int]:
     return set(range(start // BLOCK_BYTES, stop // BLOCK_BYTES))
 
 
-def blocks_in(trip: Trip) -> list[int]:
-    return sorted(block for run in trip.runs for block in blocks_of(*run))
+def blocks_in(fetch: Fetch) -> list[int]:
+    return sorted(block for run in fetch.runs for block in blocks_of(*run))
 
 
 edges = st.lists(st.integers(0, 700), unique=True, max_size=12).map(sorted)
@@ -49,14 +49,14 @@ def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(host
     for wants, rows in zip(hosts, rows_by_host, strict=True):
         wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), lots[rows]
         fetched: list[int] = []
-        for trip in plan_trips(wants, mine, np.random.default_rng(0)):
-            assert not trip.is_wide and len(blocks_in(trip)) <= EXTENT_BLOCKS
-            if trip.lot == NO_LOT:
-                read_alone += len(blocks_in(trip))
+        for fetch in plan_fetches(wants, mine, np.random.default_rng(0)):
+            assert not fetch.is_wide and len(blocks_in(fetch)) <= EXTENT_BLOCKS
+            if fetch.lot == NO_LOT:
+                read_alone += len(blocks_in(fetch))
             else:
-                lot = lots[lots.number == mine.number[trip.lot]]
-                assert set(blocks_in(trip)) <= set().union(*map(blocks_of, lot.start, lot.stop))
-            fetched += blocks_in(trip)
+                lot = lots[lots.number == mine.number[fetch.lot]]
+                assert set(blocks_in(fetch)) <= set().union(*map(blocks_of, lot.start, lot.stop))
+            fetched += blocks_in(fetch)
         assert sorted(fetched) == sorted(wanted)
         everything |= wanted
     assert len(everything) <= read_alone + (lots.stop - lots.start).sum() // BLOCK_BYTES <= 1.02 * len(everything)
@@ -67,8 +67,8 @@ def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:
     hosts = [wants_of_blocks((0, 2048), (4096 + host // 2 * 2560, 6656 + host // 2 * 2560)) for host in range(64)]
     lots, _ = share_out(hosts)
     held, served = np.bincount(lots.home, lots.stop - lots.start, 64), np.zeros(64)
-    for trip in (trip for wants in hosts for trip in plan_trips(wants, lots, np.random.default_rng(0))):
-        served[lots.home[trip.lot]] += size_of(trip.runs)
+    for fetch in (fetch for wants in hosts for fetch in plan_fetches(wants, lots, np.random.default_rng(0))):
+        served[lots.home[fetch.lot]] += size_of(fetch.runs)
     assert held.max() <= 1.3 * held.mean()
     assert served.max() <= 1.3 * served.mean()
 
@@ -86,9 +86,9 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
     lots, _ = share_out([wants] * hosts)
 
     served = np.zeros(hosts)
-    for trip in plan_trips(wants, lots, np.random.default_rng(0)):
-        fraction = density[blocks_in(trip)].mean()
-        served[lots.home[trip.lot]] += len(blocks_in(trip)) * (1 if fraction > STRIPS_FRACTION_MAX else fraction)
+    for fetch in plan_fetches(wants, lots, np.random.default_rng(0)):
+        fraction = density[blocks_in(fetch)].mean()
+        served[lots.home[fetch.lot]] += len(blocks_in(fetch)) * (1 if fraction > STRIPS_FRACTION_MAX else fraction)
     assert served.max() <= 1.5 * served.mean()
 
 
@@ -99,14 +99,14 @@ def test_a_strip_of_every_block_of_5_tb_takes_few_requests_and_little_memory_to_
     tracemalloc.start()
     try:
         lots, rows = share_out([wants] * hosts)
-        trips = plan_trips(wants, lots[rows[0]], np.random.default_rng(0))
+        fetches = plan_fetches(wants, lots[rows[0]], np.random.default_rng(0))
         assert tracemalloc.get_traced_memory()[1] < 100 * MIB
     finally:
         tracemalloc.stop()
-    assert len(trips) <= 5000
-    assert sum(size_of(trip.runs) for trip in trips) == size
+    assert len(fetches) <= 5000
+    assert sum(size_of(fetch.runs) for fetch in fetches) == size
     # Every host takes a home's lots in the same order, or the home would have to hold them all.
-    due = [lots.due_from[trip.lot] for trip in trips if lots.home[trip.lot] == 0]
+    due = [lots.due_from[fetch.lot] for fetch in fetches if lots.home[fetch.lot] == 0]
     assert len(due) >= 10 and due == sorted(due)
 
 

@@ -17,19 +17,19 @@ from shardline.format.values import unpack_value
 from shardline.limits import MIB
 from shardline.rpc.host_channel import Arena
 from shardline.worker import arenas
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Stager
 
 
 @pytest.fixture
-def sideline() -> Iterator[Sideline]:
-    yield (sideline := Sideline())
-    sideline.close()
+def copy_thread() -> Iterator[CopyThread]:
+    yield (copy_thread := CopyThread())
+    copy_thread.close()
 
 
 @pytest.fixture
-def stager(sideline: Sideline) -> Iterator[Stager]:
-    yield (stager := Stager(0, 1, sideline))
+def stager(copy_thread: CopyThread) -> Iterator[Stager]:
+    yield (stager := Stager(0, 1, copy_thread))
     stager.release()
 
 
@@ -54,7 +54,7 @@ def test_other_slots_keep_their_bytes_when_the_state_grows(stager: Stager) -> No
     assert copy_into(stager, 0, state_of(5)) is first
 
 
-def test_a_slot_is_reserved_without_holding_up_the_copy_thread(stager: Stager, sideline: Sideline) -> None:
+def test_a_slot_is_reserved_without_holding_up_the_copy_thread(stager: Stager, copy_thread: CopyThread) -> None:
     def available_bytes() -> int:
         if threading.current_thread() is not threading.main_thread():
             assert may_touch.wait(PATIENCE)
@@ -69,7 +69,7 @@ def test_a_slot_is_reserved_without_holding_up_the_copy_thread(stager: Stager, s
     with mock.patch.object(arenas, "available_bytes", available_bytes):
         stager.reserve(1)
         copy_into(stager, 0, state_of(1, 20))
-        sideline.finish()
+        copy_thread.finish()
         assert sorted(touched()) == [0, 20]
         may_touch.set()
         eventually(lambda: touched() == [20, 20])

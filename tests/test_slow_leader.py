@@ -9,7 +9,7 @@ import pytest
 from shardline import UnavailableError
 from shardline.protocol.coordinator_api import IsLeading
 from shardline.protocol.messages import Done
-from shardline.rpc.client import Client, Leader
+from shardline.rpc.client import Client, LeaderClient
 from shardline.runtime import clock as runtime
 
 
@@ -26,7 +26,7 @@ def waits_for(monkeypatch: pytest.MonkeyPatch, answer_seconds: float, refusals: 
         raise UnavailableError("no answer")
 
     monkeypatch.setattr(runtime, "now", lambda: clock.now)
-    leader = Leader(cast(Client, SimpleNamespace(call=call)), "shardline://127.0.0.1:1", 40, 10)
+    leader = LeaderClient(cast(Client, SimpleNamespace(call=call)), "shardline://127.0.0.1:1", 40, 10)
     try:
         asyncio.run(leader.call(IsLeading(), Done))
     finally:

@@ -19,7 +19,7 @@ from proxy import TRANSACTION, before_etcd, holding
 
 from shardline.catalog import SqliteCatalog
 from shardline.format.checksums import seal, unseal
-from shardline.format.records import Note
+from shardline.format.records import RecordCopy
 from shardline.protocol.operator_api import ProblemCode
 from shardline.rpc.auth.tokens import job_token
 
@@ -226,7 +226,9 @@ def test_the_catalog_needs_recovery(cluster: Cluster, fate: str) -> None:
 def test_the_catalog_is_of_a_later_format(cluster: Cluster) -> None:
     with edited_catalog(cluster) as catalog:
         for key, entry in catalog.scan("records/").items():
-            note = msgspec.structs.replace(msgspec.msgpack.decode(unseal(entry.value) or b"", type=Note), format=99)
+            note = msgspec.structs.replace(
+                msgspec.msgpack.decode(unseal(entry.value) or b"", type=RecordCopy), format=99
+            )
             catalog.transact({}, {key: seal(msgspec.msgpack.encode(note))})
     assert_says(cluster.store, "term_failed", 3, "format 99", "log")
 

@@ -16,7 +16,7 @@ from trainer import Trainer
 from shardline import Outcome
 from shardline.protocol.agent_api import Fill
 from shardline.rpc.host_channel import stop_agent
-from shardline.worker.restore import Filling
+from shardline.worker.restore import RestoreTarget
 
 LARGE = (4096, 5000)
 """Three segments, and more than a restore's window."""
@@ -167,9 +167,9 @@ def test_an_agent_killed_in_mid_restore_is_replaced_and_the_restore_is_right(clu
 def test_a_worker_still_copying_from_a_dead_agent_does_not_hurry_the_new_one(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    whole, copy, is_replaced = tensor_of(1, LARGE), Filling.copy, threading.Event()
+    whole, copy, is_replaced = tensor_of(1, LARGE), RestoreTarget.copy, threading.Event()
 
-    def copy_slowly(filling: Filling, fill: Fill) -> None:
+    def copy_slowly(filling: RestoreTarget, fill: Fill) -> None:
         if not is_replaced.is_set():
             time.sleep(1)  # the old agent fills its window
             stop_agent(cluster.store, "host-0", cluster.token)
@@ -185,7 +185,7 @@ def test_a_worker_still_copying_from_a_dead_agent_does_not_hurry_the_new_one(
 
     with cluster.launch("run", 1) as job:
         job.commit(1, whole)
-        monkeypatch.setattr(Filling, "copy", copy_slowly)
+        monkeypatch.setattr(RestoreTarget, "copy", copy_slowly)
         assert np.array_equal(job.restore_tensor(whole)[1], whole)
 
 

@@ -22,12 +22,12 @@ from shardline.admin.client import Admin
 from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election.identity import why_wrong_catalog
 from shardline.coordinator.election.leadership import campaign
-from shardline.coordinator.leader import Settings
+from shardline.coordinator.leader import LeaderSettings
 from shardline.local.etcd.member import find_etcd
 from shardline.local.ports import Ports
 from shardline.protocol.coordinator_api import Announce, Checkpoints, ListCheckpoints
 from shardline.protocol.node_api import Origin
-from shardline.rpc.client import Client, Leader
+from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.host_channel import stop_agent
 
 
@@ -369,7 +369,7 @@ def test_a_client_does_not_fail_over_to_another_store(two_stores: tuple[Cluster,
         async def count_checkpoints() -> int:
             return len((await leader.call(ListCheckpoints(), Checkpoints)).checkpoints)
 
-        leader = Leader(client, list_of(ours, theirs))
+        leader = LeaderClient(client, list_of(ours, theirs))
         theirs.local.kill("coordinator-0")
         assert await count_checkpoints() == 1
         theirs.local.start("coordinator-0")
@@ -406,4 +406,4 @@ def test_most_nodes_decide_whether_a_catalog_is_the_wrong_one(
 ) -> None:
     """Each letter stands for a URL, and the coordinator's own are a and b."""
     calls = [Announce("node", "n:1", Origin(catalog=tuple(urls)), ["c:1"] * coordinators, "", 1) for urls in named]
-    assert bool(why_wrong_catalog(Settings("c:1", 2, 600, ("a", "b"), is_embedded), calls)) == is_refused
+    assert bool(why_wrong_catalog(LeaderSettings("c:1", 2, 600, ("a", "b"), is_embedded), calls)) == is_refused

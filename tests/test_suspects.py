@@ -11,8 +11,8 @@ from proxy import PUT, before_nodes, holding
 from shardline.admin.report.stragglers import find_stragglers
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.suspects import Suspects
-from shardline.coordinator.status.traces import Chronicle
-from shardline.format.timeline import TALLY, Account, NodeLane, Span, Timeline
+from shardline.coordinator.status.traces import TraceBuilder
+from shardline.format.timeline import STATS, HostTrace, NodeLane, Span, Timeline
 
 NAMES = [f"node-{number:02}" for number in range(16)]
 
@@ -26,7 +26,7 @@ def outrun(name: str) -> NodeLane:
     return NodeLane(name, requests=100, mean_seconds=2, outrun=80)
 
 
-def fleet() -> dict[str, NodeState]:
+def registry() -> dict[str, NodeState]:
     return {name: NodeState(name, name, True, inventory=mock.Mock(process_id=1)) for name in NAMES}
 
 
@@ -36,19 +36,19 @@ def test_the_node_that_was_given_up_is_named_before_the_one_that_took_over_its_w
 
 
 def test_a_node_that_is_cut_off_from_a_few_hosts_is_named() -> None:
-    chronicle = Chronicle("save", 1, 64, 0)
+    trace_builder = TraceBuilder("save", 1, 64, 0)
     for host in range(64):
-        tallies = np.array([(0, 9, 1 << 25, 8, 8, 0, 0)] * len(NAMES), TALLY)
+        tallies = np.array([(0, 9, 1 << 25, 8, 8, 0, 0)] * len(NAMES), STATS)
         if host < 4:
             tallies[5] = 0, 2, 0, 2, 4, 0, 2
         spans = [Span("uploading", 0, 9)]
-        chronicle.add(Account(str(host), [host], 9, spans, True, 1, "\n".join(NAMES), tallies.tobytes()), 9)
-    (straggler,) = find_stragglers(chronicle.timeline({name: name for name in NAMES}))
+        trace_builder.add(HostTrace(str(host), [host], 9, spans, True, 1, "\n".join(NAMES), tallies.tobytes()), 9)
+    (straggler,) = find_stragglers(trace_builder.timeline({name: name for name in NAMES}))
     assert straggler.name == "node-05" and "nothing from 4 of the 64 hosts" in straggler.sentence
 
 
 def test_a_suspect_is_tried_again_ever_more_rarely_and_cleared_by_one_good_save() -> None:
-    suspects, tried_in = Suspects(fleet()), []
+    suspects, tried_in = Suspects(registry()), []
     for number in range(40):
         if "node-05" in suspects.avoided():
             suspects.learn(save_with(NodeLane("node-05")), number)
@@ -59,7 +59,7 @@ def test_a_suspect_is_tried_again_ever_more_rarely_and_cleared_by_one_good_save(
 
 
 def test_a_restart_clears_a_suspect_and_an_outage_that_the_leader_saw_makes_none() -> None:
-    suspects = Suspects(nodes := fleet())
+    suspects = Suspects(nodes := registry())
     nodes["node-01"].troubled_at = 101
     suspects.learn(save_with(outrun("node-01"), outrun("node-02")), began=100)
     assert suspects.avoided().keys() == {"node-02"}
@@ -68,7 +68,7 @@ def test_a_restart_clears_a_suspect_and_an_outage_that_the_leader_saw_makes_none
 
 
 def test_hosts_cannot_talk_the_leader_out_of_more_than_an_eighth_of_the_store() -> None:
-    suspects = Suspects(fleet())
+    suspects = Suspects(registry())
     for first in range(0, 12, 4):
         suspects.learn(save_with(*map(outrun, NAMES[first : first + 4]), *map(NodeLane, NAMES[:first])), 0)
         assert len(suspects.avoided()) == 2

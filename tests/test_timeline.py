@@ -20,14 +20,14 @@ from shardline.admin.report.stragglers import Straggler, headline
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import LeaderSave
-from shardline.coordinator.status.traces import Chronicle, Diary
+from shardline.coordinator.status.traces import RecentTraces, TraceBuilder
 from shardline.errors import UnavailableError
 from shardline.format import FORMAT_VERSION
 from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
 from shardline.format.records import Attempt, Checkpoint, SaveId
-from shardline.format.timeline import TALLY, Account, Doing, NodeLane, Span, Timeline, pack_timeline, unpack_timeline
+from shardline.format.timeline import STATS, Doing, HostTrace, NodeLane, Span, Timeline, pack_timeline, unpack_timeline
 from shardline.protocol.coordinator_api import HostSave, LaunchId, Occasion, Report, SlowHost, Upload
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 from shardline.rpc.manifests import list_tensors, look_at
 
 NOT_FOUND = 5
@@ -62,41 +62,41 @@ def test_a_save_in_flight_names_the_hosts_that_it_waits_for() -> None:
 
 def account(
     host: str, rank: int, clock: float, sent: float, uploaded: float | None, node_seconds: float = 1
-) -> Account:
+) -> HostTrace:
     """It copies from 0 to 1 and uploads from 2, on a clock that is ahead by `clock`."""
     marks: list[tuple[Doing, float, float]] = [("copying", 0, 1), ("waiting", 1, 2), ("uploading", 2, uploaded or sent)]
     spans = [Span(doing, clock + start, clock + end) for doing, start, end in marks]
-    tallies = np.array([(clock + 2, clock + (uploaded or sent), 100, 2, 2 * node_seconds, 0, 0)], TALLY).tobytes()
-    return Account(host, [rank], clock + sent, spans, uploaded is not None, 100, "n:1", tallies, 1)
+    tallies = np.array([(clock + 2, clock + (uploaded or sent), 100, 2, 2 * node_seconds, 0, 0)], STATS).tobytes()
+    return HostTrace(host, [rank], clock + sent, spans, uploaded is not None, 100, "n:1", tallies, 1)
 
 
 def test_hosts_whose_clocks_disagree_land_on_one_timeline() -> None:
-    chronicle = Chronicle("save", 7, 2, 50)
-    chronicle.add(account("a", 0, clock=9000, sent=3, uploaded=3), now=53)
-    chronicle.add(account("b", 1, clock=-40, sent=2, uploaded=None), now=52)
-    chronicle.add(account("b", 1, clock=-40, sent=6, uploaded=6, node_seconds=3), now=59)  # three seconds under way
-    timeline = unpack_timeline(pack_timeline(chronicle.timeline({"node": "n:1", "idle": "n:2"})))
+    trace_builder = TraceBuilder("save", 7, 2, 50)
+    trace_builder.add(account("a", 0, clock=9000, sent=3, uploaded=3), now=53)
+    trace_builder.add(account("b", 1, clock=-40, sent=2, uploaded=None), now=52)
+    trace_builder.add(account("b", 1, clock=-40, sent=6, uploaded=6, node_seconds=3), now=59)  # three seconds under way
+    timeline = unpack_timeline(pack_timeline(trace_builder.timeline({"node": "n:1", "idle": "n:2"})))
     assert [host.spans[-1] for host in timeline.hosts] == [Span("uploading", 2, 3), Span("uploading", 2, 6)]
     assert timeline.nodes == [NodeLane("idle"), NodeLane("node", 2, 6, 200, 4, mean_seconds=2)]
     assert headline(timeline).startswith("b (rank 1) took 4.0 s to upload")
 
 
 def test_nonsense_from_a_host_does_not_fail_a_commit() -> None:
-    chronicle = Chronicle("save", 7, 2, 50)
-    chronicle.add(account("a", 0, clock=np.nan, sent=3, uploaded=3, node_seconds=np.inf), now=53)
-    assert len(unpack_timeline(pack_timeline(chronicle.timeline({"node": "n:1"}))).hosts) == 1
+    trace_builder = TraceBuilder("save", 7, 2, 50)
+    trace_builder.add(account("a", 0, clock=np.nan, sent=3, uploaded=3, node_seconds=np.inf), now=53)
+    assert len(unpack_timeline(pack_timeline(trace_builder.timeline({"node": "n:1"}))).hosts) == 1
 
 
-def test_the_diary_keeps_the_latest_of_few_occasions_and_runs() -> None:
+def test_the_recent_traces_keeps_the_latest_of_few_occasions_and_runs() -> None:
     def occasion(run: int, number: int) -> Occasion:
         return Occasion(LaunchId(str(run), "launch"), "restore", 1, number)
 
-    diary = Diary()
+    recent_traces = RecentTraces()
     for run in range(100):
         for number in (1, 2, 3, 0):  # the last is a straggler's, from long ago
-            diary.keep(occasion(run, number), Chronicle("restore", 1, 1, now=number))
-    assert diary.last("99", "restore").began == 3
-    assert diary.find(occasion(99, 1)) is diary.find(occasion(0, 3)) is None
+            recent_traces.keep(occasion(run, number), TraceBuilder("restore", 1, 1, now=number))
+    assert recent_traces.last("99", "restore").began == 3
+    assert recent_traces.find(occasion(99, 1)) is recent_traces.find(occasion(0, 3)) is None
 
 
 def test_a_manifest_from_before_timelines_is_read() -> None:
@@ -105,21 +105,21 @@ def test_a_manifest_from_before_timelines_is_read() -> None:
 
 
 def test_a_page_of_many_hosts_names_few_and_trusts_no_name() -> None:
-    chronicle = Chronicle("save", 7, 300, 0)
+    trace_builder = TraceBuilder("save", 7, 300, 0)
     for rank in range(300):
         end = 9 if rank == 123 else 3
-        chronicle.add(account(f"<script>{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
-    page = draw_page("<script>", chronicle.timeline({"<script>": "n:1"}))
+        trace_builder.add(account(f"<script>{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
+    page = draw_page("<script>", trace_builder.timeline({"<script>": "n:1"}))
     assert "<h1>&lt;script&gt;123 (rank 123) took 7.0 s" in page
     assert page.count('<rect class="uploading"') > 300 > 4 * page.count("<text")
     assert not re.search("<script|http|src=|href=|url\\(", page)
 
 
 def test_the_last_of_many_hosts_that_vary_is_no_straggler() -> None:
-    chronicle = Chronicle("save", 7, 256, 0)
+    trace_builder = TraceBuilder("save", 7, 256, 0)
     for rank, end in enumerate(np.linspace(3, 9, 256).tolist()):
-        chronicle.add(account(f"host-{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
-    assert headline(chronicle.timeline({})) == "No host or node stands out."
+        trace_builder.add(account(f"host-{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
+    assert headline(trace_builder.timeline({})) == "No host or node stands out."
 
 
 def test_show_tells_how_each_tensor_is_cut(healthy: Cluster) -> None:
@@ -160,7 +160,7 @@ def drawn(cluster: Cluster, folder: Path, run: str, *options: str) -> tuple[Time
 def test_a_look_starts_over_if_its_step_is_retired_but_not_for_ever(healthy: Cluster, commits: int) -> None:
     run = f"looked-at-{commits}"
 
-    async def look(leader: Leader) -> int:
+    async def look(leader: LeaderClient) -> int:
         async def list_late(checkpoint: Checkpoint, save: SaveId) -> int:
             if checkpoint.step < commits:
                 job.commit(checkpoint.step + 1)

@@ -33,7 +33,7 @@ from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import agent_traffic
 from shardline.rpc.server import serve
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 
 PAGE = (Path(__file__).parents[1] / "docs/security.md").read_text()
 MAKE_AUTHORITY, MAKE_FOLDER = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
@@ -68,7 +68,7 @@ async def echo(request: Failure, connection: Connection) -> None:
 def with_echo_server(server: str, talk: Callable[[str], Awaitable[None]]) -> None:
     async def run() -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:
-            background = Background()
+            background = TaskScope()
             with mock.patch.dict(os.environ, SHARDLINE_TLS=server):
                 background.spawn(serve(listener, "token", Failure, echo))
                 await asyncio.sleep(0)

@@ -24,7 +24,7 @@ from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 
 import shardline
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
-from shardline.torch.dcp.launches import Job, Seat, job_of
+from shardline.torch.dcp.launches import RankInfo, WriterJob, job_of
 from shardline.worker.continuity import ProcessMemory
 
 
@@ -149,7 +149,7 @@ def test_a_fenced_job_stays_fenced_in_every_way_of_saving(healthy: Cluster, befo
 def test_a_job_that_turns_to_another_way_while_its_successor_starts_cannot_fence_the_successor(
     cluster: Cluster,
 ) -> None:
-    nodes, job, state = before_nodes(cluster), Job(cluster.store, "run"), {"w": np.ones(9)}
+    nodes, job, state = before_nodes(cluster), WriterJob(cluster.store, "run"), {"w": np.ones(9)}
     with cluster.join("run", 0, 1, "old", "host-0") as old:
         old.restore({})
         with holding(nodes, PUT) as upload:
@@ -158,12 +158,12 @@ def test_a_job_that_turns_to_another_way_while_its_successor_starts_cannot_fence
             with mock.patch("shardline.worker.agent_client.memory_of", lambda *_: ProcessMemory()):
                 successor = cluster.closing(cluster.join("run", 0, 1, "new", "host-1"))
             restored = in_background(lambda: successor.restore({}))
-            turned = cluster.closing(job.join(Seat(0, 1, "another-way"), {"host": "host-0"}).checkpointer)
+            turned = cluster.closing(job.join(RankInfo(0, 1, "another-way"), {"host": "host-0"}).checkpointer)
         assert restored.result(PATIENCE) == 1
     assert turned.save(2, state).wait(PATIENCE).status == "committed"
     assert successor.save(2, state).wait(PATIENCE).status == "committed"
     eventually(lambda: turned._protocol.fenced)
-    third = cluster.closing(job.join(Seat(0, 1, "a-third-way"), {"host": "host-0"}).checkpointer)
+    third = cluster.closing(job.join(RankInfo(0, 1, "a-third-way"), {"host": "host-0"}).checkpointer)
     outcome = third.save(3, state).wait(PATIENCE)
     assert outcome.status == "failed" and "fenced" in outcome.reason
 

@@ -17,7 +17,7 @@ from shardline import Outcome, Shard
 from shardline.limits import KIB
 from shardline.torch import Checkpointer, tensors
 from shardline.torch.tensors import OnDevice
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.staging import Stager
 
 ITEMS = 64 * KIB
@@ -56,13 +56,13 @@ def test_saves_use_one_stream_and_only_their_own_device(cuda: Cuda, opened: Open
 
 def test_planning_the_copy_of_replicas_does_not_wait_for_kernels(cuda: Cuda) -> None:
     """There are more bytes than a worker hashes whole, so the last tensors are sampled with a gather."""
-    whole, sideline = OnGpu(torch.randn(1 << 20)), Sideline()
+    whole, copy_thread = OnGpu(torch.randn(1 << 20)), CopyThread()
     state = {f"w{n}": Shard(OnDevice(whole), whole.shape, (0,), 0, 2) for n in range(12)}
     with cuda.trainer_stream.running_kernels():
-        copy = Stager(0, 2, sideline).plan(state, 1)
+        copy = Stager(0, 2, copy_thread).plan(state, 1)
     on_host = {f"w{n}": Shard(whole.hidden.numpy(), whole.shape, (0,), 0, 2) for n in range(12)}
-    assert copy.make(math.inf) == Stager(0, 2, sideline).plan(on_host, 1).make(math.inf) is not None
-    sideline.close()
+    assert copy.make(math.inf) == Stager(0, 2, copy_thread).plan(on_host, 1).make(math.inf) is not None
+    copy_thread.close()
 
 
 @pytest.mark.parametrize("overlap", [False, True])
@@ -125,7 +125,7 @@ def test_a_reserved_arena_is_ready_only_once_it_is_locked(
 def test_a_forked_child_does_not_unlock(cuda: Cuda, opened: Open, monkeypatch: pytest.MonkeyPatch) -> None:
     with opened() as ckpt:
         ckpt.prepare(weights(2))
-        ckpt._sideline.finish()
+        ckpt._copy_thread.finish()
         with monkeypatch.context() as child:
             child.setattr(os, "getpid", lambda: 1)
             ckpt._stager.release()

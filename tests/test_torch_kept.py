@@ -63,7 +63,7 @@ def test_any_change_between_two_saves_is_in_the_second(
     for number, (what, change) in enumerate(CHANGES.items()):
         state: Any = {name: random_tensor(ord(name), (2, 8, 8))[0].detach() for name in "vw"} | {"note": "before"}
         assert ckpt.save(2 * number, state, overlap=way != "blocking").wait(PATIENCE) == Outcome("committed")
-        ckpt._sideline.finish()
+        ckpt._copy_thread.finish()
         change(state)
         assert ckpt.save(2 * number + 1, state, overlap=way != "blocking").wait(PATIENCE) == Outcome("committed")
         are_tensors = {name for name in state if isinstance(state[name], torch.Tensor)}
@@ -112,7 +112,7 @@ def test_no_memory_is_kept_after_the_copy(ckpt: Checkpointer, is_overlapped: boo
     model = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4))
     storages = [weakref.ref(tensor.untyped_storage()) for tensor in model.state_dict().values()]
     assert ckpt.save(1, {"model": model}, overlap=is_overlapped).wait(PATIENCE) == Outcome("committed")
-    ckpt._sideline.finish()
+    ckpt._copy_thread.finish()
     assert all(storage() is not None for storage in storages)
     del model
     assert not any(storage() is not None for storage in storages)
@@ -153,12 +153,12 @@ def test_a_save_in_flight_holds_no_new_object_for_each_tensor(ckpt: Checkpointer
     optimizer.step()
     state = {"model": model, "optimizer": optimizer}  # 800 tensors
     assert ckpt.save(1, state, overlap=True).wait(PATIENCE) == Outcome("committed")
-    ckpt._sideline.finish()
+    ckpt._copy_thread.finish()
 
     def hold() -> None:
         may_copy.wait(PATIENCE)
 
-    ckpt._sideline.run(hold)
+    ckpt._copy_thread.run(hold)
     gc.collect()
     gc.freeze()  # This hides every object that exists by now from `get_objects`.
     try:

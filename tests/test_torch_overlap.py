@@ -46,7 +46,7 @@ def save_around(ckpt: Checkpointer, state: Any, change: Callable[[], object], st
         go.set()
         wait_staged()
 
-    ckpt._sideline.run(hold)
+    ckpt._copy_thread.run(hold)
     try:
         save = ckpt.save(step, state, overlap=True)
         with mock.patch.object(ckpt, "wait_staged", let_go_and_wait):

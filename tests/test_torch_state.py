@@ -194,7 +194,7 @@ def test_the_optimizer_waits_for_an_overlapped_copy(ckpt: Checkpointer, monkeypa
         held.set()
         Checkpointer.wait_staged(ckpt)
 
-    ckpt._sideline.run(hold)
+    ckpt._copy_thread.run(hold)
     monkeypatch.setattr(ckpt, "wait_staged", let_go_and_wait)
     ckpt.wait_before_step(state["optimizer"])
     save = ckpt.save(1, state, overlap=True)

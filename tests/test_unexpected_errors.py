@@ -81,7 +81,7 @@ def test_in_an_agent_it_fails_the_save(healthy: Cluster, tmp_path: Path, functio
     [
         "coordinator.launch.saves:Saves.hear",
         "coordinator.launch.saves:Saves.advance",
-        "coordinator.nodes.manifests:Library.store",
+        "coordinator.nodes.manifests:ManifestStore.store",
     ],
 )
 def test_in_the_leader_it_fails_the_save(cluster: Cluster, tmp_path: Path, function: str) -> None:
@@ -92,7 +92,7 @@ def test_in_the_leader_it_fails_the_save(cluster: Cluster, tmp_path: Path, funct
 def test_after_the_catalog_has_the_commit_it_does_not_fail_the_save(cluster: Cluster, tmp_path: Path) -> None:
     switch = tmp_path / "on"
     with (
-        buggy_coordinator(cluster, "coordinator.nodes.registry:Fleet.until_all_hold", switch),
+        buggy_coordinator(cluster, "coordinator.nodes.registry:NodeRegistry.until_all_hold", switch),
         cluster.launch("run", 2) as job,
     ):
         switch.touch()
@@ -101,7 +101,7 @@ def test_after_the_catalog_has_the_commit_it_does_not_fail_the_save(cluster: Clu
 
 
 @pytest.mark.parametrize(
-    "function", ["agent.restore.sources:Source.fetch", "agent.restore.host_restore:Reader.__init__"]
+    "function", ["agent.restore.sources:BlockFetcher.fetch", "agent.restore.host_restore:Reader.__init__"]
 )
 def test_in_an_agent_it_fails_the_restore(healthy: Cluster, tmp_path: Path, function: str) -> None:
     run, switch = "bug-" + function.partition(":")[2].lower(), tmp_path / "on"
@@ -115,7 +115,7 @@ def test_in_an_agent_it_fails_the_restore(healthy: Cluster, tmp_path: Path, func
 
 
 def test_in_a_handler_it_reaches_the_client(cluster: Cluster, tmp_path: Path) -> None:
-    with buggy_coordinator(cluster, "coordinator.handlers:Desk._list", tmp_path / "on"):
+    with buggy_coordinator(cluster, "coordinator.handlers:Handlers._list", tmp_path / "on"):
         (tmp_path / "on").touch()
         with pytest.raises(InternalError, match=CAUSE):
             cluster.steps("run")

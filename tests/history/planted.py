@@ -132,7 +132,7 @@ BUGS = {
     "no-fsync": Bug(
         "survives",
         "node/disk.py",
-        {"sync=True": "sync=False", "draft.file.sync()": "pass", "self._files.sync_folder(": "str("},
+        {"sync=True": "sync=False", "partial.file.sync()": "pass", "self._files.sync_folder(": "str("},
     ),
 }
 

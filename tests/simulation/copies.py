@@ -7,7 +7,7 @@ from msgspec.msgpack import decode, encode
 
 from shardline.coordinator.records import lineage
 from shardline.format.checksums import seal, unseal
-from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, Run, Term
+from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, Run, Term
 from simulation.cluster import ROOT
 from simulation.disk import Folder
 
@@ -19,7 +19,7 @@ def rehearsed(disk: Folder, random: Random) -> Folder | None:
     """The copy has had a leader of its own, which has retired every real checkpoint. None if it has no run yet."""
     copy = disk.after_power_cut()
     files = [file for path, file in copy.durable_files() if path.startswith(f"{ROOT}/notes/") and not file.is_rotten]
-    notes = [decode(unseal(file.data) or b"", type=Note) for file in files]
+    notes = [decode(unseal(file.data) or b"", type=RecordCopy) for file in files]
     if len(notes) < 2 or all(note.key != STORE_KEY for note in notes):
         return None
     term = Term(max(note.term.number for note in notes) + random.randint(1, 3), random.getrandbits(63) | 1)
@@ -30,7 +30,7 @@ def rehearsed(disk: Folder, random: Random) -> Folder | None:
         else:
             run = decode(note.body, type=Run)
             run = Run(run.name, next_epoch=run.next_epoch + 100, next_serial=run.next_serial + 100)
-            new = Note(note.store_id, note.key, new.version, encode(run), run.next_serial, term_id=term.id)
+            new = RecordCopy(note.store_id, note.key, new.version, encode(run), run.next_serial, term_id=term.id)
             new = msgspec.structs.replace(new, commit_term=term, is_term_known=True)
         file.data = seal(encode(new))
     return copy

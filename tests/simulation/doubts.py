@@ -6,7 +6,7 @@ written a new record, which shows that it believes the catalog again.
 
 from collections.abc import Callable
 
-from shardline.format.records import STORE_KEY, Note, Store, Term
+from shardline.format.records import STORE_KEY, RecordCopy, Store, Term
 from shardline.limits import TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import Announce
 from shardline.protocol.node_api import Inventory
@@ -21,7 +21,7 @@ class Doubts:
     def __init__(self, cluster: Cluster, store: Callable[[], Store], draining: set[str]) -> None:
         self.causes: dict[str, None] = {}
         self._cluster, self._store, self._draining = cluster, store, draining
-        self._notes: dict[str, Note] = {}
+        self._notes: dict[str, RecordCopy] = {}
         self._answers: dict[str, Inventory] = {}
         """The last one of each node."""
         self._good_answers: dict[tuple[str, str], int] = {}
@@ -39,14 +39,14 @@ class Doubts:
         ):
             cluster.violate("progress", "false catalog loss", f"{sender} takes an intact catalog for lost")
 
-    def note_catalog_loss(self, notes: list[Note]) -> None:
+    def note_catalog_loss(self, notes: list[RecordCopy]) -> None:
         self._notes, self._has_been_lost, self.causes[LOST] = {each.key: each for each in notes}, True, None
 
     def note_rollback(self) -> None:
         if self._are_most_rolled_back():
             self.causes[ROLLED_BACK] = None
 
-    def note_write(self, note: Note, is_recovered: bool) -> None:
+    def note_write(self, note: RecordCopy, is_recovered: bool) -> None:
         self._notes[note.key] = note
         if not is_recovered:
             lasts: dict[str, Callable[[], bool]] = {

@@ -12,13 +12,13 @@ from random import Random
 
 from shardline.admin.client import until_committed
 from shardline.agent.launch import SNAPSHOT_KEPT_SECONDS
-from shardline.agent.save.state import State
+from shardline.agent.save.state import StateOnHost
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import PutFragment
 from shardline.protocol.peer_api import BeginMirror
-from shardline.rpc.client import Client, Leader
+from shardline.rpc.client import Client, LeaderClient
 from simulation.cluster import TOKEN, Cluster
 from simulation.faults import among, next_message, rot_snapshot
 from simulation.history import History
@@ -248,7 +248,7 @@ class Drill:
 
         async def flush() -> str:
             try:
-                await until_committed(Leader(Client(TOKEN), cluster.store, CALL_SECONDS), self._model.run)
+                await until_committed(LeaderClient(Client(TOKEN), cluster.store, CALL_SECONDS), self._model.run)
             except ShardlineError as error:
                 return repr(error)
             return ""
@@ -322,7 +322,7 @@ class Drill:
                 ranks = {
                     rank
                     for each in copies
-                    if each.attempt == part.attempt and each.state is not State.STAGING
+                    if each.attempt == part.attempt and each.state is not StateOnHost.STAGING
                     for rank in each.stagings
                 }
                 member = next(iter(launch.workers.values())).member

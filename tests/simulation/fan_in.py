@@ -2,7 +2,7 @@
 
     cd tests && python -m simulation.fan_in --hosts 192 --seeds 4
 
-Lots and shelves are scaled down alike, to the proportions of 5 TB on 192 hosts: each home has 20 lots, and holds 3.2.
+Lots and caches are scaled down alike, to the proportions of 5 TB on 192 hosts: each home has 20 lots, and holds 3.2.
 A run on 192 hosts makes 737,280 requests, as the real restore does, and takes a quarter of an hour of one core.
 """
 

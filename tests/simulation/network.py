@@ -17,7 +17,7 @@ from shardline.rpc.auth.tokens import is_job_token, job_token
 from shardline.rpc.config import parse_address
 from shardline.rpc.connection import KEEPALIVE_SECONDS, Connection
 from shardline.rpc.transport import TRANSPORT
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 from simulation.loop import Loop, Process
 
 M = TypeVar("M")
@@ -234,7 +234,7 @@ class _Sockets:
 
     async def accept(self, listener: Any, token: str, attend: Callable[[Connection], Awaitable[None]]) -> NoReturn:
         network, process, tokens = self._network, self._process, (token, job_token(token))
-        connections, context = Background(), process.context.copy()
+        connections, context = TaskScope(), process.context.copy()
 
         async def serve_one(pipe: Pipe) -> None:
             try:

@@ -31,9 +31,9 @@ from shardline.protocol.coordinator_api import (
     Recalled,
 )
 from shardline.protocol.messages import Done, Message
-from shardline.rpc.client import Client, Leader
+from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.manifests import list_tensors, look_at
-from shardline.worker.state import Flat
+from shardline.worker.state import FlatState
 from simulation.auditor import Auditor
 from simulation.cluster import TOKEN, Cluster
 from simulation.copies import COPY
@@ -56,7 +56,7 @@ class Operator:
         self._random = cluster.random
         self._commands: list[asyncio.Task[object]] = []
         self._process = cluster.new_process("operator", "laptop")
-        self._leader = Leader(Client(TOKEN), cluster.store, _TIMEOUT_SECONDS, _TIMEOUT_SECONDS / 2)
+        self._leader = LeaderClient(Client(TOKEN), cluster.store, _TIMEOUT_SECONDS, _TIMEOUT_SECONDS / 2)
 
     async def meddle(self) -> None:
         verbs: dict[Callable[[], Awaitable[object]], float] = {
@@ -199,7 +199,7 @@ class Operator:
         history.launches.append(launch)
         version = history.version(launch, 0, step + self._random.choice([-3, 0, 20, 20]))
         version.calls.append(call := SaveCall(0, loop.now))
-        flat = Flat(next(each for each in self._models if each.run == run).state(0, 0, 1, version.number))
+        flat = FlatState(next(each for each in self._models if each.run == run).state(0, 0, 1, version.number))
         boxes = [
             Incoming(box, [np.asarray(array).tobytes()].copy)
             for box, array in zip(flat.boxes, flat.arrays, strict=True)

@@ -18,12 +18,12 @@ BUGS = {
     "no-redundancy-check": Bug(
         "unsafe commit",
         "coordinator/launch/commit.py",
-        {"await _require_redundancy(services, stored_as, [*segments, *manifest])": "pass"},
+        {"await _require_redundancy(context, stored_as, [*segments, *manifest])": "pass"},
     ),
     "sealed-early-without-fsync": Bug(
         "unsafe commit",
         "node/disk.py",
-        {"            draft.file.sync()": "            draft.next_blocks or draft.file.sync()"},
+        {"            partial.file.sync()": "            partial.next_blocks or partial.file.sync()"},
     ),
     "manifest-not-checked": Bug(
         "unsafe commit", "coordinator/launch/commit.py", {"[*segments, *manifest])": "segments)"}
@@ -72,8 +72,8 @@ BUGS = {
         "wrong deletion|false catalog loss",
         "coordinator/records/store.py",
         {
-            "await self._write(note)\n        self._fleet.publish(note)": (
-                "self._fleet.publish(note)\n        await self._write(note)"
+            "await self._write(note)\n        self._registry.publish(note)": (
+                "self._registry.publish(note)\n        await self._write(note)"
             )
         },
     ),

@@ -11,7 +11,7 @@ import numpy as np
 from shardline import Shard, errors
 from shardline.protocol.coordinator_api import LaunchId, Member
 from shardline.runtime import clock
-from shardline.runtime.tasks import Pulse
+from shardline.runtime.tasks import Notifier
 from shardline.worker.continuity import ProcessMemory
 from shardline.worker.outcome import Save
 from simulation.cluster import Cluster
@@ -104,7 +104,7 @@ class _Rank:
 
 class Job:
     def __init__(self, cluster: Cluster, history: History, model: Model, program: Program) -> None:
-        self.changed, self.on_outcome = Pulse(), Pulse()
+        self.changed, self.on_outcome = Notifier(), Notifier()
         self.errors: list[str] = []
         self.close_errors: list[str] = []
         self.outcomes: list[str] = []

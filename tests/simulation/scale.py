@@ -1,7 +1,7 @@
 """Shrinks the store's units together, so that a state of a megabyte takes the paths that one of terabytes does.
 
 A segment then has several sections, which are streamed and can be sealed early. A restore has many lots, which fill the
-homes' shelves. The block stays at 64 KiB, since the C code has it too. The waits before repair and before surplus
+homes' caches. The block stays at 64 KiB, since the C code has it too. The waits before repair and before surplus
 copies are deleted shrink as well, or a storm would be over before either began.
 """
 

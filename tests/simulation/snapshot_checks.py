@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from shardline.agent.launch import HostLaunch
-from shardline.agent.save.state import State
+from shardline.agent.save.state import StateOnHost
 from shardline.format.records import Attempt, Run, Store
 from shardline.protocol.coordinator_api import Relay, Tell
 from shardline.protocol.messages import Message
@@ -219,7 +219,7 @@ class SnapshotChecks:
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
         for launch in launches_on(self._cluster, sender.machine) if isinstance(message, Tell | Relay) else ():
-            for part in (each for each in launch.saves.parts() if each.state is not State.STAGING):
+            for part in (each for each in launch.saves.parts() if each.state is not StateOnHost.STAGING):
                 for rank in part.stagings:
                     self._copies[launch.id.token, part.attempt, rank].setdefault(sender.machine, self._cluster.loop.now)
 

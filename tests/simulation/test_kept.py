@@ -10,7 +10,7 @@ from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import GetRecords, Rebuild
 from shardline.protocol.operator_api import GetStatus, Keep, Status
-from shardline.rpc.client import Client, Leader, R
+from shardline.rpc.client import Client, LeaderClient, R
 from shardline.runtime.tasks import cancel_all
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.history import History
@@ -25,7 +25,7 @@ async def call(cluster: Cluster, request: Message, reply_type: type[R]) -> R:
     async def run() -> R:
         client = Client(TOKEN)
         try:
-            return await Leader(client, cluster.store, patience=30).call(request, reply_type)
+            return await LeaderClient(client, cluster.store, patience=30).call(request, reply_type)
         finally:
             client.close()
 
@@ -99,7 +99,7 @@ def test_a_step_that_is_being_retired_raises_no_alarm() -> None:
 def test_a_leader_that_was_held_up_drops_a_request_that_has_timed_out() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         async def give_up() -> None:
-            leader = Leader(Client(TOKEN), cluster.store, silence_seconds=0.5)
+            leader = LeaderClient(Client(TOKEN), cluster.store, silence_seconds=0.5)
             (step,) = (await leader.call(api.ListSteps(MODEL.run), api.Steps)).steps  # which leaves a connection open
             cluster.processes["coordinator0"].pause()
             with pytest.raises(UnavailableError):

@@ -9,14 +9,14 @@ from collections import Counter, defaultdict
 import msgspec
 
 from shardline.format.checksums import unseal
-from shardline.format.records import STORE_KEY, Note, Quorum, Store
+from shardline.format.records import STORE_KEY, Quorum, RecordCopy, Store
 from shardline.protocol.node_api import Inventory
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import File, Folder
 
 
-def note_in(value: bytes) -> Note:
-    return msgspec.msgpack.decode(unseal(value) or b"", type=Note)
+def note_in(value: bytes) -> RecordCopy:
+    return msgspec.msgpack.decode(unseal(value) or b"", type=RecordCopy)
 
 
 def durable_note(disk: Folder, key: str) -> File | None:
@@ -28,13 +28,13 @@ class Witnesses:
         self.recoveries = Counter[bool]()
         """The operator's `recover` commands that may yet take effect, by whether they have `--force`."""
         self._cluster = cluster
-        self._notes: dict[str, Note] = {}
+        self._notes: dict[str, RecordCopy] = {}
         """The newest in the catalog, by key."""
         self._lost: dict[tuple[str, str], float] = {}
         """The versions that nodes held before they lost their notes, by node and key."""
         self._quorums_since: dict[str, list[Store]] = {}
         """For each commit that is not yet settled, the store's records since it was written."""
-        self._changes: dict[str, Note] = {}
+        self._changes: dict[str, RecordCopy] = {}
         """The store's note that last replaced each quorum."""
         self._store = Store()
         self._heard: defaultdict[str, dict[str, bool]] = defaultdict(dict)
@@ -52,13 +52,13 @@ class Witnesses:
         heard = self._heard[coordinator]
         heard[answer.name] = heard.get(answer.name, False) or STORE_KEY in answer.note_versions
 
-    def reread(self, notes: list[Note]) -> None:
+    def reread(self, notes: list[RecordCopy]) -> None:
         """The catalog has been emptied or rolled back, and now has these."""
         self._notes, self._quorums_since, self._store = {}, {}, Store()
         for note in notes:
             self.check(note, is_recovered=True)
 
-    def check(self, note: Note, is_recovered: bool) -> None:
+    def check(self, note: RecordCopy, is_recovered: bool) -> None:
         """Call this for each write to the catalog. A recovered note is one that the catalog has had before."""
         before, self._notes[note.key] = self._notes.get(note.key), note
         if note.key == STORE_KEY:
@@ -75,7 +75,7 @@ class Witnesses:
         elif (stores := self._quorums_since.pop(note.key, [])) and before and not is_recovered:
             self._check_settling(before, stores, is_inherited=note.term != before.term)
 
-    def _check_settling(self, commit: Note, stores: list[Store], is_inherited: bool) -> None:
+    def _check_settling(self, commit: RecordCopy, stores: list[Store], is_inherited: bool) -> None:
         holders, nodes = self._holders(commit), self._cluster.nodes
 
         def is_met(quorum: Quorum) -> bool:
@@ -98,7 +98,7 @@ class Witnesses:
         if _domains(quorum, silent) > quorum.silent_max and not self._store.nodes.keys() <= heard.keys():
             self._violate("deaf leader", f"a term begins with no word from {silent}, under {quorum}")
 
-    def _check_quorums(self, store: Store, note: Note) -> None:
+    def _check_quorums(self, store: Store, note: RecordCopy) -> None:
         old, new = self._store, store.quorum
         domains = len(set(new.witnesses.values()))
         if domains >= 2 and (new.needed, new.silent_max) != ((2, 1) if domains <= 6 else (4, 2)):
@@ -119,7 +119,7 @@ class Witnesses:
         if not self._cluster.excuses("witnesses given up with --force", self.recoveries[True] > 0):
             self._cluster.violate("safety", name, detail)
 
-    def _holders(self, note: Note) -> list[str]:
+    def _holders(self, note: RecordCopy) -> list[str]:
         return [name for name in self._cluster.nodes if self._version_on(name, note.key) >= note.version]
 
     def _version_on(self, node: str, key: str) -> float:

@@ -1,4 +1,4 @@
-"""A rank on virtual time: the real `WorkerProtocol`, `Stager` and `Filling`, without the threads around them."""
+"""A rank on virtual time: the real `WorkerProtocol`, `Stager` and `RestoreTarget`, without the threads around them."""
 
 import asyncio
 import contextlib
@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from shardline.agent.worker_channel import Link
+from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import Attempt, Verdict
 from shardline.format.tables import pack_layout
@@ -19,11 +19,11 @@ from shardline.protocol.coordinator_api import LaunchId, Member
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
-from shardline.runtime.tasks import Pulse
+from shardline.runtime.tasks import Notifier
 from shardline.worker.continuity import ProcessMemory
 from shardline.worker.outcome import Save
 from shardline.worker.protocol import WorkerProtocol
-from shardline.worker.restore import Filling
+from shardline.worker.restore import RestoreTarget
 from shardline.worker.staging import Stager
 from shardline.worker.state import State
 from simulation.cluster import Cluster
@@ -42,7 +42,7 @@ def _put(packets: _Packets, message: Message, memory: SharedMemory | None) -> No
     packets.put_nowait((msgspec.msgpack.encode(message), SharedMemory(os.dup(memory.fd)) if memory else None))
 
 
-class _AgentEnd(Link):
+class _AgentEnd(WorkerChannel):
     is_backed_up = False
 
     def __init__(self) -> None:
@@ -98,7 +98,7 @@ class Worker:
         self._answers: asyncio.Queue[tuple[api.Answer, SharedMemory | None, _AgentEnd]] = asyncio.Queue()
         self._calls = 0
         self._question: api.Ask | None = None
-        self._news = Pulse()
+        self._news = Notifier()
         process.on_death.append(lambda: self._link.to_agent.put_nowait(None) if self._link else None)
         for job in (self._listen(), self._beat()):
             process.spawn(job).add_done_callback(lambda task: task.result())
@@ -137,7 +137,7 @@ class Worker:
             resolve = partial(api.Resolve, number=number, step=step, rewind=rewind)
             pin = (await self._ask(resolve, api.Resolved)).pin
             if found := pin.checkpoint:
-                filling = Filling(state, member.rank, member.world_size, found.world_size)
+                filling = RestoreTarget(state, member.rank, member.world_size, found.world_size)
                 layout = pack_layout(filling.layout)
                 read = partial(api.Read, number=number, serial=found.serial, layout=layout, timeout=self._timeout)
                 await self._ask(partial(read, copied=filling.copied), api.Filled, filling)
@@ -149,7 +149,7 @@ class Worker:
             self.protocol.end_restore(point)
         return found.step if found else None
 
-    async def _ask(self, make: Callable[[int], api.Ask], kind: type[C], filling: Filling | None = None) -> C:
+    async def _ask(self, make: Callable[[int], api.Ask], kind: type[C], filling: RestoreTarget | None = None) -> C:
         self._calls += 1
         self._question = question = make(self._calls)
         self._send(question, None)

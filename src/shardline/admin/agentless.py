@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from shardline.errors import ShardlineError
 from shardline.format.records import check_run_name
 from shardline.protocol.coordinator_api import LaunchId, Member, NodeSet, Tell, Told, View, Watch, Watched
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import cancel_all
 
@@ -17,10 +17,10 @@ T = TypeVar("T")
 _HOLD_SECONDS = 0.2
 
 
-class Solo:
+class AgentlessLaunch:
     """Put what is true in `news`, and keep calling `exchange`."""
 
-    def __init__(self, leader: Leader, run: str, read_only: bool, overwrite: bool = False) -> None:
+    def __init__(self, leader: LeaderClient, run: str, read_only: bool, overwrite: bool = False) -> None:
         self._member = Member(clock.new_id(), 0, 1, read_only, overwrite=overwrite, is_import=not read_only)
         self.news = Tell(LaunchId(check_run_name(run), clock.new_name(8)), 0, [self._member])
         self.unknown_layouts: list[bytes] = []

@@ -37,7 +37,7 @@ from shardline.protocol.operator_api import (
     Rewind,
     Status,
 )
-from shardline.rpc.client import Client, Leader, R
+from shardline.rpc.client import Client, LeaderClient, R
 from shardline.rpc.config import token_from_environment
 from shardline.rpc.manifests import look_at
 
@@ -93,7 +93,7 @@ class Admin:
     def timeline(self, run: str, step: int | None = None) -> Timeline:
         """Return the timeline of the save that committed a step."""
 
-        async def fetch(leader: Leader) -> Described:
+        async def fetch(leader: LeaderClient) -> Described:
             return await look_at(
                 leader, check_run_name(run), step, lambda _, save: leader.call(Describe(save), Described)
             )
@@ -127,7 +127,7 @@ class Admin:
         """Remove all of these checkpoints or none, and return their records."""
         check_run_name(run)
 
-        async def remove(leader: Leader) -> list[Checkpoint]:
+        async def remove(leader: LeaderClient) -> list[Checkpoint]:
             found = [(await leader.call(Find(run, step), Found)).checkpoint for step in dict.fromkeys(steps)]
             await leader.call(Remove(run, [each.serial for each in found], dry_run), Done)
             return found
@@ -155,12 +155,12 @@ class Admin:
         moves = move_catalog and not Admin(self._store, self._token, _FAILOVER_SECONDS).diagnose().status
         return self._ask(Recover(force, dry_run, consent=list(consent), moves_catalog=moves), Recovered)
 
-    def converse(self, job: Callable[[Leader], Awaitable[T]]) -> T:
+    def converse(self, job: Callable[[LeaderClient], Awaitable[T]]) -> T:
         """Run a job that makes its own requests. This is for Shardline's own modules, and may change."""
         client, silence = self._new_client(), min(max(self._timeout / 4, 1), TRANSFER_SECONDS)
 
         async def run() -> T:
-            return await job(Leader(client, self._store, patience=self._timeout, silence_seconds=silence))
+            return await job(LeaderClient(client, self._store, patience=self._timeout, silence_seconds=silence))
 
         return _run(client, run())
 
@@ -188,7 +188,7 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
     return asyncio.run(run())
 
 
-async def until_committed(leader: Leader, run: str) -> Flushed:
+async def until_committed(leader: LeaderClient, run: str) -> Flushed:
     reply = first = await leader.call(Flush(run), Flushed)
     while not reply.is_done:
         if reply.failures - first.failures >= _FLUSH_FAILURES_MAX:
@@ -199,7 +199,7 @@ async def until_committed(leader: Leader, run: str) -> Flushed:
     return reply
 
 
-async def _until_drained(leader: Leader, name: str, progress: Callable[[int], object]) -> None:
+async def _until_drained(leader: LeaderClient, name: str, progress: Callable[[int], object]) -> None:
     said, last_hope = 0, time.monotonic()
     while name not in (status := await leader.call(GetStatus(), Status)).drained:
         if (node := next((each for each in status.nodes if each.name == name), None)) is None:

@@ -4,12 +4,12 @@ from collections.abc import Callable
 
 import msgspec
 
-from shardline.admin.report.contents import Entry, list_entries
+from shardline.admin.report.contents import ContentsEntry, list_entries
 from shardline.admin.report.stragglers import headline, slowest_hosts
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.timeline import HostLane, Timeline, unpack_timeline
 from shardline.protocol.coordinator_api import Describe, Described
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 from shardline.rpc.manifests import look_at
 
 _SLOWEST = 3
@@ -33,10 +33,10 @@ class Shown(msgspec.Struct):
     segments: dict[str, int]
     """How many there are of each code, such as "4+2"."""
     timings: Timings | None
-    tensors: list[Entry]
+    tensors: list[ContentsEntry]
 
 
-async def describe(leader: Leader, run: str, step: int | None, is_wanted: Callable[[str], bool]) -> Shown:
+async def describe(leader: LeaderClient, run: str, step: int | None, is_wanted: Callable[[str], bool]) -> Shown:
     async def look(checkpoint: Checkpoint, save: SaveId) -> Shown:
         described = await leader.call(Describe(save), Described)
         entries = await list_entries(leader, save, is_wanted)

@@ -8,7 +8,7 @@ import msgspec
 from shardline.errors import AuthenticationError, CatalogLostError, ShardlineError, UnavailableError, VersionError
 from shardline.limits import TRANSFER_SECONDS
 from shardline.protocol.operator_api import Diagnose, Diagnosis, GetStatus, Problem, ProblemCode, RefusedInfo, Status
-from shardline.rpc.client import Client, Leader
+from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import format_store, parse_store
 from shardline.runtime import clock
 
@@ -75,7 +75,7 @@ async def _look(client: Client, addresses: list[str], silence_seconds: float) ->
     said = ""
     has_leader = any(each.role == "leader" for each in heard.values())
     if has_leader or any(each.role == "standby" and not each.problems for each in heard.values()):
-        leader = Leader(client, format_store(heard), silence_seconds=silence_seconds)
+        leader = LeaderClient(client, format_store(heard), silence_seconds=silence_seconds)
         try:
             found.status = await leader.call(GetStatus(), Status)
         except UnavailableError as error:

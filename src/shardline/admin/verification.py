@@ -8,14 +8,14 @@ from functools import lru_cache
 import msgspec
 import numpy as np
 
-from shardline.admin.agentless import Solo
+from shardline.admin.agentless import AgentlessLaunch
 from shardline.errors import NotFoundError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import Find, Found, Placement, Placements
 from shardline.protocol.node_api import Fragment, Inspect, Inspected
 from shardline.protocol.operator_api import GetStatus, LocateAll, Status
-from shardline.rpc.client import Client, Leader
+from shardline.rpc.client import Client, LeaderClient
 from shardline.runtime.tasks import run_all
 from shardline.storage.redundancy import tolerated_losses
 
@@ -34,12 +34,14 @@ class Verification(msgspec.Struct):
     tolerates: int = 1 << 30
 
 
-async def verify(leader: Leader, run: str, step: int | None, progress: Callable[[int, int], None]) -> Verification:
+async def verify(
+    leader: LeaderClient, run: str, step: int | None, progress: Callable[[int, int], None]
+) -> Verification:
     await leader.call(Find(run, step), Found)  # for its error, and so that a mistyped name begins no run
-    solo = Solo(leader, run, read_only=True)
-    async with solo.joined():
-        solo.news.restores = {0: step}
-        while not (pins := (await solo.exchange()).pins):
+    agentless = AgentlessLaunch(leader, run, read_only=True)
+    async with agentless.joined():
+        agentless.news.restores = {0: step}
+        while not (pins := (await agentless.exchange()).pins):
             pass
         if (checkpoint := pins[0].checkpoint) is None:
             raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
@@ -52,7 +54,7 @@ async def verify(leader: Leader, run: str, step: int | None, progress: Callable[
             await _check_segment(leader.client, save, placement, domains, findings)
             progress(findings.bytes_read, total)
 
-        await solo.during(run_all(map(check, placements), _SEGMENTS_AT_ONCE))
+        await agentless.during(run_all(map(check, placements), _SEGMENTS_AT_ONCE))
     return findings
 
 

@@ -4,10 +4,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from shardline.agent.context import Services
+from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch, Worker
-from shardline.agent.restore.host_restore import Delivery, Reader
-from shardline.agent.tracing import Stopwatch
+from shardline.agent.restore.host_restore import HostRestore, Reader
+from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import Call
 from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
@@ -16,7 +16,7 @@ from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.protocol.coordinator_api import ListSteps, Occasion, Recount, RestoreId, Steps
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background, Pulse
+from shardline.runtime.tasks import Notifier, TaskScope
 
 T = TypeVar("T")
 
@@ -82,12 +82,12 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     call.answer(Resolved(pin))
 
 
-async def list_steps(services: Services, run: str, call: Call) -> None:
-    call.answer(await _persist(call, lambda: services.leader.call(ListSteps(run), Steps)))
+async def list_steps(context: AgentContext, run: str, call: Call) -> None:
+    call.answer(await _persist(call, lambda: context.leader.call(ListSteps(run), Steps)))
 
 
-async def list_contents(services: Services, save: SaveId, prefix: str, call: Call) -> None:
-    call.answer(Contents(await _persist(call, lambda: list_tensors(services.leader, save, prefix))))
+async def list_contents(context: AgentContext, save: SaveId, prefix: str, call: Call) -> None:
+    call.answer(Contents(await _persist(call, lambda: list_tensors(context.leader, save, prefix))))
 
 
 async def _persist(call: Call, attempt: Callable[[], Awaitable[T]]) -> T:
@@ -109,11 +109,11 @@ def _passing_trouble(launch: HostLaunch) -> ShardlineError | None:
 class Batches:
     """Groups the workers that make one restore at about the same time, so that each block is fetched once."""
 
-    def __init__(self, services: Services) -> None:
-        self._services = services
+    def __init__(self, context: AgentContext) -> None:
+        self._context = context
         self._forming: dict[RestoreId, list[Reader]] = {}
-        self._grown = Pulse()
-        self._background = Background()
+        self._grown = Notifier()
+        self._background = TaskScope()
 
     async def read(self, launch: HostLaunch, restore: RestoreId, save: SaveId, reader: Reader) -> None:
         try:
@@ -130,8 +130,8 @@ class Batches:
         def is_nobody_coming() -> bool:
             return not any(worker.is_about_to_read(restore.number) for worker in launch.present())
 
-        readers, stopwatch = self._forming[restore], Stopwatch()
-        stopwatch.begin("gathering")
+        readers, span_recorder = self._forming[restore], SpanRecorder()
+        span_recorder.begin("gathering")
         await self._grown.until(lambda: len(readers) >= len(launch.present()), _BATCH_SECONDS)
         # A worker that has its step is on its way, however long it takes to describe a large state.
         give_up = clock.now() + _BATCH_SECONDS_MAX
@@ -139,8 +139,8 @@ class Batches:
             for reader in readers:
                 reader.call.still_waiting(None)
         ranks, pins = {reader.rank for reader in readers}, launch.view.pins if launch.view else []
-        await Delivery(self._services, restore, save, self._forming.pop(restore), stopwatch).run()
+        await HostRestore(self._context, restore, save, self._forming.pop(restore), span_recorder).run()
         for pin in pins:
             if pin.number == restore.number and pin.checkpoint:
                 occasion = Occasion(launch.id, "restore", pin.checkpoint.step, pin.number)
-                self._services.recount(Recount(occasion, stopwatch.account(self._services.host, ranks)))
+                self._context.recount(Recount(occasion, span_recorder.account(self._context.host, ranks)))

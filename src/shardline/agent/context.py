@@ -4,21 +4,21 @@ import contextlib
 import socket
 from collections.abc import Callable
 
-from shardline.agent.restore.peer_server import Home
+from shardline.agent.restore.peer_server import PeerServer
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import LaunchId, Recount
 from shardline.protocol.messages import Done, Message
-from shardline.rpc.client import Client, Leader
+from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import family_of, parse_address, parse_store
 from shardline.rpc.server import listen
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import coding_buffers
 
 
-class Services:
+class AgentContext:
     def __init__(self, store: str, token: str, peer_address: str, is_warm: bool, host: str = "") -> None:
         self.host = host
         self.peer_address = peer_address
@@ -26,14 +26,14 @@ class Services:
         self.keeper_address = peer_address if is_warm else ""
         self.keeper = WarmCache()
         self.client = Client(token)
-        self.leader = Leader(self.client, store)
+        self.leader = LeaderClient(self.client, store)
         self.reader = SegmentReader(self.client)
         self.traffic = AgentTraffic()
-        self.home = Home(peer_address, self.leader, self.reader, self.keeper, self.traffic)
+        self.home = PeerServer(peer_address, self.leader, self.reader, self.keeper, self.traffic)
         self.coding_buffers = coding_buffers()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
-        self._background = Background()
+        self._background = TaskScope()
 
     def recount(self, recount: Recount) -> None:
         """If this is lost, a timeline lacks a host."""

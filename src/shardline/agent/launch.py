@@ -3,10 +3,10 @@
 import asyncio
 from dataclasses import dataclass, field
 
-from shardline.agent.context import Services
+from shardline.agent.context import AgentContext
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
-from shardline.agent.worker_channel import Link
+from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import InternalError, ShardlineError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
@@ -15,7 +15,7 @@ from shardline.protocol.agent_api import Decided, Fenced, LaunchNews, Resolve
 from shardline.protocol.coordinator_api import LaunchId, Member, Tell, Told, View, Watch, Watched
 from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background, Pulse, wait_for_event
+from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
 _LINGER_SECONDS = 0.25
 """How long news of some workers waits for the same news of the others, to go in one message."""
@@ -32,7 +32,7 @@ _VIEWS_MISSED_MAX = 8
 @dataclass
 class Worker:
     member: Member
-    link: Link
+    link: WorkerChannel
     refusal: Failure | None = None
     fenced: str = ""
     news: LaunchNews = field(default_factory=LaunchNews)
@@ -41,7 +41,7 @@ class Worker:
     """The restore that it waits to have resolved."""
     last_resolved: int = -1
     last_read: int = -1
-    calls: Background = field(default_factory=Background)
+    calls: TaskScope = field(default_factory=TaskScope)
     """The tasks that owe it an answer."""
 
     def is_about_to_read(self, number: int) -> bool:
@@ -49,7 +49,7 @@ class Worker:
 
 
 class HostLaunch:
-    def __init__(self, launch: LaunchId, services: Services) -> None:
+    def __init__(self, launch: LaunchId, context: AgentContext) -> None:
         self.id = launch
         self.workers: dict[int, Worker] = {}
         """By nonce, since two may claim one rank."""
@@ -58,11 +58,11 @@ class HostLaunch:
         """Why the coordinator did not answer last time."""
         self.absent = ""
         self.run_has_checkpoints = False
-        self.changed = Pulse()
-        self._services = services
+        self.changed = Notifier()
+        self._context = context
         self._agent_id = clock.new_id()
-        self.saves = HostSaves(launch, services, self._admitted, self.tell)
-        self._background = Background()
+        self.saves = HostSaves(launch, context, self._admitted, self.tell)
+        self._background = TaskScope()
         self._partner = ""
         self._last_commit_at = clock.now()
         self._refusals_told = 0
@@ -88,7 +88,7 @@ class HostLaunch:
         """Return once the workers have gone, their saves and snapshots are over, and the coordinator knows."""
         self._background.spawn(self._keep_telling())
         self._background.spawn(self._keep_watching())
-        self._background.spawn(self._services.leader.send_heartbeats(self._hold_seconds))
+        self._background.spawn(self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
 
@@ -96,7 +96,7 @@ class HostLaunch:
         await self._background.close()
         await self.saves.close()
 
-    def add(self, member: Member, link: Link) -> Worker:
+    def add(self, member: Member, link: WorkerChannel) -> Worker:
         self.workers[member.nonce] = worker = Worker(member, link)
         self.tell(urgently=len(self.workers) == member.world_size)
         return worker
@@ -151,7 +151,7 @@ class HostLaunch:
         self.act()
         tell, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
-        before, told = self._told, await self._services.leader.call(tell, Told)
+        before, told = self._told, await self._context.leader.call(tell, Told)
         self._told, self.trouble, self.absent = told, None, told.absent or self.absent
         self.run_has_checkpoints = told.run_has_checkpoints
         # A new session has heard none of the earlier refusals.
@@ -186,9 +186,9 @@ class HostLaunch:
             rewinds={number for number, each in restores.items() if each.rewind},
             layouts={each.digest: each.layout for each in layouts if each.digest in self._told.unknown_layouts},
             asks_who_is_absent=self._asks_who_is_absent,
-            host=self._services.host[:NAME_LENGTH_MAX],
+            host=self._context.host[:NAME_LENGTH_MAX],
             agent=self._agent_id,
-            address=self._services.peer_address,
+            address=self._context.peer_address,
             seconds_since_commit=clock.now() - self._last_commit_at,
         )
 
@@ -203,7 +203,7 @@ class HostLaunch:
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence)
             try:
-                watched = await self._services.leader.call(watch, Watched, held_seconds=hold)
+                watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 if watched.view:
                     self._take_news(old, watched.view)
@@ -233,7 +233,7 @@ class HostLaunch:
                 continue
             if verdict.point:
                 self._last_commit_at = clock.now()
-                self._services.keeper.settle(SaveId(self.id.run, verdict.point.serial), verdict, bool(view.successor))
+                self._context.keeper.settle(SaveId(self.id.run, verdict.point.serial), verdict, bool(view.successor))
             elif verdict.overdue:  # the ranks that missed this attempt must not use its number
                 part = self.saves.own.get(verdict.attempt)
                 for worker in self.present():
@@ -249,7 +249,7 @@ class HostLaunch:
                 worker.fenced = view.fenced
                 worker.link.send(Fenced(view.fenced))
         self.saves.conclude_saves(view)
-        successor = view.successor if self._services.keeper_address else None
+        successor = view.successor if self._context.keeper_address else None
         news = LaunchNews(view.snapshot_commit, view.commit_failure, successor)
         for worker in self.present():
             if worker.news != news:

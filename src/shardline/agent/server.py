@@ -10,11 +10,11 @@ from collections import deque
 from collections.abc import Iterator
 
 from shardline.agent import calls, handover
-from shardline.agent.context import Services
+from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.restore.host_restore import Reader
 from shardline.agent.save.state import Staging
-from shardline.agent.worker_channel import Call, Link, Messages
+from shardline.agent.worker_channel import Call, Messages, WorkerChannel
 from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
@@ -28,7 +28,7 @@ from shardline.rpc.host_channel import LISTENER_VARIABLE, Arena, SharedMemory, a
 from shardline.rpc.metrics import Metric
 from shardline.rpc.server import accept_forever, admit, serve
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background, Pulse
+from shardline.runtime.tasks import Notifier, TaskScope
 
 log = logging.getLogger(__name__)
 
@@ -61,14 +61,14 @@ class Agent:
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
         peer_address = "{}:{}".format(*peer_listener.getsockname()) if peer_listener else ""
-        self._services = Services(store, token, peer_address, is_warm, host)
-        self._batches = calls.Batches(self._services)
+        self._context = AgentContext(store, token, peer_address, is_warm, host)
+        self._batches = calls.Batches(self._context)
         self._launches: dict[LaunchId, HostLaunch] = {}
-        self._background = Background()
+        self._background = TaskScope()
         self._last_busy = clock.now()
         self._stop_by: float | None = None
-        self._stopping = Pulse()
-        self._services.others_hold_memory = lambda own: any(
+        self._stopping = Notifier()
+        self._context.others_hold_memory = lambda own: any(
             launch.saves.parts() for name, launch in self._launches.items() if name != own
         )
 
@@ -90,13 +90,13 @@ class Agent:
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._stopping.until(self._may_stop, 1):
                 break
-            self._services.home.forget_idle()
-            self._services.keeper.forget_spent(idle_seconds)
-            self._services.client.close_unused()
+            self._context.home.forget_idle()
+            self._context.keeper.forget_spent(idle_seconds)
+            self._context.client.close_unused()
         await self._background.close()
 
     def metrics(self) -> Iterator[Metric]:
-        traffic, workers = self._services.traffic, sum(len(launch.present()) for launch in self._launches.values())
+        traffic, workers = self._context.traffic, sum(len(launch.present()) for launch in self._launches.values())
         yield Metric("agent_workers", "Connected to this agent.", workers)
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
@@ -115,12 +115,12 @@ class Agent:
         """A service listens at its own address from the start, and at the workers' usual one once that is free."""
         while True:
             with contextlib.suppress(UnavailableError):
-                await accept_forever(claim_host(self._store, self._services.host, self._token), self._serve)
+                await accept_forever(claim_host(self._store, self._context.host, self._token), self._serve)
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _yield_to_service(self) -> None:
         """A scheduler kills this agent with the job that started it, so the service's must do the uploading."""
-        address = service_address(self._store, self._services.host, self._token)
+        address = service_address(self._store, self._context.host, self._token)
 
         async def move(launch: HostLaunch) -> None:
             if await launch.changed.until(launch.is_at_rest, 1) and launch.present():
@@ -137,9 +137,9 @@ class Agent:
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, IsKept):
-            return Kept(self._services.keeper.has(request.save))
+            return Kept(self._context.keeper.has(request.save))
         if isinstance(request, GetBlocks):
-            await self._services.home.serve(request, connection)
+            await self._context.home.serve(request, connection)
             return None
         if (launch := self._launches.get(request.launch)) is None:
             raise NotFoundError("The partner has no workers of this launch.")
@@ -149,29 +149,29 @@ class Agent:
         return Done()
 
     async def _serve(self, sock: socket.socket) -> None:
-        with contextlib.suppress(AuthenticationError), contextlib.closing(Link(sock)) as link:
+        with contextlib.suppress(AuthenticationError), contextlib.closing(WorkerChannel(sock)) as link:
             admit()  # the link has checked that this is our own user
             await self.attend(link)
 
-    async def attend(self, link: Link) -> None:
+    async def attend(self, link: WorkerChannel) -> None:
         """Serve one worker until it has gone."""
         messages = link.messages()
         hello, attached = await anext(messages, None) or (None, None)
         if isinstance(hello, api.GetTraffic):
-            link.send(self._services.traffic)
+            link.send(self._context.traffic)
         elif isinstance(hello, api.Hello):
             await self._converse(link, hello, messages)
         elif isinstance(hello, api.Adopt) and attached:
             for verdict in hello.refusals:
                 self._launch(hello.hello.launch).saves.refuse(verdict)
             link.close()  # the other agent has hung up, and a socket at its end is always readable
-            with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(Link(sock)) as adopted:
+            with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(WorkerChannel(sock)) as adopted:
                 await self._converse(adopted, hello.hello, adopted.messages())
 
-    async def _converse(self, link: Link, hello: api.Hello, messages: Messages) -> None:
+    async def _converse(self, link: WorkerChannel, hello: api.Hello, messages: Messages) -> None:
         link.send(api.Greeting(self._is_service))
         launch = self._launch(hello.launch)
-        conversation = Conversation(self._services, self._batches, launch, launch.add(hello.member, link))
+        conversation = Conversation(self._context, self._batches, launch, launch.add(hello.member, link))
         with contextlib.closing(conversation):
             async for message, memory in messages:
                 conversation.hear(message, memory)
@@ -182,12 +182,12 @@ class Agent:
                 await launch.run()
             finally:
                 del self._launches[name]
-                self._services.keeper.orphan(name)
+                self._context.keeper.orphan(name)
                 self._last_busy = clock.now()
                 await launch.close()
 
         if name not in self._launches:
-            self._launches[name] = HostLaunch(name, self._services)
+            self._launches[name] = HostLaunch(name, self._context)
             self._background.spawn(run(self._launches[name]))
             self._drain_if_leaving()
         return self._launches[name]
@@ -196,8 +196,8 @@ class Agent:
 class Conversation:
     """With one worker, which has at most one question open."""
 
-    def __init__(self, services: Services, batches: calls.Batches, launch: HostLaunch, worker: Worker) -> None:
-        self._services = services
+    def __init__(self, context: AgentContext, batches: calls.Batches, launch: HostLaunch, worker: Worker) -> None:
+        self._context = context
         self._batches = batches
         self._launch = launch
         self._worker = worker
@@ -250,11 +250,11 @@ class Conversation:
                     self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied)
                     await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
                 case api.AskSteps():
-                    await calls.list_steps(self._services, launch.id.run, call)
+                    await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():
-                    await calls.list_contents(self._services, SaveId(launch.id.run, ask.serial), ask.prefix, call)
+                    await calls.list_contents(self._context, SaveId(launch.id.run, ask.serial), ask.prefix, call)
                 case api.LetGo():
-                    self._services.keeper.forget_orphans()
+                    self._context.keeper.forget_orphans()
                     call.answer(Done())
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))

@@ -3,14 +3,14 @@
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
-from shardline.format.timeline import NAME_LENGTH_MAX, Account, Doing, Span
+from shardline.format.timeline import NAME_LENGTH_MAX, Doing, HostTrace, Span
 from shardline.runtime import clock
-from shardline.storage.stats import Tally
+from shardline.storage.stats import NodeStats
 
 
-class Stopwatch:
+class SpanRecorder:
     def __init__(self) -> None:
-        self.tally = Tally()
+        self.stats = NodeStats()
         self.size = 0
         """The bytes that have been uploaded or fetched."""
         self._marks: dict[Doing, float] = {}
@@ -30,10 +30,12 @@ class Stopwatch:
         if are_all:
             self._marks["copying"], self._marks["waiting"] = max(copies, key=lambda copy: copy[1])
 
-    def account(self, host: str, ranks: Iterable[int]) -> Account:
+    def account(self, host: str, ranks: Iterable[int]) -> HostTrace:
         now = clock.now()
         marks = sorted(self._marks.items(), key=lambda mark: mark[1])
         times = pairwise([*(at for _, at in marks), self._finished or now])
         spans = [Span(doing, start, end) for (doing, _), (start, end) in zip(marks, times, strict=True)]
         name, is_finished = host[:NAME_LENGTH_MAX], self._finished is not None
-        return Account(name, sorted(ranks), now, spans, is_finished, self.size, *self.tally.pack(), self._longest_copy)
+        return HostTrace(
+            name, sorted(ranks), now, spans, is_finished, self.size, *self.stats.pack(), self._longest_copy
+        )

@@ -18,7 +18,7 @@ Messages = AsyncIterator[tuple[FromWorker, SharedMemory | None]]
 _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 
 
-class Link:
+class WorkerChannel:
     def __init__(self, sock: socket.socket) -> None:
         self.last_heard = clock.now()
         self._channel = Channel(sock, _DECODER)
@@ -68,7 +68,7 @@ class Link:
 class Call:
     """A worker's question, and the way to answer it."""
 
-    def __init__(self, link: Link, number: int) -> None:
+    def __init__(self, link: WorkerChannel, number: int) -> None:
         self.number = number
         self._link = link
 

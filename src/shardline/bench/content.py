@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.bench.workload import Piece
+from shardline.bench.workload import WeightPiece
 
 Array = NDArray[np.unsignedinteger[Any]]
 
@@ -18,22 +18,22 @@ BAND_ITEMS = 1 << 16  # keeps the hash's temporaries in the CPU's cache
 GOLDEN_RATIO = 0x9E3779B1
 
 
-def allocate(piece: Piece) -> Array:
+def allocate(piece: WeightPiece) -> Array:
     return np.empty(piece.shape, f"u{piece.item_bytes}")
 
 
-def fill(array: Array, piece: Piece, seed: int, save: int) -> None:
+def fill(array: Array, piece: WeightPiece, seed: int, save: int) -> None:
     for _, band, expected in _bands(array, piece, seed, save):
         band[...] = expected
 
 
-def spoil(array: Array, piece: Piece, seed: int, save: int) -> None:
+def spoil(array: Array, piece: WeightPiece, seed: int, save: int) -> None:
     """Make every byte wrong, so that not one that a restore leaves alone can pass by luck."""
     for _, band, expected in _bands(array, piece, seed, save):
         np.invert(expected, out=band)
 
 
-def first_wrong(array: Array, piece: Piece, seed: int, save: int) -> tuple[int, ...] | None:
+def first_wrong(array: Array, piece: WeightPiece, seed: int, save: int) -> tuple[int, ...] | None:
     """Return the global position of the first item that differs from that save's, if there is one."""
     for items_before, band, expected in _bands(array, piece, seed, save):
         wrong = band != expected
@@ -43,7 +43,7 @@ def first_wrong(array: Array, piece: Piece, seed: int, save: int) -> tuple[int, 
     return None
 
 
-def _bands(array: Array, piece: Piece, seed: int, save: int) -> Iterator[tuple[int, Array, Array]]:
+def _bands(array: Array, piece: WeightPiece, seed: int, save: int) -> Iterator[tuple[int, Array, Array]]:
     """Walk a vector or matrix a few rows at a time: (items before them, the rows, what belongs there)."""
     if array.size == 0:
         return

@@ -15,7 +15,7 @@ from multiprocessing.process import BaseProcess
 
 from shardline.bench.figures import BenchError, Figures, combine
 from shardline.bench.machines import Machines
-from shardline.bench.rank import Launch, Rank
+from shardline.bench.rank import BenchLaunch, Rank
 from shardline.errors import ShardlineError
 
 Step = Callable[..., Figures]
@@ -25,10 +25,10 @@ ONE_RANK_AT_A_TIME = {Rank.train, Rank.forget, Rank.check, Rank.prepare_plain_co
 GRACE_SECONDS = 10  # lets the library's own timeouts, which say more, come first
 
 
-class Crew:
+class WorkerPool:
     """This machine's ranks of one launch."""
 
-    def __init__(self, launch: Launch, machines: Machines) -> None:
+    def __init__(self, launch: BenchLaunch, machines: Machines) -> None:
         self._launch, self._machines = launch, machines
         self._processes: dict[Connection, BaseProcess] = {}
         _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -84,7 +84,7 @@ class Crew:
         return replies
 
 
-def _serve(pipe: Connection, env: dict[str, str], launch: Launch, numbers: Sequence[int], host: str) -> None:
+def _serve(pipe: Connection, env: dict[str, str], launch: BenchLaunch, numbers: Sequence[int], host: str) -> None:
     """A worker process: answer each step with its figures, or with the first thing that went wrong."""
     signal.signal(signal.SIGINT, lambda *_: None)  # Ctrl-C is the driver's; agents would inherit SIG_IGN
     os.environ.update(env)

@@ -12,11 +12,11 @@ from tempfile import TemporaryDirectory
 from typing import Self
 
 from shardline.bench import meters
-from shardline.bench.crew import Crew, Step
+from shardline.bench.crew import Step, WorkerPool
 from shardline.bench.figures import Figures
 from shardline.bench.machines import Machines
-from shardline.bench.rank import Launch, Rank
-from shardline.bench.workload import Layout, Workload
+from shardline.bench.rank import BenchLaunch, Rank
+from shardline.bench.workload import Workload, WorkloadLayout
 from shardline.local import LocalStore
 from shardline.rpc.host_channel import agent_pid, stop_agent
 
@@ -33,11 +33,11 @@ _SAVES = {Trainer.IDLE: Rank.save, Trainer.OVERLAPPING: Rank.save_overlapped, Tr
 
 
 @dataclass(frozen=True)
-class Settings:
+class BenchSettings:
     """What all machines must agree on. The help of `shardline bench` explains each."""
 
     workload: Workload
-    readers: tuple[Layout, ...]
+    readers: tuple[WorkloadLayout, ...]
     saves: int = 3
     workers_per_host: int = 8
     threads: bool = False
@@ -49,12 +49,12 @@ class Settings:
     trainer: Trainer = Trainer.IDLE
 
 
-class Job:
+class BenchJob:
     """This machine's part of the job. Leaving the `with` block stops all agents that it caused."""
 
     def __init__(
         self,
-        settings: Settings,
+        settings: BenchSettings,
         store: LocalStore | str,
         machines: Machines,
         progress: Callable[[str], object],
@@ -73,16 +73,16 @@ class Job:
         settings, saves = self._settings, []
         writers = settings.workload.writers
         self._progress(f"Starting {writers} writers")
-        with self._launch(Layout(writers)) as crew:
-            crew.take(Rank.prepare_plain_copy)
+        with self._launch(WorkloadLayout(writers)) as pool:
+            pool.take(Rank.prepare_plain_copy)
             for step in range(1, settings.saves + 1):
                 figures = {"workers": writers, "unique_bytes": settings.workload.unique_bytes()}
-                saved = {**figures, **crew.take(Rank.train, step)}
+                saved = {**figures, **pool.take(Rank.train, step)}
                 if step == 1:
-                    saved |= crew.take(Rank.join) | crew.take(Rank.prepare)
-                saved |= _time_plain_copy(crew)
+                    saved |= pool.take(Rank.join) | pool.take(Rank.prepare)
+                saved |= _time_plain_copy(pool)
                 self._progress(f"Saving step {step} from {writers} workers")
-                saves.append(saved | self._measure(crew, _SAVES[settings.trainer], step))
+                saves.append(saved | self._measure(pool, _SAVES[settings.trainer], step))
         return saves
 
     def snapshot_and_crash(self) -> tuple[Figures, Figures]:
@@ -92,49 +92,49 @@ class Job:
         """
         settings, writers = self._settings, self._settings.workload.writers
         self._progress(f"Starting {writers} writers")
-        with self._launch(Layout(writers), closes=False) as crew:
+        with self._launch(WorkloadLayout(writers), closes=False) as pool:
             saved: Figures = {"workers": writers, "unique_bytes": settings.workload.unique_bytes()}
-            saved |= crew.take(Rank.train, 1) | crew.take(Rank.join) | crew.take(Rank.prepare)
-            saved |= self._measure(crew, Rank.save, 1)
+            saved |= pool.take(Rank.train, 1) | pool.take(Rank.join) | pool.take(Rank.prepare)
+            saved |= self._measure(pool, Rank.save, 1)
             for step in range(2, settings.saves + 1):
                 self._progress(f"Taking a snapshot of step {step}")
-                crew.take(Rank.train, step)
-                held = crew.take(Rank.snapshot, step)
+                pool.take(Rank.train, step)
+                held = pool.take(Rank.snapshot, step)
             # A host's agent and workers go at once. Otherwise the agent would upload, or the workers start another.
             if agent := agent_pid(self._store, self._hosts[0]):
                 os.kill(agent, signal.SIGSTOP)
         stop_agent(self._store, self._hosts.pop(0))
         return saved, held
 
-    def restore(self, layout: Layout) -> Figures:
+    def restore(self, layout: WorkloadLayout) -> Figures:
         """Launch readers, restore the last save and check every byte."""
         settings, step = self._settings, self._settings.saves
         self._progress(f"Starting {layout.workers} readers")
         self.lose_hosts(surviving=settings.warm)
         unique_bytes = settings.workload.unique_bytes(weights_only=layout.weights_only)
         figures: Figures = {"workers": layout.workers, "unique_bytes": unique_bytes}
-        with self._launch(layout) as crew:
-            crew.take(Rank.forget, step)
-            figures |= crew.take(Rank.join)
+        with self._launch(layout) as pool:
+            pool.take(Rank.forget, step)
+            figures |= pool.take(Rank.join)
             if self._local:
                 meters.drop_page_cache(self._local)
             self._progress(f"Restoring step {step} on {layout.workers} workers")
-            figures |= self._measure(crew, Rank.restore, step)
+            figures |= self._measure(pool, Rank.restore, step)
             self._progress("Checking every byte")
-            return figures | crew.take(Rank.check, step)
+            return figures | pool.take(Rank.check, step)
 
     def resume(self) -> Figures:
         """Launch the writers again, restore the last save and check it, and return the figures of their next."""
         settings, step = self._settings, self._settings.saves
         self.lose_hosts(surviving=settings.warm)
-        with self._launch(Layout(settings.workload.writers)) as crew:
-            crew.take(Rank.prepare_plain_copy)
-            crew.take(Rank.forget, step)
-            crew.take(Rank.join)
-            crew.take(Rank.restore, step)
-            crew.take(Rank.check, step)
-            crew.take(Rank.train, step + 1)
-            return _time_plain_copy(crew) | self._measure(crew, _SAVES[settings.trainer], step + 1)
+        with self._launch(WorkloadLayout(settings.workload.writers)) as pool:
+            pool.take(Rank.prepare_plain_copy)
+            pool.take(Rank.forget, step)
+            pool.take(Rank.join)
+            pool.take(Rank.restore, step)
+            pool.take(Rank.check, step)
+            pool.take(Rank.train, step + 1)
+            return _time_plain_copy(pool) | self._measure(pool, _SAVES[settings.trainer], step + 1)
 
     def __enter__(self) -> Self:
         return self
@@ -143,12 +143,12 @@ class Job:
         self.lose_hosts(surviving=0)
 
     @contextmanager
-    def _launch(self, layout: Layout, closes: bool = True) -> Iterator[Crew]:
+    def _launch(self, layout: WorkloadLayout, closes: bool = True) -> Iterator[WorkerPool]:
         settings, machines = self._settings, self._machines
         self._launches += 1
         name = f"{machines.name}-{self._launches}"
         run = settings.run or f"bench-{machines.name}"
-        launch = Launch(
+        launch = BenchLaunch(
             self._store,
             run,
             name,
@@ -158,21 +158,21 @@ class Job:
             settings.keep_last,
             settings.timeout,
         )
-        crew = Crew(launch, machines)
+        pool = WorkerPool(launch, machines)
         try:
             for index, first in enumerate(range(0, layout.workers, settings.workers_per_host)):
                 if index % machines.count == machines.index:
                     host = self._hosts.setdefault(index, f"bench-{name}-host{index}")
                     ranks = range(first, min(first + settings.workers_per_host, layout.workers))
                     for group in [ranks] if settings.threads else [[rank] for rank in ranks]:
-                        crew.add(group, host)
-            yield crew
+                        pool.add(group, host)
+            yield pool
             if closes:
-                crew.take(Rank.close)
+                pool.take(Rank.close)
         finally:
-            crew.kill()
+            pool.kill()
 
-    def _measure(self, crew: Crew, step: Step, number: int) -> Figures:
+    def _measure(self, pool: WorkerPool, step: Step, number: int) -> Figures:
         """Take a timed step, and add what it cost the agents and the store."""
         agents = [pid for host in self._hosts.values() if (pid := agent_pid(self._store, host))]
         figures: Figures = {}
@@ -188,7 +188,7 @@ class Job:
                     pids = [process.pid for process in self._local.processes if process.role == role]
                     stack.enter_context(meters.cpu(figures, label, pids))
             with meters.cpu(figures, "agents", agents):
-                figures |= crew.take(step, number)
+                figures |= pool.take(step, number)
         figures["agent_peak_bytes"] = max(map(meters.peak_memory_bytes, agents), default=0)
         total = self._machines.combine(figures)
         for role, all_bytes in (("agent", "agents_bytes"), ("server", "peer_bytes")):
@@ -208,9 +208,9 @@ class Job:
         self._hosts = {index: host for index, host in self._hosts.items() if index in kept}
 
 
-def _time_plain_copy(crew: Crew) -> Figures:
-    figures = crew.take(Rank.plain_copy)
-    crew.take(Rank.note_slowest_copy, figures["copy_seconds"])
+def _time_plain_copy(pool: WorkerPool) -> Figures:
+    figures = pool.take(Rank.plain_copy)
+    pool.take(Rank.note_slowest_copy, figures["copy_seconds"])
     return figures
 
 

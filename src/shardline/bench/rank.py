@@ -11,25 +11,25 @@ import numpy as np
 from shardline import Checkpointer, Save, Shard
 from shardline.bench import content
 from shardline.bench.figures import BenchError, Figures
-from shardline.bench.workload import Layout, Workload
+from shardline.bench.workload import Workload, WorkloadLayout
 
 
 @dataclass(frozen=True)
-class Launch:
+class BenchLaunch:
     """What all ranks of one start have in common."""
 
     store: str
     run: str
     name: str
     workload: Workload
-    layout: Layout
+    layout: WorkloadLayout
     seed: int
     keep_last: int
     timeout: float
 
 
 class Rank:
-    def __init__(self, launch: Launch, number: int, host: str) -> None:
+    def __init__(self, launch: BenchLaunch, number: int, host: str) -> None:
         self.number, self._launch, self._host = number, launch, host
         self._boxes = [(content.allocate(p), p) for p in launch.workload.pieces(launch.layout, number)]
         self._state: dict[str, Any] = {

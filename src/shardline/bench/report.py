@@ -8,8 +8,8 @@ from rich import box
 from rich.table import Table
 
 from shardline.bench.figures import Figures
-from shardline.bench.job import Settings
-from shardline.bench.workload import Layout
+from shardline.bench.job import BenchSettings
+from shardline.bench.workload import WorkloadLayout
 
 JSON_VERSION = 1  # keys may be added; it changes when the workload or the meaning of a key does
 LABELS = {
@@ -44,13 +44,13 @@ LABELS = {
 }
 
 
-def as_json(settings: Settings, saves: Sequence[Figures], restores: Sequence[Figures]) -> str:
+def as_json(settings: BenchSettings, saves: Sequence[Figures], restores: Sequence[Figures]) -> str:
     report = {"version": JSON_VERSION, "settings": settings, "saves": saves, "restores": restores}
     return msgspec.json.format(msgspec.json.encode(report)).decode()
 
 
 def as_table(
-    settings: Settings,
+    settings: BenchSettings,
     saves: Sequence[Figures],
     restores: Sequence[Figures],
     labels: Mapping[str, str] = LABELS,
@@ -80,5 +80,5 @@ def show(figures: Figures, name: str) -> str:
     return f"{value:.2f}" if "ratio" in name else f"{value:,.0f}"
 
 
-def _restore_title(layout: Layout) -> str:
+def _restore_title(layout: WorkloadLayout) -> str:
     return "restore" + "\nweights" * layout.weights_only + "\ntransposed" * layout.transposed

@@ -30,7 +30,7 @@ class Model(StrEnum):
 
 
 @dataclass(frozen=True)
-class Layout:
+class WorkloadLayout:
     """A launch: how many workers it has, and what they ask for."""
 
     workers: int
@@ -49,7 +49,7 @@ class Grid:
 
 
 @dataclass(frozen=True, slots=True)
-class Piece:
+class WeightPiece:
     """The box of one tensor that a rank holds."""
 
     name: str
@@ -64,7 +64,7 @@ class Piece:
     def nbytes(self) -> int:
         return prod(self.shape) * self.item_bytes
 
-    def cut(self, axis: int, part: int, parts: int) -> "Piece":
+    def cut(self, axis: int, part: int, parts: int) -> "WeightPiece":
         """Return one of `parts` nearly equal slices, which may be empty."""
         axis = min(axis, len(self.shape) - 1)
         offset, shape = list(self.offset), list(self.shape)
@@ -120,7 +120,7 @@ class Workload:
             for weight in self._weights(layer)
         )
 
-    def pieces(self, layout: Layout, rank: int) -> Iterator[Piece]:
+    def pieces(self, layout: WorkloadLayout, rank: int) -> Iterator[WeightPiece]:
         grid = self.grid(layout.workers)
         copy, slot = divmod(rank, grid.tensor * grid.stages)
         stage, part = divmod(slot, grid.tensor)
@@ -130,7 +130,7 @@ class Workload:
             if weight.expert is not None and weight.expert % grid.tensor != part:
                 continue
             origin = (0,) * len(weight.shape)
-            held = Piece(f"weights.{weight.name}", WEIGHT_ITEM_BYTES, weight.shape, origin, weight.shape)
+            held = WeightPiece(f"weights.{weight.name}", WEIGHT_ITEM_BYTES, weight.shape, origin, weight.shape)
             if weight.expert is None:
                 held = held.cut(weight.axis ^ layout.transposed, part, grid.tensor)
             yield replace(held, replica=copy, replicas=grid.copies)

@@ -10,9 +10,9 @@ from rich.console import Console
 from typer import BadParameter, Option
 
 from shardline.bench import report
-from shardline.bench.job import Job, Settings, Trainer, own_store, unwind_on_signals
+from shardline.bench.job import BenchJob, BenchSettings, Trainer, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
-from shardline.bench.workload import Layout, Model, Workload
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 from shardline.cli.options import Json, parse_size
 from shardline.errors import AuthenticationError
 from shardline.rpc.auth.tokens import is_job_token
@@ -55,7 +55,7 @@ def bench(
     """
     workload = Workload(model, parse_size(size), writers)
     layouts = tuple(_parse_layout(text) for text in readers.split(",") if text)
-    settings = Settings(
+    settings = BenchSettings(
         workload, layouts, saves, workers_per_host, threads, warm, run, keep_last, seed, timeout, trainer
     )
     host, _, port = rendezvous.rpartition(":")
@@ -73,7 +73,7 @@ def bench(
         if machines > 1:
             group.meet((host, int(port)), settings, timeout)
         target = store or stack.enter_context(own_store(parent, nodes=nodes, etcd=etcd))
-        with Job(settings, target, group, lambda text: print(text, file=sys.stderr)) as job:
+        with BenchJob(settings, target, group, lambda text: print(text, file=sys.stderr)) as job:
             saved = job.save()
             restored = [job.restore(layout) for layout in layouts]
     if machine == 0 and json:
@@ -82,8 +82,8 @@ def bench(
         Console(width=200).print(report.as_table(settings, saved, restored))
 
 
-def _parse_layout(text: str) -> Layout:
+def _parse_layout(text: str) -> WorkloadLayout:
     count, *kinds = text.strip().split(":")
     if not count.isdecimal() or int(count) == 0 or set(kinds) - {"weights", "transposed"}:
         raise BadParameter(f"--readers is like 12,24:transposed,4:weights, and {text!r} does not fit.")
-    return Layout(int(count), weights_only="weights" in kinds, transposed="transposed" in kinds)
+    return WorkloadLayout(int(count), weights_only="weights" in kinds, transposed="transposed" in kinds)

@@ -8,7 +8,7 @@ import typer
 
 from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
 from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
-from shardline.coordinator.leader import Settings
+from shardline.coordinator.leader import LeaderSettings
 from shardline.coordinator.server import Coordinator
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import server_token_from_environment
@@ -30,6 +30,6 @@ def coordinator(
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     catalog: Catalog = EtcdCatalog(etcd.split(","), token) if etcd else SqliteCatalog(dir / "catalog.sqlite")
     where = tuple(etcd.split(",")) if etcd else (f"the SQLite file in {dir.absolute()} on {socket.gethostname()}",)
-    settings = Settings(advertised(listen, advertise), nodes, pin_seconds, where, is_catalog_embedded=not etcd)
+    settings = LeaderSettings(advertised(listen, advertise), nodes, pin_seconds, where, is_catalog_embedded=not etcd)
     role = Coordinator(catalog, settings)
     run_server(lambda: role.run(listener, token), metrics, role.metrics)

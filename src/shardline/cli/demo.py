@@ -2,15 +2,15 @@
 
 from rich.console import Console
 
-from shardline.bench.job import Job, Settings, own_store, unwind_on_signals
+from shardline.bench.job import BenchJob, BenchSettings, own_store, unwind_on_signals
 from shardline.bench.machines import Machines
 from shardline.bench.report import as_table, show
-from shardline.bench.workload import Layout, Model, Workload
+from shardline.bench.workload import Model, Workload, WorkloadLayout
 
 WORKLOAD = Workload(Model.DENSE, size=256 * 2**20, writers=16)
 LAST_STEP = 5
-READERS = Layout(12), Layout(24, transposed=True)
-SETTINGS = Settings(WORKLOAD, READERS, saves=LAST_STEP, workers_per_host=4, warm=1, timeout=120)
+READERS = WorkloadLayout(12), WorkloadLayout(24, transposed=True)
+SETTINGS = BenchSettings(WORKLOAD, READERS, saves=LAST_STEP, workers_per_host=4, warm=1, timeout=120)
 VICTIM = "node-2"
 ROWS = {
     "workers": "workers",
@@ -30,11 +30,11 @@ def demo() -> None:
     with (
         console.status("Starting a store") as spinner,
         own_store() as store,
-        Job(SETTINGS, store, Machines(), spinner.update, count_traffic=False) as job,
+        BenchJob(SETTINGS, store, Machines(), spinner.update, count_traffic=False) as job,
     ):
         console.print("[green]✓[/] Started a coordinator and 6 storage nodes")
         saved, held = job.snapshot_and_crash()
-        console.print(f"[green]✓[/] Saved step 1 from {_describe(Layout(WORKLOAD.writers))} on 4 hosts")
+        console.print(f"[green]✓[/] Saved step 1 from {_describe(WorkloadLayout(WORKLOAD.writers))} on 4 hosts")
         console.print(f"[green]✓[/] Took snapshots of steps 2 to {LAST_STEP}, which only the hosts' memory holds")
         console.print(
             f"  [dim]The last stalled training for {show(held, 'stall_seconds')}, "
@@ -53,7 +53,7 @@ def demo() -> None:
     console.print("[bold green]Every restored byte was right.[/] The store is stopped and its files are gone.")
 
 
-def _describe(layout: Layout) -> str:
+def _describe(layout: WorkloadLayout) -> str:
     grid = WORKLOAD.grid(layout.workers)
     split = f"tensor {grid.tensor}, pipeline {grid.stages}, data {grid.copies}"
     return f"{layout.workers} workers [dim]({split}{', rows as columns' * layout.transposed})[/]"

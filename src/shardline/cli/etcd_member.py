@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from shardline.local.etcd.member import Member, become_member, find_etcd
+from shardline.local.etcd.member import EtcdMember, become_member, find_etcd
 from shardline.rpc.auth.tokens import server_token_from_environment
 
 
@@ -21,5 +21,5 @@ def etcd_member(
 ) -> None:
     """Run one etcd member safely: at a first start or a restart, and on an empty or old disk too."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    members = [Member.parse(text) for text in member]
+    members = [EtcdMember.parse(text) for text in member]
     become_member(find_etcd(binary), dir.absolute(), name, members, server_token_from_environment())

@@ -6,7 +6,7 @@ from rich.table import Table
 
 from shardline.admin.client import Admin
 from shardline.admin.description import Shown
-from shardline.admin.report.contents import Entry
+from shardline.admin.report.contents import ContentsEntry
 from shardline.admin.report.stragglers import name_host, ready_at, transfer_seconds
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches
 from shardline.cli.output import say
@@ -48,7 +48,7 @@ def _summary(shown: Shown) -> Table:
     return table
 
 
-def _tensor_lines(entries: list[Entry]) -> list[str]:
+def _tensor_lines(entries: list[ContentsEntry]) -> list[str]:
     """Not a table of Rich's, which would shorten the names, and is slow over 100,000 of them."""
     rows = [("tensor", "dtype", "shape", "size", "chunks")]
     rows += [(each.name, each.dtype, str(each.shape), decimal(each.bytes), each.describe_cut()) for each in entries]

@@ -3,19 +3,19 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from shardline.coordinator.election.leadership import Mandate
-from shardline.coordinator.launch.warm import Keepers
-from shardline.coordinator.nodes.manifests import Library
-from shardline.coordinator.nodes.registry import Fleet
-from shardline.coordinator.records.store import Ledger
-from shardline.coordinator.status.traces import Diary
+from shardline.coordinator.election.leadership import Leadership
+from shardline.coordinator.launch.warm import WarmLookup
+from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.registry import NodeRegistry
+from shardline.coordinator.records.store import Records
+from shardline.coordinator.status.traces import RecentTraces
 from shardline.coordinator.upkeep.tolerance import Tolerances
 from shardline.rpc.client import Client
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 
 
 @dataclass
-class RunFigures:
+class RunMeasurements:
     """What this leader has seen of one run. Only `status` and the metrics read it."""
 
     saves: Counter[str] = field(default_factory=Counter)
@@ -25,14 +25,14 @@ class RunFigures:
     commit_seconds: float | None = None
 
 
-class Services:
-    def __init__(self, mandate: Mandate, client: Client, background: Background, nodes_planned: int) -> None:
-        self.mandate = mandate
+class LeaderContext:
+    def __init__(self, leadership: Leadership, client: Client, background: TaskScope, nodes_planned: int) -> None:
+        self.leadership = leadership
         self.background = background
-        self.fleet = Fleet(client, background)
-        self.ledger = Ledger(mandate, self.fleet)
-        self.library = Library(client, self.ledger, self.fleet, nodes_planned)
-        self.tolerances = Tolerances(self.ledger, self.fleet, self.library)
-        self.keepers = Keepers(client.as_job(), background)
-        self.diary = Diary()
-        self.figures = defaultdict[str, RunFigures](RunFigures)
+        self.registry = NodeRegistry(client, background)
+        self.records = Records(leadership, self.registry)
+        self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
+        self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
+        self.keepers = WarmLookup(client.as_job(), background)
+        self.recent_traces = RecentTraces()
+        self.figures = defaultdict[str, RunMeasurements](RunMeasurements)

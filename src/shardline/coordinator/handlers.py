@@ -8,13 +8,13 @@ from typing import TypeVar
 
 import numpy as np
 
-from shardline.coordinator.context import Services
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.rescue import await_rescue, flush
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.store import copy_of
 from shardline.coordinator.status.overview import Overview
-from shardline.coordinator.status.traces import Chronicle
+from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.upkeep.drain import set_draining
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import NotFoundError, RefusedError, UnavailableError
@@ -49,51 +49,53 @@ _CRASHED_SECONDS = 3.0
 """How long the hosts of a launch are told why its session has crashed, before a new session takes its place."""
 
 
-class Desk:
-    def __init__(self, services: Services, repair: Repair, address: str, pin_seconds: float) -> None:
-        self._services = services
-        self._ledger, self._fleet, self._library = services.ledger, services.fleet, services.library
+class Handlers:
+    def __init__(self, context: LeaderContext, repair: Repair, address: str, pin_seconds: float) -> None:
+        self._context = context
+        self._records, self._registry, self._manifest_store = context.records, context.registry, context.manifest_store
         self._pin_seconds = pin_seconds
         self._sessions: dict[api.LaunchId, LaunchState] = {}
         self._crashes: dict[api.LaunchId, Failure] = {}
-        self.overview = Overview(services, repair, self._sessions, address)
+        self.overview = Overview(context, repair, self._sessions, address)
 
     def resume_launches(self) -> None:
-        for run in self._ledger.runs.values():
+        for run in self._records.runs.values():
             for launch in run.launches:
                 if _needs_watching(run, launch):
-                    self._session(api.LaunchId(run.name, launch.token))
+                    self._launch_state(api.LaunchId(run.name, launch.token))
 
     async def serve(self, request: Request) -> Message:
         if isinstance(request, _OfLaunch):
             return await self._serve_launch(request)
         if isinstance(request, _OfManifest):
             return await self._read_manifest(request)
-        await self._services.mandate.confirm()  # or a deposed leader would tell of a past that it takes for the present
+        await (
+            self._context.leadership.confirm()
+        )  # or a deposed leader would tell of a past that it takes for the present
         return await (self._list(request) if isinstance(request, _Listing) else self._obey(request))
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:
             case api.Tell(launch, epoch):
-                if epoch and not rules.find_launch(self._ledger.run(launch.run), launch.token):
-                    await self._services.mandate.confirm()  # fenced as forgotten, unless it began under a successor
-                return await self._session(launch).tell(request)
+                if epoch and not rules.find_launch(self._records.run(launch.run), launch.token):
+                    await self._context.leadership.confirm()  # fenced as forgotten, unless it began under a successor
+                return await self._launch_state(launch).tell(request)
             case api.Watch():
-                return await self._session(request.launch).watch(request)
+                return await self._launch_state(request.launch).watch(request)
             case api.GetShare():
-                return self._session(request.launch).saves.share(request)
+                return self._launch_state(request.launch).saves.share(request)
             case api.Want(restore):
-                return await self._session(restore.launch).want(request)
+                return await self._launch_state(restore.launch).want(request)
             case api.Progress(restore):
-                return await self._session(restore.launch).progress(request)
+                return await self._launch_state(restore.launch).progress(request)
             case api.Recount(occasion):
-                record = rules.find_launch(self._ledger.run(occasion.launch.run), occasion.launch.token)
-                self._services.diary.hear(request, record, self._save_in_flight(occasion), clock.now())
+                record = rules.find_launch(self._records.run(occasion.launch.run), occasion.launch.token)
+                self._context.recent_traces.hear(request, record, self._save_in_flight(occasion), clock.now())
                 return Done()
 
     async def _read_manifest(self, request: _OfManifest) -> Message:
-        save, keepers = request.save, self._services.keepers
-        manifest = await self._library.manifest(save)
+        save, keepers = request.save, self._context.keepers
+        manifest = await self._manifest_store.manifest(save)
         match request:
             case api.GetOutline():
                 keepers.begin_asking(save, manifest.keepers)
@@ -107,7 +109,7 @@ class Desk:
                 numbers = manifest.segments_with(sections)
                 keepers.begin_asking(save, manifest.keepers)
                 kept_by = await keepers.of(save, numbers)
-                placements = await self._library.locate(save, numbers)
+                placements = await self._manifest_store.locate(save, numbers)
                 for placement, keeper in zip(placements, kept_by, strict=True):
                     placement.keeper = keeper
                 return api.Placements(placements, manifest.first_sections[numbers].tolist())
@@ -120,62 +122,64 @@ class Desk:
                 launches = [each.saves for name, each in self._sessions.items() if name.run == run]
                 return await await_rescue(launches, step)
             case api.ListSteps(run):
-                return api.Steps([checkpoint.step for checkpoint in self._ledger.run(run).checkpoints])
+                return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
             case api.Recall(run, kind):
-                chronicle = self._services.diary.last(run, kind)
-                return api.Recalled(pack_timeline(chronicle.timeline(self._ledger.store.nodes)))
+                trace_builder = self._context.recent_traces.last(run, kind)
+                return api.Recalled(pack_timeline(trace_builder.timeline(self._records.store.nodes)))
             case api.Find(run, step):
-                return api.Found(rules.require_step(self._ledger.run(run), step))
+                return api.Found(rules.require_step(self._records.run(run), step))
             case api.ListCheckpoints():
-                return api.Checkpoints(await self._services.tolerances.describe_all())
+                return api.Checkpoints(await self._context.tolerances.describe_all())
 
     async def _obey(self, request: _OfOperator) -> Message:
         match request:
             case operator_api.GetStatus():
                 return self.overview.status()
             case operator_api.LocateAll(save):
-                return api.Placements(await self._fleet.placements(save, await self._library.segments(save)))
+                return api.Placements(await self._registry.placements(save, await self._manifest_store.segments(save)))
             case operator_api.Remove(run, serials, is_dry_run=True):
-                rules.remove_checkpoints(copy_of(self._ledger.run(run)), serials)
+                rules.remove_checkpoints(copy_of(self._records.run(run)), serials)
             case operator_api.Remove(run, serials):
-                await self._ledger.update(run, lambda record: rules.remove_checkpoints(record, serials))
-                await self._ledger.require_witnessed(run, frees_space=True)
+                await self._records.update(run, lambda record: rules.remove_checkpoints(record, serials))
+                await self._records.require_witnessed(run, frees_space=True)
                 log.warning("An operator removed saves %s of run %r", serials, run)
             case operator_api.Keep(run, step, is_kept):
-                await self._ledger.update(run, lambda record: rules.set_kept(record, step, is_kept))
-                await self._ledger.require_witnessed(run)
+                await self._records.update(run, lambda record: rules.set_kept(record, step, is_kept))
+                await self._records.require_witnessed(run)
             case operator_api.Rewind(run, step, overwrite):
-                await self._ledger.update(run, lambda record: rules.rewind(record, step, overwrite))
-                await self._ledger.require_witnessed(run)
+                await self._records.update(run, lambda record: rules.rewind(record, step, overwrite))
+                await self._records.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
             case operator_api.Flush(run):
                 launches = {name.token: each.saves for name, each in self._sessions.items() if name.run == run}
-                return flush(request, self._ledger.run(run), launches, clock.now())
+                return flush(request, self._records.run(run), launches, clock.now())
             case operator_api.Drain(node, is_draining):
-                if is_draining and (reason := self._fleet.why_saves_are_refused()):
+                if is_draining and (reason := self._registry.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
-                await self._ledger.update_store(lambda store: set_draining(store, node, is_draining))
+                await self._records.update_store(lambda store: set_draining(store, node, is_draining))
         return Done()
 
-    def _save_in_flight(self, occasion: api.Occasion) -> Chronicle | None:
-        session = self._sessions.get(occasion.launch)
+    def _save_in_flight(self, occasion: api.Occasion) -> TraceBuilder | None:
+        launch_state = self._sessions.get(occasion.launch)
         attempt = Attempt(occasion.step, occasion.number, occasion.restores)
-        save = session.saves.live.get(attempt) if session else None
-        return save.barrier.chronicle if save else None
+        save = launch_state.saves.live.get(attempt) if launch_state else None
+        return save.barrier.trace_builder if save else None
 
-    def _session(self, launch: api.LaunchId) -> LaunchState:
+    def _launch_state(self, launch: api.LaunchId) -> LaunchState:
         if crash := self._crashes.get(launch):
             raise crash.error()
         if launch not in self._sessions:
             check_run_name(launch.run)
-            self._sessions[launch] = session = LaunchState(launch, self._sessions, self._services, self._pin_seconds)
-            self._services.background.spawn(self._run_session(launch, session))
+            self._sessions[launch] = launch_state = LaunchState(
+                launch, self._sessions, self._context, self._pin_seconds
+            )
+            self._context.background.spawn(self._run_launch_state(launch, launch_state))
         return self._sessions[launch]
 
-    async def _run_session(self, launch: api.LaunchId, session: LaunchState) -> None:
+    async def _run_launch_state(self, launch: api.LaunchId, launch_state: LaunchState) -> None:
         try:
-            with contextlib.suppress(UnavailableError):  # the mandate has ended, and the reign is about to
-                await session.run()
+            with contextlib.suppress(UnavailableError):  # the leadership has ended, and the term is about to
+                await launch_state.run()
         except Exception as error:
             self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
         finally:
@@ -183,9 +187,9 @@ class Desk:
         if launch in self._crashes:
             await asyncio.sleep(_CRASHED_SECONDS)
             del self._crashes[launch]
-            run = self._ledger.run(launch.run)
+            run = self._records.run(launch.run)
             if (record := rules.find_launch(run, launch.token)) and _needs_watching(run, record):
-                self._session(launch)
+                self._launch_state(launch)
 
 
 def _needs_watching(run: Run, launch: Launch) -> bool:

@@ -8,14 +8,14 @@ from dataclasses import dataclass
 from typing import Any
 
 from shardline.coordinator import handlers
-from shardline.coordinator.context import Services
-from shardline.coordinator.election.connectivity import NODE_SILENCE_SECONDS, Reach
-from shardline.coordinator.election.leadership import Mandate
-from shardline.coordinator.election.transfer import Connections, Succession
+from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.election.connectivity import NODE_SILENCE_SECONDS, Connectivity
+from shardline.coordinator.election.leadership import Leadership
+from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
 from shardline.coordinator.nodes.health import count_domains
 from shardline.coordinator.records import quorum, recovery
 from shardline.coordinator.status import problems
-from shardline.coordinator.upkeep.garbage import Collector
+from shardline.coordinator.upkeep.garbage import GarbageCollector
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import CatalogLostError, ShardlineError, UnavailableError
 from shardline.protocol import coordinator_api as api
@@ -25,7 +25,7 @@ from shardline.protocol.node_api import GetNotes, Notes
 from shardline.rpc.client import Client
 from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
@@ -40,7 +40,7 @@ _NODES_CHECKED_PER_SECOND = 1024
 
 
 @dataclass(frozen=True)
-class Settings:
+class LeaderSettings:
     address: str
     """Where the other coordinators reach this one."""
     nodes: int
@@ -52,22 +52,22 @@ class Settings:
     is_catalog_embedded: bool = False
 
 
-class Reign:
-    def __init__(self, mandate: Mandate, client: Client, settings: Settings, reach: Reach) -> None:
-        self._mandate = mandate
+class Leader:
+    def __init__(self, leadership: Leadership, client: Client, settings: LeaderSettings, reach: Connectivity) -> None:
+        self._leadership = leadership
         self._client = client
         self._settings = settings
-        self._background = Background()
-        services = Services(mandate, client, self._background, settings.nodes)
-        self._fleet, self._ledger = services.fleet, services.ledger
-        self._ledger.location = settings.catalog
-        self._tolerances = services.tolerances
-        self._admission = services.fleet.admission
-        self._repair = Repair(client, services.ledger, services.fleet, services.library)
-        self._collector = Collector(client, services.fleet, services.library)
-        self._desk = handlers.Desk(services, self._repair, settings.address, settings.pin_seconds)
+        self._background = TaskScope()
+        context = LeaderContext(leadership, client, self._background, settings.nodes)
+        self._registry, self._records = context.registry, context.records
+        self._records.location = settings.catalog
+        self._tolerances = context.tolerances
+        self._admission = context.registry.admission
+        self._repair = Repair(client, context.records, context.registry, context.manifest_store)
+        self._collector = GarbageCollector(client, context.registry, context.manifest_store)
+        self._handlers = handlers.Handlers(context, self._repair, settings.address, settings.pin_seconds)
         self._reach = reach
-        self.succession = Succession(self._measure, self._measure_own)
+        self.leadership_transfer = LeadershipTransfer(self._measure, self._measure_own)
         self.failure = ""
         """The error that ended this term before it served, if one did."""
         self._began = clock.now()
@@ -78,7 +78,7 @@ class Reign:
     async def run(self) -> None:
         """Return when this coordinator must stand for election again."""
         self._spawn_vital(self._govern())
-        self._spawn_vital(self._mandate.defend(self.succession.gives_way_to))
+        self._spawn_vital(self._leadership.defend(self.leadership_transfer.gives_way_to))
         try:
             await self._ended.wait()
         finally:
@@ -90,17 +90,17 @@ class Reign:
             raise UnavailableError("this coordinator is not leading yet")
         match request:
             case api.Announce(name):
-                await self._fleet.hear(request)
-                is_drained = name in self._ledger.store.drained if self._is_serving else None
-                return api.Announced(is_drained, len(self._fleet.nodes))
+                await self._registry.hear(request)
+                is_drained = name in self._records.store.drained if self._is_serving else None
+                return api.Announced(is_drained, len(self._registry.nodes))
             case api.IsLeading(standby):
-                if standby and self.succession.gives_way_to_caller(standby):
+                if standby and self.leadership_transfer.gives_way_to_caller(standby):
                     raise UnavailableError("the leader gives way to this standby")
                 return Done()
             case operator_api.Recover():
                 return await self._recover(request)
         if self._is_lost:
-            await self._mandate.confirm()  # a deposed leader also finds the nodes ahead of it
+            await self._leadership.confirm()  # a deposed leader also finds the nodes ahead of it
         if self._is_lost:  # during that wait, the node that made the catalog seem behind may have gone
             raise CatalogLostError(
                 "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is "
@@ -111,28 +111,28 @@ class Reign:
                 f" ({each.name} at {each.address} is refused: {each.reason})" for each in self._admission.refused()
             )
             raise UnavailableError(
-                f"the leader is waiting for storage nodes, of which {len(self._fleet.up())} answer{''.join(refused)}"
+                f"the leader is waiting for storage nodes, of which {len(self._registry.up())} answer{''.join(refused)}"
             )
-        return await self._desk.serve(request)
+        return await self._handlers.serve(request)
 
     def problems(self) -> list[operator_api.Problem]:
         """Why this leader does not serve. It tells of a lost catalog only in `handle`, where it can make sure."""
-        nodes, refused, address = list(self._fleet.nodes.values()), self._admission.refused(), self._settings.address
+        nodes, refused, address = list(self._registry.nodes.values()), self._admission.refused(), self._settings.address
         if not self._is_loaded:
             return [problems.starting(address, "elected, and reads the catalog")]
-        store = self._ledger.store
+        store = self._records.store
         if self._is_lost:
             return []
         if self._is_serving and self._reaches_a_node():
             is_stuck = quorum.prevents_failover(store, nodes)
             return [problems.no_failover(quorum.unable(store, nodes))] if is_stuck else []
-        if self._ledger.is_blank and not self._ledger.has_heard_enough(self._settings.nodes):
-            return [problems.waiting_for_first_nodes(len(self._fleet.up()), self._settings.nodes, refused)]
-        if not self._ledger.has_heard_enough(self._settings.nodes):
+        if self._records.is_blank and not self._records.has_heard_enough(self._settings.nodes):
+            return [problems.waiting_for_first_nodes(len(self._registry.up()), self._settings.nodes, refused)]
+        if not self._records.has_heard_enough(self._settings.nodes):
             return [problems.waiting_for_nodes(nodes, refused, quorum.unheard(store, nodes))]
         if not self._reaches_a_node():
             return [problems.waiting_for_nodes(nodes, refused)]
-        if self._ledger.unsettled_commits():
+        if self._records.unsettled_commits():
             return [problems.commit_not_witnessed(quorum.unable(store, nodes))]
         return [problems.starting(address, "elected, and tells the catalog and the storage nodes so")]
 
@@ -147,73 +147,73 @@ class Reign:
     def metrics(self) -> Iterator[Metric]:
         yield Metric("serving", "Whether the leader serves, and does not wait for nodes.", self._is_serving)
         yield Metric("catalog_lost", "Whether the store waits for `shardline recover`.", self._is_lost)
-        yield Metric("catalog_writes_total", "Transactions of this leader.", self._mandate.writes)
+        yield Metric("catalog_writes_total", "Transactions of this leader.", self._leadership.writes)
         if self._is_serving:
-            yield from self._desk.overview.metrics()
+            yield from self._handlers.overview.metrics()
 
     async def _govern(self) -> None:
-        ledger, fleet = self._ledger, self._fleet
-        await ledger.load()
+        records, registry = self._records, self._registry
+        await records.load()
         self._is_loaded = True
-        await fleet.changed.until(lambda: len(fleet.up()) == len(fleet.nodes), _FIRST_SURVEYS_SECONDS)
+        await registry.changed.until(lambda: len(registry.up()) == len(registry.nodes), _FIRST_SURVEYS_SECONDS)
         while not self._is_serving:
-            await fleet.changed.until(self._has_news_for_the_start, None)
+            await registry.changed.until(self._has_news_for_the_start, None)
             async with self._starting:
                 was_lost, self._is_lost = self._is_lost, self._needs_recovery()
                 if self._ended.is_set():
                     return
                 if self._is_lost and not was_lost:
                     log.error("The catalog is behind the storage nodes. Run `shardline recover`.")
-                if not self._is_lost and self._may_begin() and await ledger.witness_inherited_commits(_LOOK_SECONDS):
+                if not self._is_lost and self._may_begin() and await records.witness_inherited_commits(_LOOK_SECONDS):
                     await self._begin()
         while not self._is_behind():
-            newcomers = [node for node in fleet.up() if ledger.store.nodes.get(node.name) != node.address]
-            if newcomers or ledger.is_store_outdated():
-                await ledger.enrol(newcomers)
-            await asyncio.sleep(max(_LOOK_SECONDS, len(fleet.nodes) / _NODES_CHECKED_PER_SECOND))
+            newcomers = [node for node in registry.up() if records.store.nodes.get(node.name) != node.address]
+            if newcomers or records.is_store_outdated():
+                await records.enrol(newcomers)
+            await asyncio.sleep(max(_LOOK_SECONDS, len(registry.nodes) / _NODES_CHECKED_PER_SECOND))
 
     async def _begin(self) -> None:
-        await self._ledger.begin_term()
-        self._desk.resume_launches()
+        await self._records.begin_term()
+        self._handlers.resume_launches()
         self._spawn_vital(self._repair.run())
         self._spawn_vital(self._collector.run())
         self._spawn_vital(self._tolerances.run())
         self._is_serving = True
-        log.info("Leading, with %d of %d nodes up", len(self._fleet.up()), len(self._fleet.nodes))
+        log.info("Leading, with %d of %d nodes up", len(self._registry.up()), len(self._registry.nodes))
 
     async def _recover(self, request: operator_api.Recover) -> operator_api.Recovered:
         await asyncio.sleep(self._began + 2 * _FIRST_SURVEYS_SECONDS - clock.now())  # for all nodes to announce
         async with self._starting:
-            await self._mandate.confirm()
+            await self._leadership.confirm()
             if self._is_serving:
                 if request.force and not request.is_dry_run:
-                    await self._ledger.force_quorum()
+                    await self._records.force_quorum()
                 return operator_api.Recovered([])
-            plan = self._ledger.plan_recovery(await self._collect_notes(), request.force)
+            plan = self._records.plan_recovery(await self._collect_notes(), request.force)
             left_out = [f"{node.name} at {node.address}" for node in plan.left_out]
             if request.is_dry_run or not set(plan.deletions) <= set(request.consent):
                 return operator_api.Recovered(plan.runs, False, plan.deletions, left_out)
             try:
-                await self._ledger.recover(plan, request.force)
+                await self._records.recover(plan, request.force)
             finally:
-                self._ended.set()  # the next reign checks the result against the nodes like any other
+                self._ended.set()  # the next term checks the result against the nodes like any other
             log.warning("Recovered the catalog, with news of %d runs", len(plan.runs))
             for deletion in plan.deletions:
                 log.warning("An operator agreed to delete step %d of run %r", deletion.step, deletion.run)
             return operator_api.Recovered(plan.runs, True, plan.deletions, left_out)
 
-    async def _collect_notes(self) -> list[recovery.Holder]:
+    async def _collect_notes(self) -> list[recovery.RecordHolder]:
         """Refused nodes are asked too: with no catalog to go by, a stray node may have taken a real one's name."""
 
-        async def ask(name: str, address: str) -> recovery.Holder:
+        async def ask(name: str, address: str) -> recovery.RecordHolder:
             reply = await self._client.call(address, GetNotes(), Notes)
-            return recovery.Holder(name, address, {note.key: note for note in reply.notes})
+            return recovery.RecordHolder(name, address, {note.key: note for note in reply.notes})
 
         holders = []
         for refused in self._admission.refused_with_notes():
             with contextlib.suppress(ShardlineError):
                 holders.append(await ask(refused.name, refused.address))
-        return holders + [await ask(node.name, node.address) for node in self._fleet.up()]
+        return holders + [await ask(node.name, node.address) for node in self._registry.up()]
 
     def _spawn_vital(self, job: Coroutine[Any, Any, None]) -> None:
         async def run() -> None:
@@ -222,7 +222,7 @@ class Reign:
             except Exception as error:
                 if not self._is_serving:
                     self.failure = str(error) or repr(error)
-                if not isinstance(error, UnavailableError):  # an ended mandate is no cause for a traceback
+                if not isinstance(error, UnavailableError):  # an ended leadership is no cause for a traceback
                     raise
 
         self._background.spawn(run()).add_done_callback(lambda _: self._ended.set())
@@ -230,32 +230,32 @@ class Reign:
     def _may_begin(self) -> bool:
         # If `--nodes` is too low, the emptied disks of one server must not pass for a whole new store.
         is_early = clock.now() - self._began < _ONE_DOMAIN_SECONDS
-        if self._ledger.is_blank and is_early and count_domains(self._fleet.up()) < 2:
+        if self._records.is_blank and is_early and count_domains(self._registry.up()) < 2:
             return False
-        return self._ledger.has_heard_enough(self._settings.nodes)
+        return self._records.has_heard_enough(self._settings.nodes)
 
     def _has_news_for_the_start(self) -> bool:
         is_lost = self._needs_recovery()
         return is_lost != self._is_lost or (not is_lost and self._may_begin())
 
     def _needs_recovery(self) -> bool:
-        return self._is_behind() or self._ledger.is_foreign()
+        return self._is_behind() or self._records.is_foreign()
 
     def _is_behind(self) -> bool:
-        return any(map(self._ledger.is_behind, self._fleet.nodes.values()))
+        return any(map(self._records.is_behind, self._registry.nodes.values()))
 
     def _measure(self, nodes: Collection[str], hosts: int) -> Connections:
         """Only the store's own nodes count. A drained one still calls the standbys."""
-        members = self._ledger.store.nodes
+        members = self._records.store.nodes
         names = [name for name in nodes if name in members or not members]
-        return Connections(len(names), self._ledger.would_hear_enough(names, self._settings.nodes), hosts)
+        return Connections(len(names), self._records.would_hear_enough(names, self._settings.nodes), hosts)
 
     def _measure_own(self) -> Connections:
         """A leader also calls the nodes that cannot call it."""
         oldest = clock.now() - NODE_SILENCE_SECONDS
-        surveyed = {name for name, node in self._fleet.nodes.copy().items() if node.up and node.last_seen > oldest}
+        surveyed = {name for name, node in self._registry.nodes.copy().items() if node.up and node.last_seen > oldest}
         return self._measure(self._reach.nodes() | surveyed, self._reach.count_hosts())
 
     def _reaches_a_node(self) -> bool:
         oldest = clock.now() - _CUT_OFF_SECONDS
-        return self._began > oldest or any(node.last_seen > oldest for node in list(self._fleet.nodes.values()))
+        return self._began > oldest or any(node.last_seen > oldest for node in list(self._registry.nodes.values()))

@@ -6,11 +6,11 @@ from dataclasses import replace
 import numpy as np
 
 from shardline.errors import NotFoundError, ShardlineError
-from shardline.format.manifest import Outline, read_tensor_pages
+from shardline.format.manifest import ManifestHeader, read_tensor_pages
 from shardline.plan.boxes import PER_RANK, Boxes, Ints
 from shardline.plan.index import Bucketing
 from shardline.plan.layout import Layout
-from shardline.plan.restore.merged_boxes import Hulls
+from shardline.plan.restore.merged_boxes import MergedBoxes
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.pieces import Pieces, WantedBoxes, match_tensors
 
@@ -20,7 +20,7 @@ _PAGES_AT_ONCE = 16
 class Lookup:
     """One reader's mistake is its own: it is noted in `errors`, and the others go on."""
 
-    def __init__(self, outline: Outline, readers: Sequence[Layout]) -> None:
+    def __init__(self, outline: ManifestHeader, readers: Sequence[Layout]) -> None:
         self._outline = outline
         self._readers = readers
         self.errors: dict[int, ShardlineError] = {}
@@ -47,15 +47,15 @@ class Lookup:
         self._reader_of = np.repeat(np.arange(len(rows_by_reader)), [len(rows) for rows in rows_by_reader])
         self._row_of = np.concatenate(rows_by_reader)
         bucketing = Bucketing.concatenate(bucketings)
-        self._hulls = Hulls(Boxes.concatenate(wanted), self._reader_of, bucketing.axis)
-        self._wanted = WantedBoxes(self._hulls.boxes, bucketing[self._hulls.first_member])
+        self._merged_boxes = MergedBoxes(Boxes.concatenate(wanted), self._reader_of, bucketing.axis)
+        self._wanted = WantedBoxes(self._merged_boxes.boxes, bucketing[self._merged_boxes.first_member])
         return np.unique(self._wanted.keys)
 
     def overlaps(self, chunk_pages: Sequence[bytes]) -> Overlaps:
         firsts = range(0, max(len(chunk_pages), 1), _PAGES_AT_ONCE)
         tables = (self._outline.read_chunk_pages(chunk_pages[first : first + _PAGES_AT_ONCE]) for first in firsts)
-        overlaps = Overlaps(self._wanted, self._hulls.weights(), tables)
-        for box in np.flatnonzero(np.isin(self._hulls.of_member, overlaps.unfilled_boxes)):
+        overlaps = Overlaps(self._wanted, self._merged_boxes.weights(), tables)
+        for box in np.flatnonzero(np.isin(self._merged_boxes.of_member, overlaps.unfilled_boxes)):
             reader, row = int(self._reader_of[box]), self._row_of[box]
             layout = self._readers[reader]
             tensor, rank = layout.tensors[layout.boxes.tensor[row]], layout.boxes.rank[row]
@@ -65,4 +65,6 @@ class Lookup:
 
     def by_reader(self, pieces: Pieces) -> Iterator[Pieces]:
         """Each reader's part of a round's pieces, with their boxes numbered as in its layout."""
-        return (replace(each, box=self._row_of[each.box]) for each in self._hulls.divide(pieces, len(self._readers)))
+        return (
+            replace(each, box=self._row_of[each.box]) for each in self._merged_boxes.divide(pieces, len(self._readers))
+        )

@@ -34,7 +34,7 @@ class SavedTensors(NamedTuple):
     bucketing: Bucketing
 
 
-class Outline(msgspec.Struct, array_like=True):
+class ManifestHeader(msgspec.Struct, array_like=True):
     """What every reader needs of the root. It does not grow with the job."""
 
     dimensions: Annotated[int, msgspec.Meta(ge=1, le=DIMENSIONS_MAX)]
@@ -55,14 +55,14 @@ class Outline(msgspec.Struct, array_like=True):
         return Listings.concatenate([empty, *tables])
 
 
-class Root(Outline, dict=True):
+class Root(ManifestHeader, dict=True):
     """The keys grow with the job. Sent to every host they would cost its size squared, so the leader looks them up."""
 
     first_keys: list[int]
     last_keys: list[int]
 
-    def outline(self) -> Outline:
-        return Outline(self.dimensions, self.first_names)
+    def outline(self) -> ManifestHeader:
+        return ManifestHeader(self.dimensions, self.first_names)
 
     def pages_of_keys(self, keys: Ints) -> list[int]:
         require((keys[1:] > keys[:-1]).all(), "the keys are not in order")

@@ -15,7 +15,7 @@ Doing = Literal["gathering", "copying", "waiting", "planning", "uploading", "fet
 
 NAME_LENGTH_MAX = 255
 NODES_MAX = 1024
-TALLY = np.dtype([(name, "<f8") for name in ("first", "last", "bytes", "requests", "seconds", "failed", "outrun")])
+STATS = np.dtype([(name, "<f8") for name in ("first", "last", "bytes", "requests", "seconds", "failed", "outrun")])
 
 
 class Span(msgspec.Struct, frozen=True, gc=False):
@@ -24,7 +24,7 @@ class Span(msgspec.Struct, frozen=True, gc=False):
     end: float
 
 
-class Account(msgspec.Struct):
+class HostTrace(msgspec.Struct):
     """What a host tells of its part. Times are on its own clock, and mean something only against `sent_at`."""
 
     host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)]
@@ -35,12 +35,12 @@ class Account(msgspec.Struct):
     size: int
     nodes: str
     """Their addresses, a line each."""
-    tallies: Annotated[bytes, msgspec.Meta(max_length=NODES_MAX * TALLY.itemsize)]
-    """A `TALLY` for each of them. The leader would take too long over an object for every pair of host and node."""
+    tallies: Annotated[bytes, msgspec.Meta(max_length=NODES_MAX * STATS.itemsize)]
+    """A `STATS` for each of them. The leader would take too long over an object for every pair of host and node."""
     longest_copy_seconds: float = 0
 
     def __post_init__(self) -> None:
-        if len(self.tallies) != TALLY.itemsize * (self.nodes.count("\n") + bool(self.nodes)):
+        if len(self.tallies) != STATS.itemsize * (self.nodes.count("\n") + bool(self.nodes)):
             raise ValueError("there must be one tally for each node")
 
 

@@ -13,7 +13,7 @@ SHARDLINE = (sys.executable, "-m", "shardline")
 
 
 @dataclass(frozen=True)
-class Layout:
+class StoreLayout:
     dir: Path
     nodes: int
     etcd: int

@@ -13,7 +13,7 @@ from typing import Any, Self
 from shardline.admin.client import Admin
 from shardline.errors import CatalogLostError, InvalidInputError, UnavailableError
 from shardline.local.etcd.member import find_etcd, is_serving, member_scheme
-from shardline.local.layout import Layout
+from shardline.local.layout import StoreLayout
 from shardline.local.ports import HOST, Ports, await_free
 from shardline.local.processes import Children, Process
 from shardline.rpc.auth.tls import tls_environment
@@ -123,7 +123,7 @@ class LocalStore:
         except BlockingIOError:
             raise InvalidInputError(f"{self.dir} is in use by a running store. Stop that one first.") from None
 
-    def _settle_identity(self, undo: ExitStack) -> tuple[Layout, str]:
+    def _settle_identity(self, undo: ExitStack) -> tuple[StoreLayout, str]:
         """Take the ports and token that this directory had before, or choose them and write them down."""
         path = self.dir / "identity.json"
         known: dict[str, Any] = {"token": secrets.token_hex(32), "nodes": 0, "etcd": self._etcd, "ports": {}}
@@ -139,7 +139,7 @@ class LocalStore:
         for name, port in known["ports"].items():
             if not ports.claim(port):
                 raise UnavailableError(f"Port {port} is in use. Is {name} of {self.dir} still running?")
-        layout = Layout(self.dir, self._nodes, self._etcd, known["ports"], scheme).with_ports(ports.claim_any)
+        layout = StoreLayout(self.dir, self._nodes, self._etcd, known["ports"], scheme).with_ports(ports.claim_any)
         _write_secret(path, known | {"nodes": self._nodes, "ports": layout.ports, "etcd_scheme": scheme})
         return layout, known["token"]
 

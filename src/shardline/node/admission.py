@@ -24,7 +24,7 @@ _TURN_SECONDS_MIN = 0.5
 _TIMES_TYPICAL = 4
 
 
-class Turnstile:
+class AdmissionControl:
     def __init__(self, buffers: Buffers) -> None:
         self._buffers = buffers
         self._turns = asyncio.Semaphore(AT_ONCE_MIN)
@@ -46,7 +46,7 @@ class Turnstile:
             must_wait = self._turns.locked() or self._buffers.are_all_lent
             async with reassuring(connection) if must_wait else contextlib.nullcontext():
                 await self._turns.acquire()
-                turn = _Turn(connection, self._pass_on, self._durations)
+                turn = _Permit(connection, self._pass_on, self._durations)
                 stack.callback(turn.release)
                 buffer = await stack.enter_async_context(self._buffers.borrow())
             if must_wait and connection.is_stale():
@@ -70,7 +70,7 @@ class Turnstile:
             self._turns.release()
 
 
-class _Turn:
+class _Permit:
     def __init__(self, connection: Connection, pass_on: Callable[[], None], durations: deque[float]) -> None:
         self._began = clock.now()
         self._pass_on = pass_on

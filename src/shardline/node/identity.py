@@ -24,8 +24,8 @@ BOOKMARK_FILE = "shardline-scrub"
 TEMPORARY_NAME = re.compile("[0-9a-f]{16}")
 """How a node names what it puts in incoming/ and trash/. It deletes nothing else there."""
 
-_DRAFT_FILE = IDENTITY_FILE + ".new"
-_HARMLESS = {IDENTITY_FILE, BOOKMARK_FILE, _DRAFT_FILE, "lost+found"}
+_PARTIAL_FILE = IDENTITY_FILE + ".new"
+_HARMLESS = {IDENTITY_FILE, BOOKMARK_FILE, _PARTIAL_FILE, "lost+found"}
 _FOLDERS = {"notes", "saves", "incoming", "trash"}
 
 
@@ -73,8 +73,8 @@ class IdentityFile:
             data = seal(msgspec.msgpack.encode(Identity(self._disk_id, store_id)))
             # A node on a full or read-only disk must still serve what it has. Its next write tries again.
             with contextlib.suppress(OSError):
-                self._files.write(self._root / _DRAFT_FILE, memoryview(data), sync=True)
-                self._files.rename(self._root / _DRAFT_FILE, self._root / IDENTITY_FILE)
+                self._files.write(self._root / _PARTIAL_FILE, memoryview(data), sync=True)
+                self._files.rename(self._root / _PARTIAL_FILE, self._root / IDENTITY_FILE)
                 self._files.sync_folder(self._root)
                 log.info("%s is disk %s of store %s", self._root, self._disk_id, store_id or "(none yet)")
 

@@ -10,13 +10,13 @@ from collections.abc import AsyncIterator
 
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, encode, spans_of
 from shardline.limits import MIB, SECTION_BYTES
-from shardline.node.disk import Disk, Draft
+from shardline.node.disk import Disk, PartialFragment
 from shardline.node.disk_health import DiskMonitor
 from shardline.protocol.coordinator_api import Placement
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers, carve
-from shardline.runtime.tasks import Pulse, in_thread, run_all
+from shardline.runtime.tasks import Notifier, in_thread, run_all
 from shardline.storage.reader import SegmentReader
 
 IDLE_SECONDS = 1.0
@@ -37,7 +37,7 @@ class Throttle:
         self._reads = 0
         self._rests_until = 0.0
         self._queue = asyncio.Lock()
-        self._changed = Pulse()
+        self._changed = Notifier()
 
     def set_busy(self, is_store_busy: bool) -> None:
         self._is_store_busy = is_store_busy
@@ -72,22 +72,22 @@ class Rebuilder:
         self._reader = SegmentReader(client, IDLE_SECONDS)
         self._buffers = Buffers(_SECTIONS_AT_ONCE, SECTION_BYTES + (1 + M_MAX) * RECORDS_BYTES_MAX, IDLE_SECONDS)
         self._one_at_a_time = asyncio.Lock()
-        self._appended = Pulse()
+        self._appended = Notifier()
 
-    async def rebuild(self, draft: Draft, placement: Placement) -> None:
+    async def rebuild(self, partial: PartialFragment, placement: Placement) -> None:
         """Every block is checked against the checksum made where it was staged, so rot is never copied."""
         async with self._one_at_a_time:
             sections = range(placement.segment.sections)
-            await run_all((self._rebuild_section(draft, placement, each) for each in sections), _SECTIONS_AT_ONCE)
+            await run_all((self._rebuild_section(partial, placement, each) for each in sections), _SECTIONS_AT_ONCE)
 
-    async def _rebuild_section(self, draft: Draft, placement: Placement, section: int) -> None:
+    async def _rebuild_section(self, partial: PartialFragment, placement: Placement, section: int) -> None:
         segment, blocks = placement.segment, placement.segment.section(section)
         async with self._buffers.borrow() as buffer:
             plain = buffer[: segment.plain_size(blocks)]
             coded = carve(buffer[SECTION_BYTES:], segment.width, segment.records_size(blocks))
             async with self.throttle.reading(len(plain)):
-                await self._reader.read(draft.fragment.save, placement, blocks, plain)
+                await self._reader.read(partial.fragment.save, placement, blocks, plain)
             await in_thread(encode, segment, spans_of(plain), coded, section)
-            await self._appended.until(lambda: draft.sections == section, None)
-            await self._monitor.call("write", self._disk.append, draft, coded[draft.fragment.index])
+            await self._appended.until(lambda: partial.sections == section, None)
+            await self._monitor.call("write", self._disk.append, partial, coded[partial.fragment.index])
             self._appended.fire()

@@ -11,9 +11,9 @@ from shardline.errors import DiskError, InvalidInputError, RefusedError, Shardli
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
 from shardline.limits import TRANSFER_SECONDS
 from shardline.node import rebuild
-from shardline.node.admission import Turnstile
+from shardline.node.admission import AdmissionControl
 from shardline.node.direct_io import ALIGNMENT, round_up
-from shardline.node.disk import Disk, Draft
+from shardline.node.disk import Disk, PartialFragment
 from shardline.node.disk_health import DiskMonitor
 from shardline.node.filesystem import FileSystem
 from shardline.node.index import PAGE_SAVES
@@ -69,8 +69,8 @@ class Node:
         self._usage = self._disk.usage()
         """As last measured. Asking the disk from the event loop could hang the whole node."""
         self._read_buffers = Buffers(_GETS_AT_ONCE, round_up(RECORDS_BYTES_MAX))
-        self._inbound = Turnstile(Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)))
-        self._outbound = Turnstile(self._read_buffers)
+        self._inbound = AdmissionControl(Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)))
+        self._outbound = AdmissionControl(self._read_buffers)
         self._traffic = api.Traffic()
         self._dropping: set[api.Fragment] = set()
         self._has_served = False
@@ -109,8 +109,8 @@ class Node:
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 async with reassuring(connection):
-                    with self._drafting(fragment, is_from_job=False) as draft:
-                        await self._rebuilder.rebuild(draft, Placement(fragment.segment, holders))
+                    with self._drafting(fragment, is_from_job=False) as partial:
+                        await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders))
             case api.KeepNotes(notes):
                 for note in notes:
                     await self._monitor.call("write", self._disk.keep, note, notes)
@@ -134,30 +134,30 @@ class Node:
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
         self._traffic.data_requests += 1
-        with self._drafting(fragment, is_from_job=not connection.is_operator) as draft:
-            await self._take_section(draft, connection)
-            while draft.next_blocks:
+        with self._drafting(fragment, is_from_job=not connection.is_operator) as partial:
+            await self._take_section(partial, connection)
+            while partial.next_blocks:
                 if not await connection.has_more_payload(_STREAM_IDLE_SECONDS):
-                    return await self._monitor.call("write", self._disk.finish, draft)
-                await self._take_section(draft, connection)
+                    return await self._monitor.call("write", self._disk.finish, partial)
+                await self._take_section(partial, connection)
         return None
 
-    async def _take_section(self, draft: Draft, connection: Connection) -> None:
+    async def _take_section(self, partial: PartialFragment, connection: Connection) -> None:
         self._monitor.require("write")
-        size = draft.fragment.segment.records_size(draft.next_blocks)
+        size = partial.fragment.segment.records_size(partial.next_blocks)
         async with self._inbound.enter(connection) as (buffer, end_turn):
-            await connection.fetch_payload(records := buffer[draft.size % ALIGNMENT :][:size])
+            await connection.fetch_payload(records := buffer[partial.size % ALIGNMENT :][:size])
             end_turn(size)
             self._traffic.bytes_in += size
-            await self._monitor.call("write", self._disk.append, draft, records)
+            await self._monitor.call("write", self._disk.append, partial, records)
 
     @contextlib.contextmanager
-    def _drafting(self, fragment: api.Fragment, is_from_job: bool) -> Iterator[Draft]:
-        draft = Draft(fragment, is_from_job)
+    def _drafting(self, fragment: api.Fragment, is_from_job: bool) -> Iterator[PartialFragment]:
+        partial = PartialFragment(fragment, is_from_job)
         try:
-            yield draft
+            yield partial
         except BaseException:
-            draft.is_abandoned = True
+            partial.is_abandoned = True
             self._has_trash.set()
             raise
 

@@ -34,7 +34,7 @@ class Chunks(Boxes):
 
 
 @dataclass(frozen=True)
-class Share:
+class UploadAssignment:
     """One host's part in a save."""
 
     uploads: Mask
@@ -46,7 +46,7 @@ class Share:
 
 
 @dataclass(frozen=True)
-class Twins:
+class ReplicaPairs:
     """Pairs of boxes that should hold the same bytes. Rows count through the layouts of all hosts."""
 
     rows: Ints
@@ -60,8 +60,8 @@ class SavePlan:
     tensors: list[Tensor]
     """Sorted by name."""
     chunks: Chunks
-    shares: list[Share]
-    twins: Twins
+    shares: list[UploadAssignment]
+    twins: ReplicaPairs
 
 
 def plan_save(hosts: Iterable[Layout]) -> SavePlan:
@@ -92,7 +92,7 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], shares, twins)
 
 
-def compare_copies(tensors: Sequence[Tensor], twins: Twins, samples: NDArray[np.uint64]) -> list[str]:
+def compare_copies(tensors: Sequence[Tensor], twins: ReplicaPairs, samples: NDArray[np.uint64]) -> list[str]:
     """Raise if the copies of a tensor differ. Return warnings about plain values whose copies do."""
     differing = np.flatnonzero(differ(samples[twins.rows], samples[twins.other_rows]))
 
@@ -230,20 +230,20 @@ def segment_starts(share_size: int) -> range:
     return range(0, share_size, -(-sections // (waves * SEGMENTS_AT_ONCE)) * SECTION_BYTES)
 
 
-def _assign_addresses(sizes: Ints, hashes: Mask, rows_by_host: Sequence[int]) -> tuple[Ints, list[Share]]:
+def _assign_addresses(sizes: Ints, hashes: Mask, rows_by_host: Sequence[int]) -> tuple[Ints, list[UploadAssignment]]:
     addresses, shares, section, segment = [], [], 0, 0
     edges = np.cumsum(rows_by_host)[:-1]
     for host_sizes, host_hashes in zip(np.split(sizes, edges), np.split(hashes, edges), strict=True):
         addresses.append(section * SECTION_BYTES + starts_of(host_sizes))
-        shares.append(share := Share(host_sizes > 0, host_hashes, segment, int(host_sizes.sum())))
+        shares.append(share := UploadAssignment(host_sizes > 0, host_hashes, segment, int(host_sizes.sum())))
         section += -(-share.size // SECTION_BYTES)
         segment += len(segment_starts(share.size))
     return np.concatenate(addresses), shares
 
 
-def _pair_twins(boxes: Holdings, rows: Ints, new_box: Mask) -> Twins:
+def _pair_twins(boxes: Holdings, rows: Ints, new_box: Mask) -> ReplicaPairs:
     copies, originals = rows[~new_box], rows[new_box][np.cumsum(new_box)[~new_box] - 1]
     must_match = boxes.may_differ[copies] == 0
     copies, originals = copies[must_match], originals[must_match]
     ranks = np.column_stack([boxes.rank[originals], boxes.rank[copies]])
-    return Twins(copies, originals, boxes.tensor[copies], ranks)
+    return ReplicaPairs(copies, originals, boxes.tensor[copies], ranks)

@@ -9,10 +9,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from shardline.format.manifest import Outline
+from shardline.format.manifest import ManifestHeader
 from shardline.format.records import Attempt, Checkpoint, Natural, Pin, ResumePoint, SaveId, Step, Verdict
 from shardline.format.segments import Segment
-from shardline.format.timeline import NAME_LENGTH_MAX, Account, Kind
+from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import Origin
@@ -106,7 +106,7 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     layout_digest: bytes | None = None
     """Given once every worker on the host has staged."""
     report: Report | None = None
-    account: Account | None = None
+    account: HostTrace | None = None
     renews: bool = False
     """Whether `seconds_left` may also put the deadline off."""
     sequence: Natural = 0
@@ -295,7 +295,7 @@ class GetOutline(Message):
 
 
 class Outlined(Message):
-    outline: Outline
+    outline: ManifestHeader
 
 
 class GetPages(Message):
@@ -422,7 +422,7 @@ class Recount(Message):
     """A host's part in a restore or a failed save. Answered by `Done`, and never sent again."""
 
     occasion: Occasion
-    account: Account
+    account: HostTrace
 
 
 class Recall(Message):

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from shardline.format.records import Natural, Note, SaveId, Term
+from shardline.format.records import Natural, RecordCopy, SaveId, Term
 from shardline.format.segments import Segment
 from shardline.limits import EXTENT_BLOCKS
 from shardline.protocol.messages import Message
@@ -58,7 +58,7 @@ class Rebuild(Message):
 class KeepNotes(Message):
     """Keep these durably, in order, and delete the saves that they declare dead."""
 
-    notes: list[Note]
+    notes: list[RecordCopy]
 
 
 class DropNotes(Message):
@@ -96,7 +96,7 @@ class GetNotes(Message):
 
 
 class Notes(Message):
-    notes: list[Note]
+    notes: list[RecordCopy]
 
 
 class Ping(Message):

@@ -159,7 +159,7 @@ def _reply_decoder(reply_type: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(reply_type | Failure | Queued | Proceed | Received)
 
 
-class Leader:
+class LeaderClient:
     """Finds the coordinator that leads, or else a standby that relays to it. Every request is safe to repeat."""
 
     def __init__(self, client: Client, store: str, patience: float = 0, silence_seconds: float = CONTROL_SECONDS):

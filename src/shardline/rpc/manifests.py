@@ -5,11 +5,11 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from shardline.errors import PinExpiredError, UnavailableError
-from shardline.format.manifest import Outline, read_tensor_pages
+from shardline.format.manifest import ManifestHeader, read_tensor_pages
 from shardline.format.records import Checkpoint, SaveId
 from shardline.plan.boxes import Ints, Tensor
 from shardline.protocol.coordinator_api import Find, Found, GetListings, GetOutline, GetPages, Outlined, Pages
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 
 T = TypeVar("T")
 
@@ -18,7 +18,9 @@ KEYS_AT_ONCE = 1 << 18
 """A host that reads columns of rows wants every bucket, which can be more than a job may send in one request."""
 
 
-async def look_at(leader: Leader, run: str, step: int | None, look: Callable[[Checkpoint, SaveId], Awaitable[T]]) -> T:
+async def look_at(
+    leader: LeaderClient, run: str, step: int | None, look: Callable[[Checkpoint, SaveId], Awaitable[T]]
+) -> T:
     """Look at a step, by default the latest. Nothing is pinned, so start over if it is retired meanwhile."""
     for _ in range(_LOOKS_MAX):
         checkpoint = (await leader.call(Find(run, step), Found)).checkpoint
@@ -27,15 +29,15 @@ async def look_at(leader: Leader, run: str, step: int | None, look: Callable[[Ch
     raise UnavailableError(f"Run {run!r} retires its checkpoints faster than they can be looked at. Try again.")
 
 
-async def get_outline(leader: Leader, save: SaveId) -> Outline:
+async def get_outline(leader: LeaderClient, save: SaveId) -> ManifestHeader:
     return (await leader.call(GetOutline(save), Outlined)).outline
 
 
-async def get_pages(leader: Leader, save: SaveId, numbers: list[int]) -> dict[int, bytes]:
+async def get_pages(leader: LeaderClient, save: SaveId, numbers: list[int]) -> dict[int, bytes]:
     return dict(zip(numbers, (await leader.call(GetPages(save, numbers), Pages)).pages, strict=True))
 
 
-async def get_listings(leader: Leader, save: SaveId, keys: Ints) -> list[bytes]:
+async def get_listings(leader: LeaderClient, save: SaveId, keys: Ints) -> list[bytes]:
     pages = []
     for first in range(0, len(keys), KEYS_AT_ONCE):
         request = GetListings(save, keys[first : first + KEYS_AT_ONCE].astype("<i8").tobytes())
@@ -43,6 +45,6 @@ async def get_listings(leader: Leader, save: SaveId, keys: Ints) -> list[bytes]:
     return list(dict.fromkeys(pages))  # one page can come in two replies
 
 
-async def list_tensors(leader: Leader, save: SaveId, prefix: str = "") -> list[Tensor]:
+async def list_tensors(leader: LeaderClient, save: SaveId, prefix: str = "") -> list[Tensor]:
     pages = await get_pages(leader, save, (await get_outline(leader, save)).pages_of_prefix(prefix))
     return [tensor for tensor in read_tensor_pages(pages).tensors if tensor.name.startswith(prefix)]

@@ -20,7 +20,7 @@ from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.config import family_of, parse_address
 from shardline.rpc.connection import Connection
 from shardline.rpc.transport import TRANSPORT
-from shardline.runtime.tasks import Background, cancel_all
+from shardline.runtime.tasks import TaskScope, cancel_all
 
 log = logging.getLogger(__name__)
 
@@ -62,7 +62,7 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                     _strangers.pop(asyncio.current_task(), None)
 
     listener.setblocking(False)
-    connections, accepted = Background(), 0
+    connections, accepted = TaskScope(), 0
     try:
         while True:
             try:

@@ -78,7 +78,7 @@ async def wait_for_event(event: asyncio.Event, seconds: float | None) -> None:
             await event.wait()
 
 
-class Pulse:
+class Notifier:
     """Wakes everyone who is waiting for something to change."""
 
     def __init__(self) -> None:
@@ -96,7 +96,7 @@ class Pulse:
         return bool(condition())
 
 
-class Background:
+class TaskScope:
     """Tasks that nobody waits for, and that end with their owner."""
 
     def __init__(self) -> None:

@@ -19,9 +19,9 @@ from shardline.protocol.node_api import Fragment, GetRecords, Inspect, Inspected
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.buffers import IDLE_SECONDS, Buffers, carve
-from shardline.runtime.tasks import Background, cancel_all, maybe_in_thread
+from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
 from shardline.storage.backoff import Backoff
-from shardline.storage.stats import Tally
+from shardline.storage.stats import NodeStats
 
 EXTENTS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 0.5
@@ -39,17 +39,17 @@ class SegmentReader:
         self._client = client
         self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * RECORDS_BYTES_MAX, idle_seconds)
         self._slow = Backoff(_SHUN_SECONDS)
-        self._tallies: dict[SaveId, Tally] = {}
-        self._background = Background()
+        self._tallies: dict[SaveId, NodeStats] = {}
+        self._background = TaskScope()
 
     @contextlib.contextmanager
-    def counting(self, save: SaveId, tally: Tally) -> Iterator[None]:
+    def counting(self, save: SaveId, stats: NodeStats) -> Iterator[None]:
         """Count all reads of this save meanwhile, those for peers too. If two count at once, the later gets them."""
-        self._tallies[save] = tally
+        self._tallies[save] = stats
         try:
             yield
         finally:
-            if self._tallies.get(save) is tally:
+            if self._tallies.get(save) is stats:
                 del self._tallies[save]
 
     def is_restoring(self, save: SaveId) -> bool:
@@ -64,8 +64,8 @@ class SegmentReader:
         segment = placement.segment
         holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
         async with self._buffers.borrow() as buffer:
-            tally = self._tallies.get(save) or Tally()
-            fetch = _Fetch(self, self._client, tally, save, segment, blocks, holders, buffer)
+            stats = self._tallies.get(save) or NodeStats()
+            fetch = _Fetch(self, self._client, stats, save, segment, blocks, holders, buffer)
             try:
                 for enough in range(segment.k, segment.width + 1):
                     if not await fetch.gather(enough):
@@ -103,7 +103,7 @@ class _Fetch:
         self,
         reader: SegmentReader,
         client: Client,
-        tally: Tally,
+        stats: NodeStats,
         save: SaveId,
         segment: Segment,
         blocks: Blocks,
@@ -116,7 +116,7 @@ class _Fetch:
         self.errors: list[ShardlineError] = []
         self._reader = reader
         self._client = client
-        self._tally = tally
+        self._stats = stats
         self._last_heard: dict[int, float] = {}
         self._replying: set[int] = set()
         self._reply_seconds: list[float] = []
@@ -160,7 +160,7 @@ class _Fetch:
     async def close(self) -> set[str]:
         """End the requests, and return the nodes that were too slow or silent."""
         outrun = self._laggards & {self.sources[index] for index in self._pending}
-        self._tally.outrun(outrun)
+        self._stats.outrun(outrun)
         await cancel_all(self._pending.values())
         return outrun
 
@@ -190,7 +190,7 @@ class _Fetch:
                 self._replying.add(index)
 
         try:
-            with self._tally.request(node, len(room)):
+            with self._stats.request(node, len(room)):
                 await self._client.call(
                     node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard
                 )

@@ -8,13 +8,13 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from shardline.errors import ShardlineError
-from shardline.format.timeline import NODES_MAX, TALLY
+from shardline.format.timeline import NODES_MAX, STATS
 from shardline.runtime import clock
 
 
 @dataclass
 class _Counts:
-    """In the order of `TALLY`."""
+    """In the order of `STATS`."""
 
     first: float = field(default_factory=clock.now)
     last: float = field(default_factory=clock.now)
@@ -25,7 +25,7 @@ class _Counts:
     outrun: int = 0
 
 
-class Tally:
+class NodeStats:
     def __init__(self) -> None:
         self._nodes: defaultdict[str, _Counts] = defaultdict(_Counts)
 
@@ -49,6 +49,6 @@ class Tally:
             self._nodes[node].outrun += 1
 
     def pack(self) -> tuple[str, bytes]:
-        """As `Account.nodes` and `Account.tallies`."""
+        """As `HostTrace.nodes` and `HostTrace.tallies`."""
         nodes = sorted(node for node in self._nodes if node and "\n" not in node)[:NODES_MAX]
-        return "\n".join(nodes), np.array([tuple(vars(self._nodes[node]).values()) for node in nodes], TALLY).tobytes()
+        return "\n".join(nodes), np.array([tuple(vars(self._nodes[node]).values()) for node in nodes], STATS).tobytes()

@@ -25,7 +25,7 @@ from shardline.runtime.buffers import Buffers, carve
 from shardline.runtime.tasks import in_thread
 from shardline.storage.backoff import Backoff
 from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
-from shardline.storage.stats import Tally
+from shardline.storage.stats import NodeStats
 from shardline.storage.stream import SEAL, FragmentStream, close_all
 
 SECTIONS_AT_ONCE = 8
@@ -55,9 +55,14 @@ class SegmentWriter:
     """Writes the segments of one save, and remembers which nodes have let it down."""
 
     def __init__(
-        self, client: Client, buffers: Buffers, save: SaveId, nodes: Callable[[], NodeSet], tally: Tally | None = None
+        self,
+        client: Client,
+        buffers: Buffers,
+        save: SaveId,
+        nodes: Callable[[], NodeSet],
+        stats: NodeStats | None = None,
     ) -> None:
-        self._tally = tally or Tally()
+        self._stats = stats or NodeStats()
         self._client = client
         self._buffers = buffers
         self._save = save
@@ -249,7 +254,7 @@ class SegmentWriter:
         kept_up: list[FragmentStream] = []
         try:
             await self._await_puts(puts, stripe, section_started, sent_before)
-            self._tally.outrun(node for put, node in puts.items() if not put.done())
+            self._stats.outrun(node for put, node in puts.items() if not put.done())
             kept_up = [stream for stream, put in zip(records, puts, strict=True) if put.done() and put.result()]
         finally:
             await close_all((stream for stream in records if stream not in kept_up), *puts)
@@ -306,7 +311,7 @@ class SegmentWriter:
 
     async def _put(self, stream: FragmentStream, records: memoryview) -> bool:
         try:
-            with self._tally.request(stream.node, len(records)):
+            with self._stats.request(stream.node, len(records)):
                 await stream.send(records)
         except ShardlineError as error:
             self._failed[stream.node] = error

@@ -16,7 +16,7 @@ from shardline.torch import tensors
 from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder
 from shardline.torch.tree import Tree
 from shardline.worker.sources import LocatedState, Sources
-from shardline.worker.state import Box, Flat
+from shardline.worker.state import Box, FlatState
 
 
 class _Kept(NamedTuple):
@@ -45,7 +45,7 @@ class Locator:
             else:
                 shards = self._sharder.shards(name, leaf)
                 (arrays if shards else values)[name] = shards  # An empty list says that this rank holds no part.
-        sources.add_arrays_of(Flat(arrays))
+        sources.add_arrays_of(FlatState(arrays))
         self._kept = kept
         return LocatedState(values, sources)
 
@@ -65,7 +65,7 @@ class Locator:
         signature = placement, local.dtype, strides, local.is_conj(), local.is_neg(), storage.nbytes(), view, *shape
         kept = self._kept.get(name)
         if kept is None or kept.signature != signature:
-            boxes = Flat({name: self._sharder.shards(name, tensor)}).boxes  # This refuses what cannot be saved.
+            boxes = FlatState({name: self._sharder.shards(name, tensor)}).boxes  # This refuses what cannot be saved.
             if len(boxes) != 1 or boxes[0].shape != shape or not (local.is_cpu or local.is_cuda):
                 return None
             strides = tuple(stride * local.itemsize for stride in strides)

@@ -124,7 +124,7 @@ class Tree:
         return to_plain(name, value)
 
 
-class Outline(Tree):
+class TreeOutline(Tree):
     """For `prepare` when there is nothing to restore. Asking a fresh optimizer for its state can change it."""
 
     def _state_of(self, name: str, stateful: Any) -> Any:

@@ -24,7 +24,7 @@ from shardline.protocol.coordinator_api import LaunchId, Member
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.host_channel import Channel, SharedMemory
 from shardline.worker.continuity import memory_of
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.flights import Arenas
 from shardline.worker.outcome import log_trouble
 from shardline.worker.protocol import WorkerProtocol
@@ -44,12 +44,12 @@ class _Received(NamedTuple):
     channel: Channel[api.FromAgent] | None
 
 
-class AgentLink:
+class AgentClient:
     def __init__(self, store: str, host: str, token: str, launch: LaunchId, member: Member, arenas: Arenas) -> None:
         self.protocol = WorkerProtocol(launch, member, self.send, arenas, memory_of(store, launch.run))
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
-        self._sideline = Sideline("shardline-calls")
+        self._copy_thread = CopyThread("shardline-calls")
         self._finder = AgentFinder(store, host, token)
         self._closed = threading.Event()
         self._channel: Channel[api.FromAgent] | None = None
@@ -71,7 +71,7 @@ class AgentLink:
             with self.lock:
                 return job()
 
-        return self._sideline.call(run)
+        return self._copy_thread.call(run)
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
         """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters.
@@ -120,7 +120,7 @@ class AgentLink:
 
     def close(self) -> None:
         self._closed.set()
-        self._sideline.close()
+        self._copy_thread.close()
         with self.lock:
             self._hang_up()
         self._thread.join(CONTROL_SECONDS)  # it cannot end if this is a signal handler, inside a call that has the lock
@@ -206,7 +206,7 @@ class AgentLink:
             return self.protocol.hear(message, time.time())
 
 
-_links: weakref.WeakSet[AgentLink] = weakref.WeakSet()
+_links: weakref.WeakSet[AgentClient] = weakref.WeakSet()
 
 
 def _let_go_in_child() -> None:

@@ -11,7 +11,7 @@ import numpy as np
 
 from shardline.errors import InvalidInputError
 from shardline.limits import MIB
-from shardline.worker.state import Array, Flat
+from shardline.worker.state import Array, FlatState
 
 _COMPARED_BYTES = MIB
 """Only the first rows of an array are compared, since tied weights can be too large to hold twice."""
@@ -20,7 +20,7 @@ _COMPARED_BYTES = MIB
 class Aliases:
     """Make it before the state is filled. It adds a box to `flat` for each array that it will compare."""
 
-    def __init__(self, flat: Flat) -> None:
+    def __init__(self, flat: FlatState) -> None:
         by_memory = defaultdict(list)
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             if all(box.shape):

@@ -12,7 +12,7 @@ from shardline.errors import StagingError
 from shardline.limits import MIB
 from shardline.rpc.host_channel import Arena
 from shardline.runtime.memory import available_bytes
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.devices import PageLocker
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
@@ -37,14 +37,14 @@ def lock_pages_once(arena: Arena, locker: PageLocker) -> None:
 class ArenaSlot:
     """Holds one arena, which it allocates on first use and replaces when the state outgrows it."""
 
-    def __init__(self, rank: int, sideline: Sideline) -> None:
+    def __init__(self, rank: int, copy_thread: CopyThread) -> None:
         self._rank = rank
         self._arena: Arena | None = None
         self._touched_bytes = 0
         self._is_touching = False
         self._awaits_lock = False
-        self._sideline = sideline
-        self._has_own_sideline = False
+        self._copy_thread = copy_thread
+        self._has_own_copy_thread = False
 
     @property
     def is_ready(self) -> bool:
@@ -62,8 +62,8 @@ class ArenaSlot:
     def reserve(self, size: int, locker: PageLocker | None) -> None:
         """Prepare an empty slot on a thread of its own, since the copies into other slots would queue behind it."""
         if self._arena is None:
-            if not self._has_own_sideline:
-                self._sideline, self._has_own_sideline = Sideline(), True
+            if not self._has_own_copy_thread:
+                self._copy_thread, self._has_own_copy_thread = CopyThread(), True
             with contextlib.suppress(StagingError):
                 self._begin_touching(self._arena_of(size), locker=locker)
 
@@ -77,8 +77,8 @@ class ArenaSlot:
 
     def release(self) -> None:
         self._is_touching, self._arena = False, None
-        if self._has_own_sideline:
-            self._sideline.close()
+        if self._has_own_copy_thread:
+            self._copy_thread.close()
 
     def _arena_of(self, size: int) -> Arena:
         self._stop_touching()
@@ -89,7 +89,7 @@ class ArenaSlot:
 
     def _touch(self, arena: Arena, deadline: float) -> None:
         shortage = self._begin_touching(arena, deadline)
-        self._sideline.finish()
+        self._copy_thread.finish()
         self._is_touching = False
         if shortage:
             raise StagingError(shortage[0])
@@ -121,13 +121,13 @@ class ArenaSlot:
             self._awaits_lock = False
 
         self._is_touching, self._awaits_lock = True, locker is not None
-        self._sideline.run(touch)
+        self._copy_thread.run(touch)
         return shortage
 
     def _stop_touching(self) -> None:
         if self._is_touching:
             self._is_touching = False
-            self._sideline.finish()
+            self._copy_thread.finish()
 
 
 def _allocate(size: int, rank: int) -> Arena:

@@ -30,15 +30,15 @@ from shardline.protocol.messages import Done
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import parse_store, token_from_environment
-from shardline.worker.agent_client import AgentLink
+from shardline.worker.agent_client import AgentClient
 from shardline.worker.continuity import InvalidSaveError
-from shardline.worker.copy_thread import Sideline
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress
 from shardline.worker.flights import Flight
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
 from shardline.worker.patterns import Patterns
 from shardline.worker.pinned import Pinned
-from shardline.worker.restore import Filling
+from shardline.worker.restore import RestoreTarget
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
 
@@ -140,15 +140,17 @@ class Checkpointer:
         patterns = Patterns("may_differ", may_differ)
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
-        self._sideline = Sideline()
-        self._stager = Stager(self.rank, self.world_size, self._sideline, patterns)
+        self._copy_thread = CopyThread()
+        self._stager = Stager(self.rank, self.world_size, self._copy_thread, patterns)
         self._copyings: list[_Copying] = []
         self._last_save_began = -math.inf
         self._called_at = time.monotonic()
         """When the program last called `save` or `snapshot`. A subclass may walk the state before `_save` begins."""
         self._is_closed = False
         self._pid = os.getpid()
-        self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager)
+        self._link = AgentClient(
+            store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
+        )
         self._protocol = self._link.protocol
         try:
             self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
@@ -305,8 +307,8 @@ class Checkpointer:
         finally:
             self._link.locked(partial(self._protocol.end_restore, point))
 
-    def _fill(self, pinned: Pinned, state: State) -> Filling:
-        filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
+    def _fill(self, pinned: Pinned, state: State) -> RestoreTarget:
+        filling = RestoreTarget(state, self.rank, self.world_size, pinned.checkpoint.world_size)
         if self._may_touch_arena():
             with contextlib.suppress(StagingError):  # `prepare` will say so
                 self._stager.begin_preparing(filling.layout)
@@ -357,7 +359,7 @@ class Checkpointer:
                 return save
             copy = self._plan(state, flight, started + self._stall_limit)
             flight.stall_seconds = time.monotonic() - self._called_at if overlap else 0
-            self._sideline.run(partial(self._stage, copying, flight, copy))
+            self._copy_thread.run(partial(self._stage, copying, flight, copy))
             if not overlap:
                 save._copy_is_over.wait()
             copying.has_returned = True
@@ -462,7 +464,7 @@ class Checkpointer:
         finally:
             self._link.close()
             self._stager.release()
-            self._sideline.close()
+            self._copy_thread.close()
             for flight in self._protocol.flights.undecided():
                 log.warning("Closed before the outcome of step %d was known.", flight.save.step)
             with self._link.lock:

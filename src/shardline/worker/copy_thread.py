@@ -27,7 +27,7 @@ class Latch:
             pass
 
 
-class Sideline:
+class CopyThread:
     """Jobs run in order. They must not raise, and must be safe to run twice."""
 
     def __init__(self, name: str = "shardline-copy") -> None:

@@ -13,7 +13,7 @@ from shardline.states import transition
 from shardline.worker.outcome import Save
 
 
-class State(Enum):
+class StateOnWorker(Enum):
     COPYING = auto()
     STAGED = auto()
     """The agent has the arena, and the outcome is not known yet."""
@@ -23,10 +23,10 @@ class State(Enum):
 
 
 _NEXT = {
-    State.COPYING: {State.STAGED, State.ENDED},
-    State.STAGED: {State.KEPT, State.ENDED},
-    State.KEPT: {State.ENDED},
-    State.ENDED: set(),
+    StateOnWorker.COPYING: {StateOnWorker.STAGED, StateOnWorker.ENDED},
+    StateOnWorker.STAGED: {StateOnWorker.KEPT, StateOnWorker.ENDED},
+    StateOnWorker.KEPT: {StateOnWorker.ENDED},
+    StateOnWorker.ENDED: set(),
 }
 
 
@@ -44,7 +44,7 @@ class Flight:
     """Whether this rank missed the attempt before."""
     sequence: int
     """How many saves and snapshots this rank has begun, this one included."""
-    state: State = State.COPYING
+    state: StateOnWorker = StateOnWorker.COPYING
     slot: int = 0
     staged: tuple[Staged, Arena] | None = None
     is_sent: bool = False
@@ -54,7 +54,7 @@ class Flight:
 
     @property
     def is_copying(self) -> bool:
-        return self.state is State.COPYING
+        return self.state is StateOnWorker.COPYING
 
     def is_after(self, other: "Flight | None") -> bool:
         return other is None or self.sequence > other.sequence
@@ -74,7 +74,7 @@ class Flights:
         return self._flights
 
     def undecided(self) -> list[Flight]:
-        return [each for each in self._flights if each.state in (State.COPYING, State.STAGED)]
+        return [each for each in self._flights if each.state in (StateOnWorker.COPYING, StateOnWorker.STAGED)]
 
     def find(self, attempt: Attempt) -> Flight | None:
         return next((each for each in self._flights if each.attempt == attempt), None)
@@ -96,9 +96,9 @@ class Flights:
         self._flights = [*self._flights, flight]
         return ""
 
-    def move(self, flight: Flight, state: State) -> None:
+    def move(self, flight: Flight, state: StateOnWorker) -> None:
         flight.state = transition(_NEXT, flight.state, state)
-        if state is State.ENDED:
+        if state is StateOnWorker.ENDED:
             self._flights, flight.staged = [each for each in self._flights if each is not flight], None
         elif self._successor:
             self._reserve(2)

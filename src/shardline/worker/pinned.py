@@ -8,13 +8,13 @@ from shardline.format.records import Checkpoint
 from shardline.format.tables import pack_layout
 from shardline.plan.boxes import Tensor
 from shardline.protocol import agent_api as api
-from shardline.worker.agent_client import AgentLink
-from shardline.worker.restore import Filling
+from shardline.worker.agent_client import AgentClient
+from shardline.worker.restore import RestoreTarget
 from shardline.worker.state import require_saved_keys
 
 
 class Pinned:
-    def __init__(self, checkpoint: Checkpoint, number: int, link: AgentLink, timeout: float) -> None:
+    def __init__(self, checkpoint: Checkpoint, number: int, link: AgentClient, timeout: float) -> None:
         self.checkpoint = checkpoint
         self._number = number
         self._link = link
@@ -27,17 +27,17 @@ class Pinned:
 
     def values(self, names: list[str]) -> dict[str, Any]:
         """Read these plain values, in a read of their own."""
-        self.fill(Filling(values := dict.fromkeys(names), 0, 1, self.checkpoint.world_size))
+        self.fill(RestoreTarget(values := dict.fromkeys(names), 0, 1, self.checkpoint.world_size))
         return values
 
-    def passed_over(self, filling: Filling) -> list[str]:
+    def passed_over(self, filling: RestoreTarget) -> list[str]:
         """Return what was saved in the state's lists and empty dicts, and has no place in them now."""
         prefixes = tuple(f"{name}." for name in filling.short)
         saved = self.tensors(os.path.commonprefix(prefixes)) if prefixes else []  # noqa: RUF071 (names, not paths)
         asked = {each.name for each in filling.layout.tensors}
         return [each.name for each in saved if each.name.startswith(prefixes) and each.name not in asked]
 
-    def fill(self, filling: Filling) -> None:
+    def fill(self, filling: RestoreTarget) -> None:
         for name, mapping in filling.growing.items():
             require_saved_keys(name, mapping, self.tensors(f"{name}."))
         layout, serial = pack_layout(filling.layout), self.checkpoint.serial

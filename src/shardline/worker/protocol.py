@@ -17,7 +17,7 @@ from shardline.protocol.messages import Message
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.attempts import Attempts
 from shardline.worker.continuity import Continuity, ProcessMemory
-from shardline.worker.flights import Arenas, Flight, Flights, State
+from shardline.worker.flights import Arenas, Flight, Flights, StateOnWorker
 from shardline.worker.outcome import Commit, Save
 
 Send = Callable[[Message, SharedMemory | None], bool]
@@ -108,13 +108,13 @@ class WorkerProtocol:
         self, flight: Flight, layout: bytes, samples: bytes, arena: Arena, deadline: float, copied: tuple[float, float]
     ) -> None:
         """The copy is complete, and the arena is the agent's until it gives it back."""
-        if flight.state is State.COPYING:
+        if flight.state is StateOnWorker.COPYING:
             points = self.continuity.points
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
             staged.sequence, staged.generation = flight.sequence, arena.generation
             staged.stall_seconds = flight.stall_seconds
             flight.staged = staged, arena
-            self.flights.move(flight, State.STAGED)
+            self.flights.move(flight, StateOnWorker.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
 
     def fail_if_unsent(self) -> list[Verdict]:
@@ -199,7 +199,7 @@ class WorkerProtocol:
         """Return the error to raise if the program would otherwise take its last save or snapshot for done."""
         undecided = self.flights.undecided()
         for flight in self.flights.all():
-            self.flights.move(flight, State.ENDED)
+            self.flights.move(flight, StateOnWorker.ENDED)
             flight.save._settle(None)
         if self._closing and (why := self._closing._why_not_committed()):
             return NotSavedError(f"The last snapshot, of step {self._closing.step}, {why}")
@@ -255,11 +255,11 @@ class WorkerProtocol:
         return verdict
 
     def _hear_status(self, status: SnapshotStatus) -> None:
-        if (flight := self.flights.find(status.attempt)) and flight.state is State.STAGED:
+        if (flight := self.flights.find(status.attempt)) and flight.state is StateOnWorker.STAGED:
             flight.status = status
             self.flights.reserve_all()  # the agent has found room for them on the host
             if status.outcome:
-                self._decide(flight, Verdict(status.attempt, status.outcome), State.KEPT)
+                self._decide(flight, Verdict(status.attempt, status.outcome), StateOnWorker.KEPT)
 
     def _hear_background_commit(self, verdict: Verdict, wall_time: float) -> None:
         if verdict.status == "committed":
@@ -281,13 +281,13 @@ class WorkerProtocol:
 
     def _conclude(self, verdict: Verdict) -> None:
         if flight := self.flights.find(verdict.attempt):
-            if flight.state is State.KEPT:
-                self.flights.move(flight, State.ENDED)
+            if flight.state is StateOnWorker.KEPT:
+                self.flights.move(flight, StateOnWorker.ENDED)
             else:
-                self._decide(flight, verdict, State.ENDED)
+                self._decide(flight, verdict, StateOnWorker.ENDED)
             self._settle_closing()
 
-    def _decide(self, flight: Flight, verdict: Verdict, state: State) -> None:
+    def _decide(self, flight: Flight, verdict: Verdict, state: StateOnWorker) -> None:
         """In one step, so that a save is skipped exactly while the one before has no outcome."""
         if flight.staged:
             self.continuity.note_verdict(verdict, flight.staged[0].resumed)
@@ -319,7 +319,7 @@ class WorkerProtocol:
             closing._settle(Verdict(newest.attempt, "committed"))
         elif news and news.attempt == newest.attempt:
             closing._settle(news)
-        elif newest.state is State.ENDED:
+        elif newest.state is StateOnWorker.ENDED:
             failure = self._news.commit_failure
             reason = failure.verdict.reason if failure and failure.verdict.attempt == newest.attempt else self.fenced
             closing._settle(Verdict(newest.attempt, "failed", reason or "A part of it has been lost."))

@@ -15,12 +15,12 @@ from shardline.protocol.agent_api import Fill, Plan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.aliases import Aliases, one_object_error
 from shardline.worker.devices import DeviceArray
-from shardline.worker.state import Box, Flat, Slot, State, layout_of, locate
+from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of, locate
 
 
-class Filling:
+class RestoreTarget:
     def __init__(self, state: State, rank: int, world_size: int, saved_world_size: int) -> None:
-        flat = Flat(state)
+        flat = FlatState(state)
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             if isinstance(array, np.ndarray) and not array.flags.writeable:
                 raise InvalidInputError(f"{box.name!r} on rank {rank} is a read-only array, and cannot be filled.")
@@ -28,7 +28,7 @@ class Filling:
         self._aliases = Aliases(flat)
         self._rank, self._is_resized = rank, world_size != saved_world_size
         self._arrays: list[Any] = flat.arrays
-        self._value_boxes: list[tuple[Slot, range]] = []
+        self._value_boxes: list[tuple[ValueRef, range]] = []
         # In order of name, since a `merge` may use collectives and ranks may have built their dicts differently.
         for slot in sorted(flat.slots, key=lambda slot: slot.name):
             boxes = self._boxes_of(slot, rank, world_size, saved_world_size)
@@ -64,7 +64,7 @@ class Filling:
         targets = pointers[pieces.box] + dot(pieces.offset, strides)
         if any(are_on_device := [isinstance(array, DeviceArray) for array in arrays]):
             on_host = ~np.array(are_on_device)[pieces.box]
-            self._devices = _DeviceFilling(pieces[~on_host], arrays, self._window)
+            self._devices = _DeviceRestoreTarget(pieces[~on_host], arrays, self._window)
             pieces, targets, strides = pieces[on_host], targets[on_host], strides[on_host]
         self._copies = Copies.of(pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides)
         self._finder = PieceFinder(pieces)
@@ -92,7 +92,7 @@ class Filling:
                     raise one_object_error(first, slot.name)
                 slot.parent[slot.key] = values[0]
 
-    def _choose(self, slot: Slot, values: list[Any]) -> Any:
+    def _choose(self, slot: ValueRef, values: list[Any]) -> Any:
         """Return this rank's PerRank value. `values` leaves out the ranks that saved none."""
         if self._must_merge(slot):
             return slot.value.merge(values)
@@ -104,10 +104,10 @@ class Filling:
             )
         return _settle(slot.value.value, *values)
 
-    def _must_merge(self, slot: Slot) -> bool:
+    def _must_merge(self, slot: ValueRef) -> bool:
         return self._is_resized or bool(slot.value.always_merge)
 
-    def _boxes_of(self, slot: Slot, rank: int, world_size: int, saved_world_size: int) -> list[Box]:
+    def _boxes_of(self, slot: ValueRef, rank: int, world_size: int, saved_world_size: int) -> list[Box]:
         if slot.kind != PER_RANK:
             if not isinstance(slot.parent, MutableMapping | MutableSequence):
                 raise InvalidInputError(f"{slot.name!r} is in a read-only container, and cannot be set.")
@@ -123,7 +123,7 @@ class Filling:
         return [Box(slot.name, PER_RANK, (saved_world_size,), (each,), (1,), 0) for each in ranks]
 
 
-class _DeviceFilling:
+class _DeviceRestoreTarget:
     """The pieces that our own loop cannot copy. `arrays` are by the pieces' boxes."""
 
     def __init__(self, pieces: Pieces, arrays: list[DeviceArray], window: SharedMemory) -> None:

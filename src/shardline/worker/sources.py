@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from shardline.worker.devices import DeviceArray
-from shardline.worker.state import Array, Box, Flat
+from shardline.worker.state import Array, Box, FlatState
 
 
 @dataclass
@@ -40,7 +40,7 @@ class Sources:
         self.on_devices[len(self.boxes)] = array
         self.add_on_host(box, 0, (), owner)
 
-    def add_arrays_of(self, flat: Flat) -> None:
+    def add_arrays_of(self, flat: FlatState) -> None:
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             self.add(box, array)
 

@@ -48,7 +48,7 @@ class PerRank:
     always_merge: bool = False
 
 
-class Slot(NamedTuple):
+class ValueRef(NamedTuple):
     """Where a plain value is in the state."""
 
     name: str
@@ -79,13 +79,13 @@ class Box(NamedTuple):
     replicas: int = 1
 
 
-class Flat:
+class FlatState:
     """A state's leaves, under dotted names. `arrays[i]` holds the bytes of `boxes[i]`."""
 
     def __init__(self, state: State) -> None:
         self.boxes: list[Box] = []
         self.arrays: list[Array | DeviceArray] = []
-        self.slots: list[Slot] = []
+        self.slots: list[ValueRef] = []
         self.growing: dict[str, Mapping[Any, Any]] = {}
         """The mappings for which `gains_keys` holds, by name."""
         self.short: list[str] = []
@@ -113,7 +113,7 @@ class Flat:
                 self._descend(f"{name}.", value)
                 continue
             else:
-                self.slots.append(Slot(name, parent, key))
+                self.slots.append(ValueRef(name, parent, key))
             if name in self._names:
                 raise InvalidInputError(f"Two entries of the state are both named {name!r}.")
             self._names.add(name)

@@ -9,13 +9,13 @@ from shardline.format.manifest import read_tensor_pages
 from shardline.format.records import SaveId
 from shardline.plan.boxes import expand
 from shardline.plan.index import key_of
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 from shardline.rpc.manifests import get_listings, get_outline, get_pages
 
 _BUCKETS_AT_ONCE = 256
 
 
-class Entry(msgspec.Struct):
+class ContentsEntry(msgspec.Struct):
     name: str
     dtype: str
     shape: tuple[int, ...]
@@ -33,7 +33,7 @@ class Entry(msgspec.Struct):
         return f"{self.chunks} of ({', '.join(f'{low}-{high}' if low < high else str(low) for low, high in extents)})"
 
 
-async def list_entries(leader: Leader, save: SaveId, is_wanted: Callable[[str], bool]) -> list[Entry]:
+async def list_entries(leader: LeaderClient, save: SaveId, is_wanted: Callable[[str], bool]) -> list[ContentsEntry]:
     outline = await get_outline(leader, save)
     tensors, _, bucketing = read_tensor_pages(await get_pages(leader, save, list(range(len(outline.first_names)))))
     wanted = np.flatnonzero([is_wanted(tensor.name) for tensor in tensors])
@@ -56,10 +56,10 @@ async def list_entries(leader: Leader, save: SaveId, is_wanted: Callable[[str], 
         np.minimum.at(smallest, chunks.tensor, chunks.hi - chunks.lo)
         np.maximum.at(largest, chunks.tensor, chunks.hi - chunks.lo)
 
-    def entry(number: int) -> Entry:
+    def entry(number: int) -> ContentsEntry:
         tensor = tensors[number]
         low, high = (each[number, : len(tensor.shape)] for each in (smallest, largest))
         extents = np.minimum(low, high).tolist(), high.tolist()
-        return Entry(tensor.name, tensor.dtype, tensor.shape, int(sizes[number]), int(counts[number]), *extents)
+        return ContentsEntry(tensor.name, tensor.dtype, tensor.shape, int(sizes[number]), int(counts[number]), *extents)
 
     return [entry(number) for number in wanted.tolist()]

@@ -18,7 +18,7 @@ from shardline.plan.boxes import Tensor
 from shardline.worker import Checkpointer, PerRank, Shard
 from shardline.worker.devices import Typed
 from shardline.worker.pinned import Pinned
-from shardline.worker.restore import Filling
+from shardline.worker.restore import RestoreTarget
 from shardline.worker.state import State
 
 BATCH_BYTES = 128 * MIB
@@ -90,7 +90,7 @@ class Exporter:
         return list(values.value)
 
     def _fill(self, state: State) -> None:
-        self._pinned.fill(Filling(state, 0, 1, self._pinned.checkpoint.world_size))
+        self._pinned.fill(RestoreTarget(state, 0, 1, self._pinned.checkpoint.world_size))
 
 
 @contextlib.contextmanager

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.admin.agentless import Solo
+from shardline.admin.agentless import AgentlessLaunch
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError
 from shardline.format.records import Attempt, SaveId, Verdict
 from shardline.format.segments import Segment, spans_of
@@ -16,7 +16,7 @@ from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import VALUE
 from shardline.plan.layout import sizes_of
 from shardline.protocol.coordinator_api import HostSave, ListSteps, Report, Steps, View
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 from shardline.runtime.tasks import in_thread, run_all
 from shardline.storage.writer import SegmentWriter, coding_buffers
 from shardline.worker.staging import pack_plain
@@ -47,7 +47,7 @@ class Importer:
         self.size: int = sum(size for _, size in self._parts)
 
     async def run(
-        self, leader: Leader, run: str, step: int, advance: Callable[[int], object], overwrite: bool = False
+        self, leader: LeaderClient, run: str, step: int, advance: Callable[[int], object], overwrite: bool = False
     ) -> None:
         """Return once the step is committed. Like any launch this fences the run's older ones. It retires nothing."""
         if step in (steps := (await leader.call(ListSteps(run), Steps)).steps):
@@ -57,14 +57,14 @@ class Importer:
                 f"Run {run!r} has reached step {max(steps)}, and a restart would resume from step {step} instead. "
                 "Choose another run or a higher --step, or add --overwrite."
             )
-        solo, attempt = Solo(leader, run, read_only=False, overwrite=overwrite), Attempt(step, 0)
+        agentless, attempt = AgentlessLaunch(leader, run, read_only=False, overwrite=overwrite), Attempt(step, 0)
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
         save = HostSave(attempt, [0], _SILENCE_SECONDS, latecomers=0, resumed=[()], layout_digest=digest, renews=True)
 
         async def until(condition: Callable[[View], object]) -> View:
             while True:
-                solo.news.layouts = dict.fromkeys(solo.unknown_layouts, self._layout)
-                view = await solo.exchange()
+                agentless.news.layouts = dict.fromkeys(agentless.unknown_layouts, self._layout)
+                view = await agentless.exchange()
                 if any(each.status == "committed" for each in view.verdicts):
                     return view  # even if it has been fenced since
                 for reason in [view.fenced, *(each.reason for each in view.verdicts)]:
@@ -73,17 +73,17 @@ class Importer:
                 if condition(view):
                     return view
 
-        async with solo.joined():
-            solo.news.saves = [save]
+        async with agentless.joined():
+            agentless.news.saves = [save]
             try:
                 upload = (await until(lambda view: view.upload)).upload
                 assert upload is not None
-                writer = SegmentWriter(leader.client, coding_buffers(), SaveId(run, upload.serial), solo.nodes)
-                segments = await solo.during(self._upload(writer, advance))
+                writer = SegmentWriter(leader.client, coding_buffers(), SaveId(run, upload.serial), agentless.nodes)
+                segments = await agentless.during(self._upload(writer, advance))
                 save.report = Report(upload, segments, samples=bytes(8 * len(self._parts)), keeper="")
                 await until(lambda view: view.verdicts)
             except BaseException:
-                solo.news.refusals = [Verdict(attempt, "failed", "The import was given up.")]
+                agentless.news.refusals = [Verdict(attempt, "failed", "The import was given up.")]
                 raise
 
     async def _upload(self, writer: SegmentWriter, advance: Callable[[int], object]) -> list[Segment]:

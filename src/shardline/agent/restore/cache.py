@@ -16,7 +16,7 @@ from shardline.plan.restore.owners import ADDRESS_MAX, LOT_BYTES
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.peer_api import Lot
 from shardline.runtime import clock
-from shardline.runtime.tasks import Pulse
+from shardline.runtime.tasks import Notifier
 
 HELD_BYTES_MAX = 4096 * MIB
 """Three lots of a large restore: one is being served, the next is being read, and one is for a home that is lost."""
@@ -29,7 +29,7 @@ _NOBODY = 1e-6
 _Key = tuple[SaveId, tuple[Run, ...]]
 
 
-class Held:
+class CachedPartition:
     """A lot's runs, end to end. Each section's part of them is an extent, which is read when it is first needed."""
 
     def __init__(self, save: SaveId, lot: Lot, unserved: float, memory: mmap.mmap) -> None:
@@ -63,7 +63,7 @@ class Held:
         return b"".join(self.checksums[first : first + count].tobytes() for first, count in rows)
 
 
-class Shelf:
+class PartitionCache:
     """Holds at most `HELD_BYTES_MAX`. When it is full, readers that are ahead wait for those that are behind.
 
     That costs a restore nothing, since it ends with its slowest host, while dropping a lot too soon costs reading it
@@ -75,21 +75,21 @@ class Shelf:
     """
 
     def __init__(self) -> None:
-        self.changed = Pulse()
+        self.changed = Notifier()
         self.size = 0
-        self._held: dict[_Key, Held] = {}
+        self._held: dict[_Key, CachedPartition] = {}
         self._unused: list[mmap.mmap] = []
         self._dropped: dict[_Key, tuple[float, float]] = {}
         """When each lot was dropped, and how many readers it still had."""
 
-    def take(self, save: SaveId, lot: Lot) -> Held | None:
+    def take(self, save: SaveId, lot: Lot) -> CachedPartition | None:
         """Return the lot, empty if it is new, or None if there is no room for it yet."""
         key = save, lot.runs
         if key not in self._held:
             if not self._make_room(save, lot):
                 return None
             _, left = self._dropped.pop(key, (0, 0))
-            self._held[key] = Held(
+            self._held[key] = CachedPartition(
                 save, lot, left if left > _NOBODY else lot.readers, self._allocate(size_of(lot.runs))
             )
             self.size += len(self._held[key].data)
@@ -116,7 +116,7 @@ class Shelf:
         room = min(max(_AHEAD_BYTES_MIN, _AHEAD_LOTS * size), HELD_BYTES_MAX - LOT_BYTES)
         return (save, lot.runs) in self._held or not self.size or self.size + size <= room
 
-    def settle(self, held: Held) -> None:
+    def settle(self, held: CachedPartition) -> None:
         """Call this whenever a use of the lot has ended."""
         if self._held.get((held.save, held.lot.runs)) is held and not held.is_busy:
             held.last_used = held.last_needed = clock.now()
@@ -138,10 +138,10 @@ class Shelf:
         self.changed.fire()
 
     def _make_room(self, save: SaveId, lot: Lot) -> bool:
-        def is_earlier(held: Held) -> bool:
+        def is_earlier(held: CachedPartition) -> bool:
             return held.save == save and held.lot.due_until <= lot.due
 
-        def order(held: Held) -> tuple[bool, bool, int]:
+        def order(held: CachedPartition) -> tuple[bool, bool, int]:
             """Lots that are not due earlier go last, and of those the one that is needed last goes first."""
             return held.save == save, not is_earlier(held), held.lot.due if is_earlier(held) else -held.lot.due
 
@@ -166,7 +166,7 @@ class Shelf:
             memory.madvise(mmap.MADV_HUGEPAGE)
         return memory
 
-    def _drop(self, held: Held) -> None:
+    def _drop(self, held: CachedPartition) -> None:
         del self._held[held.save, held.lot.runs]
         self._dropped[held.save, held.lot.runs] = clock.now(), held.unserved
         self.size -= len(held.data)

@@ -6,9 +6,9 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
-from shardline.agent.context import Services
-from shardline.agent.restore.sources import Source, asking_others_to_wait, look_up
-from shardline.agent.tracing import Stopwatch
+from shardline.agent.context import AgentContext
+from shardline.agent.restore.sources import BlockFetcher, asking_others_to_wait, look_up
+from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import Call
 from shardline.errors import DataLossError, UnavailableError
 from shardline.format.records import SaveId
@@ -17,20 +17,20 @@ from shardline.limits import EXTENT_BYTES, MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.restore import owners
 from shardline.plan.restore.fetches import Run, RunSet, size_of
-from shardline.plan.restore.overlaps import Fetch
+from shardline.plan.restore.overlaps import PageFetch
 from shardline.plan.restore.pieces import PieceFinder, Pieces
 from shardline.protocol.agent_api import Fill, Filled, Placed, Plan
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
-from shardline.runtime.tasks import Pulse, run_all
+from shardline.runtime.tasks import Notifier, run_all
 from shardline.storage.reader import EXTENTS_AT_ONCE
 
 T = TypeVar("T")
 
 _BATCH_BYTES_MAX = 2 * MIB
-_LAGGARD_SECONDS = 10.0
+_STRAGGLER_SECONDS = 10.0
 _RETRY_SECONDS = 0.5
 _DATA_LOSS_TRIES = 5
 """Where fragments are may have changed, so even a definite failure gets a few more looks."""
@@ -47,7 +47,7 @@ class Reader:
         self.runs_sent = runs_sent
         """The worker has copied its part of these, from this agent or an earlier one, or is about to."""
         self.is_finished = self.is_left_behind = False
-        self.changed = Pulse()
+        self.changed = Notifier()
         self.fills_sent = self.fills_copied = 0
 
     def copied(self) -> None:
@@ -67,7 +67,7 @@ class Reader:
         self.call.answer(fill)
         self.runs_sent += fill.runs
         self.fills_sent = number = self.fills_sent + 1
-        await self.changed.until(lambda: self.fills_copied >= number or self.is_finished, _LAGGARD_SECONDS)
+        await self.changed.until(lambda: self.fills_copied >= number or self.is_finished, _STRAGGLER_SECONDS)
         return self.fills_copied >= number
 
     async def until_finished_or_due_again(self) -> None:
@@ -77,14 +77,19 @@ class Reader:
         self.is_left_behind = False
 
 
-class Delivery:
+class HostRestore:
     """A worker that stops copying is left behind, lest it hold up the others. It gets the rest when it wakes."""
 
     def __init__(
-        self, services: Services, restore: RestoreId, save: SaveId, readers: list[Reader], stopwatch: Stopwatch
+        self,
+        context: AgentContext,
+        restore: RestoreId,
+        save: SaveId,
+        readers: list[Reader],
+        span_recorder: SpanRecorder,
     ) -> None:
-        self._stopwatch = stopwatch
-        self._services = services
+        self._span_recorder = span_recorder
+        self._context = context
         self._restore = restore
         self._save = save
         self._readers = readers
@@ -98,12 +103,12 @@ class Delivery:
         self._progress_told_at = clock.now()
 
     async def run(self) -> None:
-        self._stopwatch.begin("planning")
+        self._span_recorder.begin("planning")
         try:
-            with self._services.reader.counting(self._save, self._stopwatch.tally):
+            with self._context.reader.counting(self._save, self._span_recorder.stats):
                 await self._deliver()
             if not all(reader.is_finished for reader in self._readers):  # or they have given up
-                self._stopwatch.finish()
+                self._span_recorder.finish()
             ending: Filled | Failure = Filled()
         except Exception as error:
             ending = Failure.of(as_shardline_error(error, "agent"))
@@ -115,29 +120,29 @@ class Delivery:
     async def _deliver(self) -> None:
         readers = list(self._readers)
         layouts = [reader.layout for reader in readers]
-        async with asking_others_to_wait(self._services, self._restore):
-            lookup, overlaps = await self._persist(lambda: look_up(self._services, self._save, layouts))
+        async with asking_others_to_wait(self._context, self._restore):
+            lookup, overlaps = await self._persist(lambda: look_up(self._context, self._save, layouts))
         for number, error in lookup.errors.items():
             readers[number].call.answer(Failure.of(error))
             readers[number].finish()
         if len(lookup.errors) == len(readers):
             return
-        source = Source(self._services, self._save, overlaps.wants, min(reader.timeout for reader in readers))
+        source = BlockFetcher(self._context, self._save, overlaps.wants, min(reader.timeout for reader in readers))
         ranks = [reader.rank for reader in readers]
-        trips = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
-        self._stopwatch.begin("fetching")
+        block_fetches = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
+        self._span_recorder.begin("fetching")
         window = SharedMemory.create("window", self._slots.stop)
         async with source.sharing(self._restore, lambda: [reader.rank for reader in self._readers]):
             # Rounds are worked out in no thread, since malloc would keep as much again for each.
-            for fetches, pieces in overlaps.rounds(trips, source.is_from_peer):
+            for fetches, pieces in overlaps.rounds(block_fetches, source.is_from_peer):
                 if all(reader.is_finished for reader in self._readers):
                     break
                 for reader, plan in zip(readers, lookup.by_reader(pieces), strict=True):
                     self._send_plan(reader, plan, window)
                 await self._deliver_round(source, fetches, window)
 
-    async def _deliver_round(self, source: Source, fetches: list[Fetch], window: SharedMemory) -> None:
-        async def deliver(batch: list[Fetch]) -> None:
+    async def _deliver_round(self, source: BlockFetcher, fetches: list[PageFetch], window: SharedMemory) -> None:
+        async def deliver(batch: list[PageFetch]) -> None:
             slot = offset = self._free_slots.popleft()
             fill = Fill([])
             for fetch in batch:
@@ -146,10 +151,10 @@ class Delivery:
                     for start, stop in fetch.ranges:
                         fill.ranges.append(Placed(start, stop, offset))
                         offset += stop - start
-                    fill.runs += fetch.trip.runs
-                    self._stopwatch.size += size
+                    fill.runs += fetch.fetch.runs
+                    self._span_recorder.size += size
                     self._tell_progress()
-                source.finish(fetch.trip)
+                source.finish(fetch.fetch)
             if await self._hand_over(fill):
                 self._free_slots.appendleft(slot)
 
@@ -173,8 +178,8 @@ class Delivery:
                 reader.fall_behind()
         return all(have_kept_up)
 
-    def _lacks(self, reader: Reader, fetch: Fetch) -> bool:
-        if reader.is_finished or self._had_before[reader].covers(fetch.trip.runs):
+    def _lacks(self, reader: Reader, fetch: PageFetch) -> bool:
+        if reader.is_finished or self._had_before[reader].covers(fetch.fetch.runs):
             return False
         return not self._is_resumed or self._is_for(reader, fetch.ranges)
 
@@ -203,13 +208,13 @@ class Delivery:
                 await asyncio.sleep(_RETRY_SECONDS)
 
 
-def _batches(fetches: list[Fetch]) -> Iterator[list[Fetch]]:
-    """Small trips share a slot of the window, since waking eight workers costs more than copying them does.
+def _batches(fetches: list[PageFetch]) -> Iterator[list[PageFetch]]:
+    """Small fetches share a slot of the window, since waking eight workers costs more than copying them does.
 
     But a batch draws on at most about one full lot. Homes must hold all that the batches in flight draw on, and must
     read it again if this agent dies.
     """
     most = min(_BATCH_BYTES_MAX, sum(fetch.size for fetch in fetches) // (4 * EXTENTS_AT_ONCE))
     return batched_by_size(
-        fetches, lambda fetch: max(fetch.size, most * size_of(fetch.trip.runs) // owners.LOT_BYTES), most
+        fetches, lambda fetch: max(fetch.size, most * size_of(fetch.fetch.runs) // owners.LOT_BYTES), most
     )

@@ -6,16 +6,16 @@ import logging
 import statistics
 from collections import deque
 
-from shardline.agent.context import Services
+from shardline.agent.context import AgentContext
 from shardline.agent.restore.peer_server import checksum_of, verify
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
 from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
-from shardline.plan.restore.overlaps import Fetch
+from shardline.plan.restore.overlaps import PageFetch
 from shardline.protocol.peer_api import GetBlocks, IsKept, Kept, Served
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background, cancel_all, maybe_in_thread
+from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
 
 log = logging.getLogger(__name__)
 
@@ -28,25 +28,25 @@ class _SilentPeerError(UnavailableError):
     pass
 
 
-class Peers:
+class PeerClient:
     """One restore's dealings with the other hosts. A peer that has failed is not asked again.
 
     One that was only silent is asked again once it answers a probe. It may have been this host that was cut off,
     and stand-ins would otherwise read all further lots of those homes again, for this host alone.
     """
 
-    def __init__(self, services: Services, timeout: float) -> None:
-        self._services = services
+    def __init__(self, context: AgentContext, timeout: float) -> None:
+        self._context = context
         # However sure a home is of itself, there must be time left for its stand-ins and for storage.
         self._stalled_seconds_max = timeout / 4
         self._last_fetched = clock.now()
         self._shunned: set[str] = set()
         self._probed: set[str] = set()
         """Peers that were silent, and have delivered nothing since. One that crawls gets no third chance."""
-        self._probes = Background()
+        self._probes = TaskScope()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
-    async def fetch(self, home: str, request: GetBlocks, fetch: Fetch, out: memoryview) -> bool:
+    async def fetch(self, home: str, request: GetBlocks, fetch: PageFetch, out: memoryview) -> bool:
         """Fill `out` from that host, checked. Return False if it fails now, or has failed before."""
         if home in self._shunned:
             return False
@@ -71,7 +71,7 @@ class Peers:
     async def close(self) -> None:
         await self._probes.close()
 
-    async def _fetch_checked(self, home: str, request: GetBlocks, fetch: Fetch, out: memoryview) -> None:
+    async def _fetch_checked(self, home: str, request: GetBlocks, fetch: PageFetch, out: memoryview) -> None:
         if fetch.strips is None:
             placement, blocks = request.segments.find(request.wanted)
             data = out[: placement.segment.plain_size(blocks)]
@@ -86,7 +86,7 @@ class Peers:
     async def _probe(self, home: str, save: SaveId) -> None:
         while True:
             with contextlib.suppress(ShardlineError):
-                await self._services.client.call(home, IsKept(save), Kept, silence_seconds=CONTROL_SECONDS)
+                await self._context.client.call(home, IsKept(save), Kept, silence_seconds=CONTROL_SECONDS)
                 return self._shunned.discard(home)
             await asyncio.sleep(_LOOK_SECONDS)
 
@@ -99,7 +99,7 @@ class Peers:
             last_heard = clock.now()
 
         call = asyncio.create_task(
-            self._services.client.call(
+            self._context.client.call(
                 home, request, Served, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
             )
         )
@@ -120,5 +120,5 @@ class Peers:
             await cancel_all([call])
         served = call.result()
         self._durations.append(clock.now() - started)
-        self._services.traffic.bytes_in += len(into)
+        self._context.traffic.bytes_in += len(into)
         return served.checksums

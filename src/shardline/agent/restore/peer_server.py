@@ -9,7 +9,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from shardline.agent.restore.cache import KEEP_SECONDS, Held, Shelf
+from shardline.agent.restore.cache import KEEP_SECONDS, CachedPartition, PartitionCache
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.parsing import require
@@ -23,12 +23,12 @@ from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import Progress, RestoreId, Watermark
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Lot, Segments, Served
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import reassuring
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers
-from shardline.runtime.tasks import Background, maybe_in_thread, run_all
+from shardline.runtime.tasks import TaskScope, maybe_in_thread, run_all
 from shardline.storage.backoff import Backoff
 from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
 
@@ -42,21 +42,23 @@ _Parts = list[tuple[int, memoryview]]
 """The bytes of runs, each with its address."""
 
 
-class Home:
-    def __init__(self, address: str, leader: Leader, reader: SegmentReader, keeper: WarmCache, traffic: AgentTraffic):
+class PeerServer:
+    def __init__(
+        self, address: str, leader: LeaderClient, reader: SegmentReader, keeper: WarmCache, traffic: AgentTraffic
+    ):
         self._address = address
         self._leader, self._client = leader, leader.client
         self._reader = reader
         self._keeper = keeper
         self._traffic = traffic
-        self._shelf = Shelf()
+        self._cache = PartitionCache()
         self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES)
         self._cutting = asyncio.Semaphore(_CUTS_AT_ONCE)
         self._loading = asyncio.Semaphore(EXTENTS_AT_ONCE)
         self._last_loaded = 0.0
         self._failed_keepers = Backoff(KEEP_SECONDS)
         self._watched: set[RestoreId] = set()
-        self._background = Background()
+        self._background = TaskScope()
 
     async def serve(self, request: GetBlocks, connection: Connection) -> None:
         async def reassure(waiting_since: float) -> None:
@@ -106,19 +108,19 @@ class Home:
         """
 
         async def load(lot: Lot, section: int) -> None:
-            shelf, is_done = self._shelf, partial(self._shelf.has_dropped, save, lot, since)
-            await shelf.changed.until(lambda: is_done() or shelf.has_spare_room(save, lot), None)
-            if not is_done() and (held := shelf.take(save, lot)):
+            cache, is_done = self._cache, partial(self._cache.has_dropped, save, lot, since)
+            await cache.changed.until(lambda: is_done() or cache.has_spare_room(save, lot), None)
+            if not is_done() and (held := cache.take(save, lot)):
                 await asyncio.wait([self._start_loading(held, section, segments())])
 
         extents = ((lot, runs[0][0] // SECTION_BYTES) for lot in lots for runs in by_section(lot.runs))
         await run_all((load(*extent) for extent in extents), _READ_AHEAD_AT_ONCE)
 
     def release(self, restore: RestoreId, watermark: Watermark) -> None:
-        self._shelf.release(restore, watermark.position)
+        self._cache.release(restore, watermark.position)
 
     def forget_idle(self) -> None:
-        self._shelf.forget_idle(self._reader.is_restoring)
+        self._cache.forget_idle(self._reader.is_restoring)
 
     def _is_warm(self, request: GetBlocks) -> bool:
         """What few hosts want of the save that was staged here is served from there, and is not held."""
@@ -150,11 +152,13 @@ class Home:
         self._traffic.bytes_out += sum(map(len, payload))
 
     @contextlib.asynccontextmanager
-    async def _holding(self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]]) -> AsyncIterator[Held]:
+    async def _holding(
+        self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]]
+    ) -> AsyncIterator[CachedPartition]:
         """Wait until the wanted blocks are in memory. `reassure` is told now and then since when storage is awaited."""
-        shelf = self._shelf
+        cache = self._cache
         while not (held := self._take(request)):
-            if not await shelf.changed.until(lambda: self._take(request), _LOADING_SECONDS):
+            if not await cache.changed.until(lambda: self._take(request), _LOADING_SECONDS):
                 await reassure(clock.now())
         held.users += 1
         try:
@@ -169,13 +173,13 @@ class Home:
         finally:
             held.users -= 1
             held.unserved -= request.portion
-            shelf.settle(held)
+            cache.settle(held)
 
-    def _take(self, request: GetBlocks) -> Held | None:
+    def _take(self, request: GetBlocks) -> CachedPartition | None:
         """Return the lot. If there is no room for it, ask the leader whether the lots in its way still have readers."""
-        held, restore = self._shelf.take(request.save, request.lot), request.lot.restore
+        held, restore = self._cache.take(request.save, request.lot), request.lot.restore
         may_ask = not held and restore not in self._watched
-        if may_ask and restore and (position := self._shelf.watermark_needed(request.lot)) is not None:
+        if may_ask and restore and (position := self._cache.watermark_needed(request.lot)) is not None:
             self._watched.add(restore)
             self._background.spawn(self._await_watermark(restore, position))
         return held
@@ -188,13 +192,13 @@ class Home:
             await asyncio.sleep(_LOADING_SECONDS)
         finally:
             self._watched.remove(restore)
-            self._shelf.changed.fire()
+            self._cache.changed.fire()
 
-    def _start_loading(self, held: Held, section: int, segments: Segments) -> asyncio.Task[None]:
+    def _start_loading(self, held: CachedPartition, section: int, segments: Segments) -> asyncio.Task[None]:
         def on_done(load: asyncio.Task[None]) -> None:
             if load.cancelled() or load.exception():
                 del held.loads[section]
-            self._shelf.settle(held)
+            self._cache.settle(held)
 
         if section not in held.loads:
             held.loads[section] = asyncio.create_task(self._load(held, held.extents[section], segments))
@@ -202,10 +206,10 @@ class Home:
             held.last_load_began = clock.now()
         return held.loads[section]
 
-    async def _load(self, held: Held, runs: tuple[Run, ...], segments: Segments) -> None:
+    async def _load(self, held: CachedPartition, runs: tuple[Run, ...], segments: Segments) -> None:
         """Load a lot's blocks from this host's memory, or else from the host that staged them, or else from storage.
 
-        That is the order of `Source.fetch`, without the homes, since this host is the home.
+        That is the order of `BlockFetcher.fetch`, without the homes, since this host is the home.
         """
         (placement, blocks), place = segments.find(runs), held.place_of(runs[0][0])
         out = held.data[place:][: placement.segment.plain_size(blocks)]

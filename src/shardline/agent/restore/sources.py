@@ -8,9 +8,9 @@ from itertools import pairwise
 
 import numpy as np
 
-from shardline.agent.context import Services
+from shardline.agent.context import AgentContext
 from shardline.agent.restore.cache import KEEP_SECONDS
-from shardline.agent.restore.peer_client import Peers
+from shardline.agent.restore.peer_client import PeerClient
 from shardline.agent.restore.peer_server import parts_of
 from shardline.errors import ShardlineError
 from shardline.format.lookup import Lookup
@@ -19,34 +19,43 @@ from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
 from shardline.limits import EXTENT_BYTES
 from shardline.plan.boxes import run_starts
-from shardline.plan.restore.fetches import FEW_READERS, NO_LOT, Run, Trip, by_section, plan_trips, sections_of, size_of
-from shardline.plan.restore.overlaps import Fetch, Overlaps
+from shardline.plan.restore.fetches import (
+    FEW_READERS,
+    NO_LOT,
+    Fetch,
+    Run,
+    by_section,
+    plan_fetches,
+    sections_of,
+    size_of,
+)
+from shardline.plan.restore.overlaps import Overlaps, PageFetch
 from shardline.plan.restore.owners import DUE_MAX, Candidates, Lots, Wants, no_lots
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.peer_api import GetBlocks, Lot, Segments
 from shardline.rpc.manifests import get_listings, get_outline, get_pages
 from shardline.runtime import clock
-from shardline.runtime.tasks import Pulse, cancel_all, in_thread, maybe_in_thread
+from shardline.runtime.tasks import Notifier, cancel_all, in_thread, maybe_in_thread
 
 _HOLD_SECONDS = 0.5
 _RELOCATE_SECONDS = 0.25
 
 
-async def look_up(services: Services, save: SaveId, layouts: list[bytes]) -> tuple[Lookup, Overlaps]:
-    lookup = Lookup(await get_outline(services.leader, save), [unpack_layout(layout) for layout in layouts])
-    keys = await in_thread(lookup.keys, await get_pages(services.leader, save, lookup.tensor_pages()))
-    return lookup, await in_thread(lookup.overlaps, await get_listings(services.leader, save, keys))
+async def look_up(context: AgentContext, save: SaveId, layouts: list[bytes]) -> tuple[Lookup, Overlaps]:
+    lookup = Lookup(await get_outline(context.leader, save), [unpack_layout(layout) for layout in layouts])
+    keys = await in_thread(lookup.keys, await get_pages(context.leader, save, lookup.tensor_pages()))
+    return lookup, await in_thread(lookup.overlaps, await get_listings(context.leader, save, keys))
 
 
 @contextlib.asynccontextmanager
-async def asking_others_to_wait(services: Services, restore: api.RestoreId) -> AsyncIterator[None]:
+async def asking_others_to_wait(context: AgentContext, restore: api.RestoreId) -> AsyncIterator[None]:
     """When rows become columns, one host may have a hundred times as much to look up as another."""
 
     async def keep_asking() -> None:
         while True:
             await asyncio.sleep(_hold_seconds(restore) * 2)
             with contextlib.suppress(ShardlineError):
-                await services.leader.call(api.Want(restore, [], 0, "", None, 0), api.Homes)
+                await context.leader.call(api.Want(restore, [], 0, "", None, 0), api.Homes)
 
     asking = asyncio.create_task(keep_asking())
     try:
@@ -60,14 +69,14 @@ def _hold_seconds(restore: api.RestoreId) -> float:
     return _HOLD_SECONDS * max(1, restore.world_size / 768)
 
 
-class Source:
+class BlockFetcher:
     """One restore's supply of blocks on this host. `fetch` has the order in which their sources are tried."""
 
-    def __init__(self, services: Services, save: SaveId, wants: Wants, timeout: float) -> None:
-        self._services = services
+    def __init__(self, context: AgentContext, save: SaveId, wants: Wants, timeout: float) -> None:
+        self._context = context
         self._save = save
         self._wants = wants
-        self._peers = Peers(services, timeout)
+        self._peers = PeerClient(context, timeout)
         # A home must have given up on a slow reader well before the others give up on the home.
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self._nonce, self._began = clock.new_id(), clock.now()
@@ -78,30 +87,30 @@ class Source:
         self._left_of: Counter[int] = Counter()
         self._unfinished: deque[int] = deque()
         """The lots that this host wants, by the end of their time. The first still has bytes to be fetched."""
-        self._has_advanced = Pulse()
+        self._has_advanced = Notifier()
         self._sections: list[tuple[int, int]] = []
         self._segments = Segments([], [])
         self._has_keepers = False
         self._located_at = 0.0
 
-    async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Trip]:
+    async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Fetch]:
         hold = _hold_seconds(restore)
-        want = api.Want(restore, ranks, self._nonce, self._services.peer_address, pack_table(self._wants), hold)
+        want = api.Want(restore, ranks, self._nonce, self._context.peer_address, pack_table(self._wants), hold)
         while not self._homes.is_ready:
-            self._homes = await self._services.leader.call(want, api.Homes, held_seconds=hold)
+            self._homes = await self._context.leader.call(want, api.Homes, held_seconds=hold)
             on_waiting()
         lots = unpack_table(Lots, self._homes.lots) if self._homes.lots else no_lots()
         self._learn(restore, lots)
-        trips = plan_trips(self._wants, lots, np.random.default_rng(clock.new_id()), restore.world_size)
+        fetches = plan_fetches(self._wants, lots, np.random.default_rng(clock.new_id()), restore.world_size)
         self._wanted_of.clear()
-        for trip in trips:
-            self._wanted_of[trip.lot] += size_of(trip.runs)
+        for fetch in fetches:
+            self._wanted_of[fetch.lot] += size_of(fetch.runs)
         self._left_of = self._wanted_of.copy()
         self._unfinished = deque(sorted(self._left_of.keys() - {NO_LOT}, key=lambda row: self._lots[row].due_until))
-        needed = [trip.runs for trip in trips] + [lot.runs for lot in self._own_lots()]
+        needed = [fetch.runs for fetch in fetches] + [lot.runs for lot in self._own_lots()]
         self._sections = sections_of(run for runs in needed for run in runs)
         await self._locate()
-        return trips
+        return fetches
 
     @contextlib.asynccontextmanager
     async def sharing(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> AsyncIterator[None]:
@@ -114,36 +123,36 @@ class Source:
             await cancel_all(tasks)
             await self._peers.close()
             if self._lots:
-                self._services.send_to_leader(api.Progress(restore, ranks(), DUE_MAX), api.Watermark)
+                self._context.send_to_leader(api.Progress(restore, ranks(), DUE_MAX), api.Watermark)
 
-    def finish(self, trip: Trip) -> None:
-        """Call this when the trip has been fetched, or is not needed."""
-        self._left_of[trip.lot] -= size_of(trip.runs)
+    def finish(self, fetch: Fetch) -> None:
+        """Call this when the fetch has been fetched, or is not needed."""
+        self._left_of[fetch.lot] -= size_of(fetch.runs)
         while self._unfinished and self._left_of[self._unfinished[0]] <= 0:
             self._unfinished.popleft()
             self._has_advanced.fire()
 
-    def is_from_peer(self, trip: Trip) -> bool:
-        return trip.lot != NO_LOT or self._keeper_of(trip) not in ("", self._services.peer_address)
+    def is_from_peer(self, fetch: Fetch) -> bool:
+        return fetch.lot != NO_LOT or self._keeper_of(fetch) not in ("", self._context.peer_address)
 
-    async def fetch(self, fetch: Fetch, out: memoryview) -> int:
-        """Put the trip's blocks or strips in `out`, checked. Return how many bytes they are.
+    async def fetch(self, fetch: PageFetch, out: memoryview) -> int:
+        """Put the fetch's blocks or strips in `out`, checked. Return how many bytes they are.
 
         They come from the first of the sources below that has them. All readers try the same hosts in the same order,
         so a lost home costs one more read from storage, and not one for each reader.
         """
-        trip, size = fetch.trip, fetch.size
+        block_fetch, size = fetch.fetch, fetch.size
         if fetch.strips is None:
-            placement, blocks = self._segments.find(trip.runs)
+            placement, blocks = self._segments.find(block_fetch.runs)
             size = placement.segment.plain_size(blocks)
         # 1. The memory in which the save was staged, on this host or on another.
-        hosts = [keeper] if (keeper := self._keeper_of(trip)) else []
+        hosts = [keeper] if (keeper := self._keeper_of(block_fetch)) else []
         # 2. The lot's home, which loads it once for all its readers, and after that the home's stand-ins.
-        hosts += self._homes_of.get(trip.lot, [])
+        hosts += self._homes_of.get(block_fetch.lot, [])
         if hosts:
-            request = self._request_for(trip)
+            request = self._request_for(block_fetch)
             for host in hosts:
-                if host == self._services.peer_address:
+                if host == self._context.peer_address:
                     if await self._read_here(request, fetch, out):
                         return size
                     break  # this host's home has tried storage, perhaps with placements that are out of date
@@ -153,37 +162,37 @@ class Source:
         await self._fetch_from_storage(fetch, out)
         return size
 
-    def _request_for(self, trip: Trip) -> GetBlocks:
-        lot, portion = Lot(trip.runs, 1), 1.0
-        if trip.lot != NO_LOT:
-            lot, portion = self._awaited(self._lots[trip.lot]), size_of(trip.runs) / self._wanted_of[trip.lot]
+    def _request_for(self, fetch: Fetch) -> GetBlocks:
+        lot, portion = Lot(fetch.runs, 1), 1.0
+        if fetch.lot != NO_LOT:
+            lot, portion = self._awaited(self._lots[fetch.lot]), size_of(fetch.runs) / self._wanted_of[fetch.lot]
             if self._homes.is_resumed:  # counted twice, this host would make the home drop the lot too soon
                 portion = 0
-        return GetBlocks(self._save, self._segments.around(trip.runs), lot, trip.runs, portion)
+        return GetBlocks(self._save, self._segments.around(fetch.runs), lot, fetch.runs, portion)
 
-    async def _read_here(self, request: GetBlocks, fetch: Fetch, out: memoryview) -> bool:
+    async def _read_here(self, request: GetBlocks, fetch: PageFetch, out: memoryview) -> bool:
         """Ask this host's own home, as another host would. Return False if it fails."""
         try:
             cutter = None if fetch.strips is None else Cutter(request.wanted, fetch.strips)
-            await self._services.home.read(request, cutter, out)
+            await self._context.home.read(request, cutter, out)
         except ShardlineError:
             return False
         self._peers.note_delivery()
         return True
 
-    async def _fetch_from_storage(self, fetch: Fetch, out: memoryview) -> None:
+    async def _fetch_from_storage(self, fetch: PageFetch, out: memoryview) -> None:
         if fetch.strips is None:
-            await self._read_from_storage(fetch.trip.runs, out)
+            await self._read_from_storage(fetch.fetch.runs, out)
             return
-        cutter, buffer = Cutter(fetch.trip.runs, fetch.strips), np.empty(EXTENT_BYTES, np.uint8).data
-        for runs in by_section(fetch.trip.runs):
+        cutter, buffer = Cutter(fetch.fetch.runs, fetch.strips), np.empty(EXTENT_BYTES, np.uint8).data
+        for runs in by_section(fetch.fetch.runs):
             await self._read_from_storage(runs, buffer)
             await maybe_in_thread(size_of(runs) // 8, cutter.cut, parts_of(runs, buffer), out)
 
     async def _read_ahead(self) -> None:
         if not self._homes.is_resumed:  # otherwise many of the lots have been served already
             lots = sorted((lot for lot in self._own_lots() if not self._is_kept(lot)), key=lambda lot: lot.due)
-            await self._services.home.read_ahead(
+            await self._context.home.read_ahead(
                 self._save, map(self._awaited, lots), lambda: self._segments, self._began
             )
 
@@ -197,7 +206,7 @@ class Source:
             await self._has_advanced.until(lambda: position() != progress.position, 2 * hold)
             progress.ranks, progress.position = ranks(), position()
             with contextlib.suppress(ShardlineError):
-                self._services.home.release(restore, await self._services.leader.call(progress, api.Watermark))
+                self._context.home.release(restore, await self._context.leader.call(progress, api.Watermark))
 
     def _learn(self, restore: api.RestoreId, lots: Lots) -> None:
         runs = list(zip(lots.start.tolist(), lots.stop.tolist(), strict=True))
@@ -208,14 +217,14 @@ class Source:
             self._homes_of[first] = [self._homes.addresses[host] for host in candidates[first]]
 
     def _own_lots(self) -> list[Lot]:
-        return [lot for row, lot in self._lots.items() if self._homes_of[row][0] == self._services.peer_address]
+        return [lot for row, lot in self._lots.items() if self._homes_of[row][0] == self._context.peer_address]
 
-    def _keeper_of(self, trip: Trip) -> str:
+    def _keeper_of(self, fetch: Fetch) -> str:
         """What many want goes from its keeper to its home, and on from there, or a few keepers could hold up all."""
-        is_for_many = trip.lot != NO_LOT and self._lots[trip.lot].readers > FEW_READERS
-        if is_for_many or not self._services.peer_address:
+        is_for_many = fetch.lot != NO_LOT and self._lots[fetch.lot].readers > FEW_READERS
+        if is_for_many or not self._context.peer_address:
             return ""
-        return self._segments.placement_at(trip.runs[0][0]).keeper
+        return self._segments.placement_at(fetch.runs[0][0]).keeper
 
     def _is_kept(self, lot: Lot) -> bool:
         """Whether its readers may go to a keeper, and never come to its home."""
@@ -229,8 +238,8 @@ class Source:
     async def _read_from_storage(self, runs: tuple[Run, ...], out: memoryview) -> None:
         placement, blocks = self._segments.find(runs)
         try:
-            await self._services.reader.read(self._save, placement, blocks, out)
-            self._services.traffic.bytes_in += placement.segment.plain_size(blocks)
+            await self._context.reader.read(self._save, placement, blocks, out)
+            self._context.traffic.bytes_in += placement.segment.plain_size(blocks)
         except ShardlineError:
             if clock.now() - self._located_at > _RELOCATE_SECONDS:
                 await self._locate()
@@ -238,6 +247,6 @@ class Source:
 
     async def _locate(self) -> None:
         self._located_at = clock.now()
-        located = await self._services.leader.call(api.Locate(self._save, self._sections), api.Placements)
+        located = await self._context.leader.call(api.Locate(self._save, self._sections), api.Placements)
         self._segments = Segments(located.placements, located.first_sections)
         self._has_keepers = any(placement.keeper for placement in located.placements)

@@ -10,7 +10,7 @@ import msgspec
 
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.memory import require_room
-from shardline.agent.save.state import HostSaveState, Piece, Staging, State
+from shardline.agent.save.state import HostSaveState, Piece, Staging, StateOnHost
 from shardline.errors import DataLossError, NotFoundError, UnavailableError
 from shardline.limits import ARENAS, MIB, QUEUED_SECONDS
 from shardline.native.library import crc64
@@ -22,7 +22,7 @@ from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import Arena
 from shardline.rpc.server import reassuring
 from shardline.runtime import clock
-from shardline.runtime.tasks import Pulse, maybe_in_thread, run_all
+from shardline.runtime.tasks import Notifier, maybe_in_thread, run_all
 
 PIECE_BYTES = 128 * MIB
 """Each piece costs two round trips and four hand-overs to a thread. At 8 MiB, those took a fifth of the CPU."""
@@ -75,7 +75,7 @@ class Mirrors:
         """How many pieces are being received into each part, which may have been dropped meanwhile."""
         self._spare: list[list[Arena]] = []
         self._layout: HostLayout | None = None
-        self._dropped = Pulse()
+        self._dropped = Notifier()
 
     @property
     def size(self) -> int:
@@ -86,7 +86,7 @@ class Mirrors:
         """Return whether the part is complete already, as one with no bytes is."""
         attempt, ranks = request.status.attempt, sorted(request.ranks)
         for old in [each for each in self.parts if each.attempt == attempt and each.stagings.keys() & set(ranks)]:
-            if list(old.stagings) == ranks and old.state is not State.STAGING and not old.is_unusable:
+            if list(old.stagings) == ranks and old.state is not StateOnHost.STAGING and not old.is_unusable:
                 return True
             self.drop(old)
         if not await self._dropped.until(lambda: len(self.parts) < ARENAS, _ROOM_SECONDS):
@@ -111,7 +111,7 @@ class Mirrors:
         )
         if part is None:
             raise NotFoundError("The partner has dropped this snapshot.")
-        if part.state is not State.STAGING:  # a new leader has had it sent again
+        if part.state is not StateOnHost.STAGING:  # a new leader has had it sent again
             return False
         if (piece := self._missing[part].pop((request.rank, request.offset), None)) is None:
             raise NotFoundError("The partner expects no such piece.")
@@ -130,7 +130,7 @@ class Mirrors:
         return self._finish_if_complete(part)
 
     def drop(self, part: HostSaveState) -> None:
-        part.move(State.DONE)
+        part.move(StateOnHost.DONE)
         self.parts.remove(part)
         del self._missing[part]
         self._recycle_if_idle(part)
@@ -141,15 +141,15 @@ class Mirrors:
 
         A first mirror can run out of time because of its page faults. In new arenas, each retry would do so too.
         """
-        is_idle = part.state is State.DONE and part not in self._landing
+        is_idle = part.state is StateOnHost.DONE and part not in self._landing
         if is_idle and not part.is_unusable and len(self.parts) + len(self._spare) < ARENAS:
             self._spare.append(list(part.arenas.values()))
 
     def _finish_if_complete(self, part: HostSaveState) -> bool:
-        if part.state is not State.STAGING or part.layout is None or self._missing[part]:
+        if part.state is not StateOnHost.STAGING or part.layout is None or self._missing[part]:
             return False
         if is_complete := len(part.checksums) == len(_pieces(part.layout)):
-            part.move(State.PACKED)
+            part.move(StateOnHost.PACKED)
         return is_complete
 
     def _take_arenas(self, sizes: list[int]) -> list[Arena]:

@@ -5,15 +5,15 @@ from collections.abc import Callable
 
 import msgspec
 
-from shardline.agent.context import Services
+from shardline.agent.context import AgentContext
 from shardline.agent.save import mirror
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.memory import require_room_for_snapshots
-from shardline.agent.save.state import HostSaveState, Staging, State
+from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Uploader
 from shardline.errors import DataLossError, ShardlineError, StagingError
 from shardline.format.records import Attempt, SaveId, Status, Verdict
-from shardline.format.timeline import Account
+from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.agent_api import Decided
@@ -29,7 +29,7 @@ from shardline.protocol.coordinator_api import (
     View,
 )
 from shardline.protocol.messages import as_shardline_error
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +38,7 @@ _TAKEN = "A save found no free arena, and took that of this snapshot."
 
 class HostSaves:
     def __init__(
-        self, launch: LaunchId, services: Services, members: Callable[[], list[Member]], tell: Callable[[bool], None]
+        self, launch: LaunchId, context: AgentContext, members: Callable[[], list[Member]], tell: Callable[[bool], None]
     ) -> None:
         """`members` lists the host's workers that have been admitted. `tell` has the leader told, urgently or not."""
         self.own: dict[Attempt, HostSaveState] = {}
@@ -48,12 +48,12 @@ class HostSaves:
         self.is_draining = False
         """The agent wants to stop. It takes no new snapshots, and has the newest one committed."""
         self._launch = launch
-        self._services = services
+        self._context = context
         self._members = members
         self._tell = tell
         self._view: View | None = None
-        self._uploader = Uploader(services, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
-        self._background = Background()
+        self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
+        self._background = TaskScope()
         self._layout: HostLayout | None = None
         self._share_with_room = 0
 
@@ -72,7 +72,7 @@ class HostSaves:
         if trouble:
             self._give_up(part, f"The copy of rank {rank} cannot be read. {_explain(trouble)}")
         elif is_new and attempt.is_snapshot and self.is_draining and not staging.staged.repeated:
-            self._give_up(part, f"The agent of host {self._services.host!r} is about to stop.", "skipped")
+            self._give_up(part, f"The agent of host {self._context.host!r} is about to stop.", "skipped")
         for other in list(self.own.values()):
             if other.attempt.is_snapshot and not other.is_unusable and other.is_overwritten:
                 self._give_up(other, _TAKEN, "skipped")
@@ -84,16 +84,16 @@ class HostSaves:
 
     def pack(self) -> None:
         for part in list(self.own.values()):
-            if part.state is State.STAGING and not part.is_unusable and self._has_everyone(part):
+            if part.state is StateOnHost.STAGING and not part.is_unusable and self._has_everyone(part):
                 try:
                     self._layout = part.pack(self._layout)
                     self._require_room(part)
                 except StagingError as error:
-                    self._give_up(part, str(error), is_invalid=not self._services.others_hold_memory(self._launch))
+                    self._give_up(part, str(error), is_invalid=not self._context.others_hold_memory(self._launch))
                 except Exception as error:
                     self._give_up(part, f"The state of {name_ranks(part.stagings)} was not packed. {_explain(error)}")
                 else:
-                    part.move(State.PACKED)
+                    part.move(StateOnHost.PACKED)
 
     def describe(self) -> list[HostSave]:
         """Most snapshots are never uploaded, so their timelines are left out until then."""
@@ -116,7 +116,7 @@ class HostSaves:
         for part in self.parts():
             if status := statuses.get(part.attempt):
                 part.learn(status)
-            if part.state is not State.STAGING and not part.is_unusable:
+            if part.state is not StateOnHost.STAGING and not part.is_unusable:
                 self._follow_upload(part, view)
                 self._follow_mirror(part, view, partner)
 
@@ -142,8 +142,8 @@ class HostSaves:
             assert part.layout is not None
             if part.upload != upload and (not part.is_mirror or part.layout.digest in view.fallbacks):
                 self._begin_upload(part, upload)
-        elif part.attempt.is_snapshot and part.state is State.UPLOADING and (upload or view.commit_failure):
-            part.move(State.PACKED)  # its commit has failed, or has given way to another
+        elif part.attempt.is_snapshot and part.state is StateOnHost.UPLOADING and (upload or view.commit_failure):
+            part.move(StateOnHost.PACKED)  # its commit has failed, or has given way to another
             part.upload = None
 
     def _begin_upload(self, part: HostSaveState, upload: Upload) -> None:
@@ -155,23 +155,23 @@ class HostSaves:
                     raise _CopyLostError(_TAKEN if part.is_overwritten else "Its copy in memory is damaged.")
             except Exception as error:
                 part.uploading, serial = None, None if isinstance(error, _CopyLostError) else upload.serial
-                part.move(State.PACKED)
+                part.move(StateOnHost.PACKED)
                 reason = f"The upload of {name_ranks(part.stagings)} failed. {_explain(error)}"
                 self._give_up(part, reason, serial=serial)
             else:
-                part.move(State.REPORTED)
+                part.move(StateOnHost.REPORTED)
                 part.report, part.may_have_reported = report, True
                 self._tell(True)
 
-        if part.state is not State.PACKED:
-            part.move(State.PACKED)
-        part.move(State.UPLOADING)
+        if part.state is not StateOnHost.PACKED:
+            part.move(StateOnHost.PACKED)
+        part.move(StateOnHost.UPLOADING)
         part.upload, part.uploading = upload, self._background.spawn(run())
 
     def _follow_mirror(self, part: HostSaveState, view: View, partner: str) -> None:
         async def run() -> None:
             try:
-                await mirror.send(self._services.client, self._launch, part, partner)
+                await mirror.send(self._context.client, self._launch, part, partner)
             except Exception as error:
                 log.warning("Step %d was not mirrored to %s. %s", part.attempt.step, partner, _explain(error))
                 part.has_mirror_failed = True
@@ -196,7 +196,7 @@ class HostSaves:
         try:
             require_room_for_snapshots(share, taken, is_mirrored)
         except StagingError:
-            self._services.keeper.forget_orphans()
+            self._context.keeper.forget_orphans()
             require_room_for_snapshots(share, taken, is_mirrored)
         self._share_with_room = share
 
@@ -229,9 +229,9 @@ class HostSaves:
             # A snapshot that was whole may have a mirror, from which it could still commit. So it has not "failed".
             verdict = Verdict(attempt, part.status.outcome or "staged")
         del self.own[attempt]
-        part.move(State.DONE)
+        part.move(StateOnHost.DONE)
         if report and verdict.status == "failed":
-            self._services.keeper.settle(SaveId(self._launch.run, report.upload.serial), verdict)
+            self._context.keeper.settle(SaveId(self._launch.run, report.upload.serial), verdict)
         for staging in part.stagings.values():
             if staging.link:
                 staging.link.send(Decided(verdict))
@@ -239,10 +239,10 @@ class HostSaves:
             log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, verdict.status, verdict.reason)
         if verdict.status == "failed" and (account := self._account(part)):
             occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
-            self._services.recount(Recount(occasion, account))
+            self._context.recount(Recount(occasion, account))
 
-    def _account(self, part: HostSaveState) -> Account | None:
-        return part.account(self._services.host, {each.rank for each in self._members()})
+    def _account(self, part: HostSaveState) -> HostTrace | None:
+        return part.account(self._context.host, {each.rank for each in self._members()})
 
     def _has_everyone(self, part: HostSaveState) -> bool:
         return all(member.rank in part.stagings for member in self._members() if not member.left)

@@ -5,10 +5,10 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from shardline.agent.save.host_layout import HostLayout
-from shardline.agent.tracing import Stopwatch
-from shardline.agent.worker_channel import Link
+from shardline.agent.tracing import SpanRecorder
+from shardline.agent.worker_channel import WorkerChannel
 from shardline.format.records import Attempt
-from shardline.format.timeline import Account
+from shardline.format.timeline import HostTrace
 from shardline.protocol.agent_api import Staged, Whole
 from shardline.protocol.coordinator_api import HostSave, PartFailure, Report, SnapshotStatus, Upload
 from shardline.rpc.host_channel import Arena
@@ -16,7 +16,7 @@ from shardline.runtime import clock
 from shardline.states import transition
 
 
-class State(Enum):
+class StateOnHost(Enum):
     STAGING = auto()
     """Some of the host's workers have staged it. For a mirror, some of the bytes have arrived."""
     PACKED = auto()
@@ -28,17 +28,17 @@ class State(Enum):
 
 
 _NEXT = {
-    State.STAGING: {State.STAGING, State.PACKED, State.DONE},
+    StateOnHost.STAGING: {StateOnHost.STAGING, StateOnHost.PACKED, StateOnHost.DONE},
     # An agent that has replaced a dead one may find one more worker at any time, and must then pack again.
-    State.PACKED: {State.STAGING, State.UPLOADING, State.DONE},
-    State.UPLOADING: {State.STAGING, State.PACKED, State.REPORTED, State.DONE},
-    State.REPORTED: {State.STAGING, State.PACKED, State.DONE},
-    State.DONE: set(),
+    StateOnHost.PACKED: {StateOnHost.STAGING, StateOnHost.UPLOADING, StateOnHost.DONE},
+    StateOnHost.UPLOADING: {StateOnHost.STAGING, StateOnHost.PACKED, StateOnHost.REPORTED, StateOnHost.DONE},
+    StateOnHost.REPORTED: {StateOnHost.STAGING, StateOnHost.PACKED, StateOnHost.DONE},
+    StateOnHost.DONE: set(),
 }
 
 
 class Staging(NamedTuple):
-    link: Link | None
+    link: WorkerChannel | None
     """A mirror has no worker on this host."""
     staged: Staged
     arena: Arena | None
@@ -57,7 +57,7 @@ class HostSaveState:
     def __init__(self, attempt: Attempt, is_mirror: bool = False) -> None:
         self.attempt = attempt
         self.is_mirror = is_mirror
-        self.state = State.STAGING
+        self.state = StateOnHost.STAGING
         self.stagings: dict[int, Staging] = {}
         self.layout: HostLayout | None = None
         self.upload: Upload | None = None
@@ -65,7 +65,7 @@ class HostSaveState:
         self.uploading: asyncio.Task[None] | None = None
         self.report: Report | None = None
         self.failure: PartFailure | None = None
-        self.stopwatch = Stopwatch()
+        self.span_recorder = SpanRecorder()
         self.may_have_reported = False
         """Until then a save cannot commit, so this host may fail it without asking anyone."""
         self.status: SnapshotStatus | None = None
@@ -92,14 +92,14 @@ class HostSaveState:
     def is_unusable(self) -> bool:
         return self.failure is not None and self.failure.serial is None
 
-    def move(self, state: State) -> None:
+    def move(self, state: StateOnHost) -> None:
         """Leaving a state ends the work that belongs to it."""
         self.state = transition(_NEXT, self.state, state)
-        if state not in (State.UPLOADING, State.REPORTED):
+        if state not in (StateOnHost.UPLOADING, StateOnHost.REPORTED):
             self.report = None
             if self.uploading:
                 self.uploading.cancel()
-        if state in (State.STAGING, State.DONE):
+        if state in (StateOnHost.STAGING, StateOnHost.DONE):
             self.layout, self.upload = None, None
             self.stop_mirroring()
 
@@ -109,7 +109,7 @@ class HostSaveState:
         self.partner, self.mirroring = "", None
 
     def add(self, rank: int, staging: Staging) -> None:
-        self.move(State.STAGING)
+        self.move(StateOnHost.STAGING)
         self.stagings = dict(sorted((self.stagings | {rank: staging}).items()))
         self.may_have_reported |= staging.staged.repeated
         if self.status and staging.link:
@@ -131,15 +131,15 @@ class HostSaveState:
                 if staging.link:
                     staging.link.send(Whole(status))
 
-    def account(self, host: str, ranks: set[int]) -> Account | None:
+    def account(self, host: str, ranks: set[int]) -> HostTrace | None:
         """`ranks` are all those of the host, staged or not."""
         copies = [staging.staged.copied for staging in self.stagings.values() if staging.staged.copied]
         if not copies:
             return None
-        self.stopwatch.note_copies(copies, are_all=ranks <= self.stagings.keys())
-        return self.stopwatch.account(host, ranks | self.stagings.keys())
+        self.span_recorder.note_copies(copies, are_all=ranks <= self.stagings.keys())
+        return self.span_recorder.account(host, ranks | self.stagings.keys())
 
-    def describe(self, account: Account | None, is_urgent: bool) -> HostSave:
+    def describe(self, account: HostTrace | None, is_urgent: bool) -> HostSave:
         everyone = [staging.staged for staging in self.stagings.values()]
         return HostSave(
             self.attempt,
@@ -147,7 +147,9 @@ class HostSaveState:
             self.deadline - clock.now(),
             latecomers=sum(each.late for each in everyone),
             resumed=list(dict.fromkeys(each.resumed for each in everyone)),
-            layout_digest=self.layout.digest if self.layout is not None and self.state is not State.STAGING else None,
+            layout_digest=self.layout.digest
+            if self.layout is not None and self.state is not StateOnHost.STAGING
+            else None,
             report=self.report,
             account=account,
             sequence=everyone[0].sequence,

@@ -7,7 +7,7 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.agent.context import Services
+from shardline.agent.context import AgentContext
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.state import HostSaveState
 from shardline.agent.save.warm_cache import StagedSegment
@@ -22,8 +22,8 @@ from shardline.storage.writer import SegmentWriter
 
 
 class Uploader:
-    def __init__(self, services: Services, launch: LaunchId, nodes: Callable[[], NodeSet]) -> None:
-        self._services = services
+    def __init__(self, context: AgentContext, launch: LaunchId, nodes: Callable[[], NodeSet]) -> None:
+        self._context = context
         self._launch = launch
         self._nodes = nodes
         self._shares: dict[tuple[bytes, bytes], HostShare] = {}
@@ -32,19 +32,21 @@ class Uploader:
         layout, stagings, arenas = part.layout, list(part.stagings.values()), list(part.arenas.values())
         assert layout is not None
         share = await self._share(GetShare(self._launch, upload.plan_digest, layout.digest))
-        (stopwatch := part.stopwatch).begin("uploading")
+        (span_recorder := part.span_recorder).begin("uploading")
         uploads, save = _unpack_bits(share.uploads, len(layout)), SaveId(self._launch.run, upload.serial)
         segments = layout.segments(arenas, uploads)
-        writer = SegmentWriter(self._services.client, self._services.coding_buffers, save, self._nodes, stopwatch.tally)
+        writer = SegmentWriter(
+            self._context.client, self._context.coding_buffers, save, self._nodes, span_recorder.stats
+        )
         writes = (writer.write_all(spans, number) for number, spans in enumerate(segments, share.first_segment))
         written = chain.from_iterable(await run_all(writes, SEGMENTS_AT_ONCE))
         stored = {each.segment: StagedSegment(each.spans, each.checksums) for each in written}
         found = layout.samples([staging.staged.samples for staging in stagings])
         await _add_fingerprints(found, layout, arenas, _unpack_bits(share.hashes, len(layout)), upload.attempt.step)
-        stopwatch.size = sum(segment.size for segment in stored)
-        stopwatch.finish()
-        if keeper := self._services.keeper_address:
-            self._services.keeper.keep(self._launch, save, arenas, stored)
+        span_recorder.size = sum(segment.size for segment in stored)
+        span_recorder.finish()
+        if keeper := self._context.keeper_address:
+            self._context.keeper.keep(self._launch, save, arenas, stored)
         return Report(upload, list(stored), found.tobytes(), keeper)
 
     async def _share(self, request: GetShare) -> HostShare:
@@ -52,7 +54,7 @@ class Uploader:
         key = request.plan_digest, request.layout_digest
         while key not in self._shares:
             try:
-                share = await self._services.leader.call(request, HostShare)
+                share = await self._context.leader.call(request, HostShare)
                 self._shares = dict([*self._shares.items(), (key, share)][-2:])
             except (UnavailableError, CatalogLostError):  # the save's verdict will end this
                 await asyncio.sleep(RETRY_SECONDS)

@@ -13,19 +13,19 @@ from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Ping
 from shardline.rpc.client import Client
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background
+from shardline.runtime.tasks import TaskScope
 
 NODE_SILENCE_SECONDS = 4.0
 _PING_SECONDS = 1.0
 _HOSTS_MAX = 1 << 16
 
 
-class Reach:
+class Connectivity:
     """Another thread may call `nodes` and `count_hosts`. If the event loop hangs, both come to find nobody."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._background = Background()
+        self._background = TaskScope()
         self._announced_at: dict[tuple[str, str], float] = {}
         """By the node's name and address."""
         self._answered_at: dict[tuple[str, str], float] = {}

@@ -20,11 +20,11 @@ from collections.abc import Collection
 import msgspec
 
 from shardline.catalog import Catalog
-from shardline.coordinator.leader import Reign, Settings
+from shardline.coordinator.leader import Leader, LeaderSettings
 from shardline.coordinator.records.lineage import is_majority
 from shardline.coordinator.records.store import RECORDS_PREFIX
 from shardline.format.checksums import unseal
-from shardline.format.records import STORE_KEY, Note, Store
+from shardline.format.records import STORE_KEY, RecordCopy, Store
 from shardline.protocol.coordinator_api import Announce
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread
@@ -39,7 +39,7 @@ _ALL_CALL_SECONDS = 2.0
 _RECENT_SECONDS = 10.0
 
 
-def why_wrong_catalog(settings: Settings, calls: Collection[Announce]) -> str:
+def why_wrong_catalog(settings: LeaderSettings, calls: Collection[Announce]) -> str:
     """Return why these nodes belong to another catalog than this coordinator's, or nothing if they may not.
 
     A node that lists one coordinator never objects, since it can have no other. An emptied node names no catalog, and
@@ -65,8 +65,8 @@ def why_wrong_catalog(settings: Settings, calls: Collection[Announce]) -> str:
     )
 
 
-class Gatekeeper:
-    def __init__(self, catalog: Catalog, settings: Settings) -> None:
+class IdentityCheck:
+    def __init__(self, catalog: Catalog, settings: LeaderSettings) -> None:
         self._catalog = catalog
         self._settings = settings
         self._started = clock.now()
@@ -76,10 +76,10 @@ class Gatekeeper:
         """The last announcement of each node and its time, by the node's name and address."""
         self._wrong_catalog = ""
         """What `why_wrong_catalog` last said. It is too slow for every request of a large store."""
-        self.set_reign(None)
+        self.set_leader(None)
 
-    def set_reign(self, reign: Reign | None) -> None:
-        self._reign = reign
+    def set_leader(self, leader: Leader | None) -> None:
+        self._acting_leader = leader
         self._move_began: float | None = None
 
     def hear(self, call: Announce) -> None:
@@ -105,14 +105,14 @@ class Gatekeeper:
 
     def store_id(self) -> str | None:
         """Which store a client would reach here, now or after an election."""
-        if self._reign:
-            return None if self._reign.is_blank_or_behind else self._reign.store_id
+        if self._acting_leader:
+            return None if self._acting_leader.is_blank_or_behind else self._acting_leader.store_id
         return self._store[0] if self._store and self.may_challenge() else None
 
     def refusal(self) -> str:
         """Why this coordinator keeps out of the store, if it does."""
-        if self._reign:
-            return self._wrong_catalog if self._reign.is_blank_or_behind else ""
+        if self._acting_leader:
+            return self._wrong_catalog if self._acting_leader.is_blank_or_behind else ""
         if self.may_challenge() or not self._has_read_catalog or clock.now() - self._started < _FIRST_CALL_SECONDS:
             return ""
         if self._has_an_unshared_catalog():
@@ -133,7 +133,7 @@ class Gatekeeper:
         while True:
             pause = _LOOK_SECONDS
             try:
-                if not self._reign:
+                if not self._acting_leader:
                     self._store, self._has_read_catalog = await in_thread(self._read_store), True
             except Exception as error:  # whatever the catalog answers, `campaign` reports it
                 log.debug("Could not read the store's record: %s", error)
@@ -169,6 +169,6 @@ class Gatekeeper:
         """Return the store's id and record, or None if the catalog is blank or the record unreadable. This blocks."""
         entry = self._catalog.get(RECORDS_PREFIX + STORE_KEY)
         with contextlib.suppress(msgspec.DecodeError):
-            note = msgspec.msgpack.decode(unseal(entry.value if entry else b"") or b"", type=Note)
+            note = msgspec.msgpack.decode(unseal(entry.value if entry else b"") or b"", type=RecordCopy)
             return note.store_id, msgspec.msgpack.decode(note.body, type=Store)
         return None

@@ -34,7 +34,7 @@ _WRITE_SECONDS = 30.0
 """Long enough to find out what became of a write that a slow etcd gave up waiting for."""
 
 
-class Mandate:
+class Leadership:
     """The right to write to the catalog, for as long as nobody else has claimed it."""
 
     def __init__(self, catalog: Catalog, revision: int) -> None:
@@ -45,7 +45,7 @@ class Mandate:
         self._ended = threading.Event()
 
     async def write(self, key: str, old_revision: int, value: bytes) -> int:
-        """Return the new revision. If it cannot be known whether the write happened, the mandate ends."""
+        """Return the new revision. If it cannot be known whether the write happened, the leadership ends."""
         give_up, is_in_doubt = clock.now() + _WRITE_SECONDS, False
         expect = {_LEADER: self.revision, key: old_revision}
         while clock.now() < give_up and not self._ended.is_set():
@@ -75,7 +75,7 @@ class Mandate:
         await in_thread(self._confirm)
 
     async def defend(self, gives_way_to: Callable[[Candidacy], bool]) -> None:
-        """Remove the challenges of all other standbys, and return when the mandate has ended.
+        """Remove the challenges of all other standbys, and return when the leadership has ended.
 
         On a thread of its own: when thousands of hosts join at once, a turn of the event loop can take a second.
         """
@@ -129,9 +129,9 @@ async def campaign(
     address: str,
     known: KnownLeader | None = None,
     may_challenge: Callable[[], bool] = lambda: True,
-    last: Mandate | None = None,
+    last: Leadership | None = None,
     describe: Callable[[], Candidacy] | None = None,
-) -> Mandate:
+) -> Leadership:
     """Return once this coordinator leads, and keep `known` up to date until then. `last` is from its last term."""
     last_trouble, known = "", known or KnownLeader()
     while True:
@@ -140,7 +140,7 @@ async def campaign(
             expect = await _find_opening(catalog, client, me, known, may_challenge, last)
             claim = {_LEADER: address.encode(), _CHALLENGE: None}
             if expect and (revision := await in_thread(catalog.transact, expect, claim)):
-                return Mandate(catalog, revision)
+                return Leadership(catalog, revision)
         except Exception as error:  # whatever the catalog answers, a standby is of more use alive
             if last_trouble != str(error):
                 log.warning("The catalog is unavailable: %s", error, exc_info=not isinstance(error, ShardlineError))
@@ -154,7 +154,7 @@ async def _find_opening(
     me: Candidacy,
     known: KnownLeader,
     may_challenge: Callable[[], bool],
-    last: Mandate | None,
+    last: Leadership | None,
 ) -> Mapping[str, int] | None:
     """Return what must still be true for a claim to succeed, or None if the leader is well."""
     leader = await in_thread(catalog.get, _LEADER)

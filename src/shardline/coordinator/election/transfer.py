@@ -55,7 +55,7 @@ def why_give_way(ours: Connections, theirs: Connections, has_given_way_lately: b
     return fewer_nodes if ours.nodes < theirs.nodes else ""
 
 
-class Succession:
+class LeadershipTransfer:
     """One term's judgement of the standbys. Both the event loop and the thread that defends the term call it."""
 
     def __init__(self, measure: Callable[[Collection[str], int], Connections], own: Callable[[], Connections]) -> None:

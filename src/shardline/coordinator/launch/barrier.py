@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.status.traces import Chronicle
+from shardline.coordinator.status.traces import TraceBuilder
 from shardline.format.records import Attempt, ResumePoint, Verdict
 from shardline.plan.ranks import name_absent, name_ranks
 from shardline.protocol.coordinator_api import HostSave, PartFailure, Report, SlowHost, Upload
@@ -23,7 +23,7 @@ _RESTORED_SECONDS = 1.0
 _SLOW_HOSTS_MAX = 8
 
 
-class Holder(NamedTuple):
+class PartHolder(NamedTuple):
     agent: int
     is_mirror: bool
 
@@ -33,7 +33,7 @@ class Part:
     """What the ranks of one host have staged."""
 
     ranks: list[int]
-    holders: set[Holder] = field(default_factory=set)
+    holders: set[PartHolder] = field(default_factory=set)
     report: Report | None = None
 
 
@@ -44,13 +44,13 @@ class SaveBarrier:
         self.deadline = now + seconds_left
         self.parts: dict[bytes, Part] = {}
         """By the digest of the host's layout, which names a part whichever agent holds it."""
-        self.failures: dict[Holder, PartFailure] = {}
+        self.failures: dict[PartHolder, PartFailure] = {}
         self.sequences: dict[int, int] = {}
         """For the first rank of each host, how many saves and snapshots it had begun, this one included."""
         self.has_latecomers = False
         self.stall_seconds = 0.0
         self.resumed: set[tuple[ResumePoint, ...]] = set()
-        self.chronicle = Chronicle("save", attempt.step, world_size, now)
+        self.trace_builder = TraceBuilder("save", attempt.step, world_size, now)
         self._world_size = world_size
         self._membership = membership
         self._stalled_before = membership.stalled_seconds(now)
@@ -64,7 +64,7 @@ class SaveBarrier:
     def add(self, save: HostSave, agent: int, now: float) -> None:
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
         if save.account:
-            self.chronicle.add(save.account, now)
+            self.trace_builder.add(save.account, now)
         self._staged.update(save.ranks)
         self.sequences[save.ranks[0]] = save.sequence
         self.has_latecomers |= save.latecomers > 0
@@ -72,7 +72,7 @@ class SaveBarrier:
         self.resumed.update(save.resumed)
         if save.latecomers < len(save.ranks):
             self._late_until = None
-        holder = Holder(agent, save.is_mirror)
+        holder = PartHolder(agent, save.is_mirror)
         if save.failure:
             self.failures[holder] = save.failure
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
@@ -107,7 +107,7 @@ class SaveBarrier:
             return None
         return [report for digest in self.layout_digests() if (report := self.parts[digest].report)]
 
-    def able_holders(self, part: Part, upload: Upload | None = None) -> list[Holder]:
+    def able_holders(self, part: Part, upload: Upload | None = None) -> list[PartHolder]:
         """Those whose copy is sound, and who have not already failed at this upload."""
         serials = (None, upload.serial) if upload else (None,)
         return [each for each in part.holders if each not in self.failures or self.failures[each].serial not in serials]

@@ -6,9 +6,9 @@ from collections.abc import Callable
 
 import numpy as np
 
-from shardline.coordinator.context import Services
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.barrier import SaveBarrier
-from shardline.coordinator.launch.save import CachedPlan, LeaderSave, State
+from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
 from shardline.errors import DataLossError, NotSavedError
 from shardline.format.manifest import Manifest, head_size
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
@@ -29,7 +29,7 @@ CommitRule = Callable[[Run, Checkpoint, tuple[str, ...]], None]
 
 
 async def commit(
-    services: Services, run: str, launch: Launch, save: LeaderSave, reports: list[Report], rule: CommitRule
+    context: LeaderContext, run: str, launch: Launch, save: LeaderSave, reports: list[Report], rule: CommitRule
 ) -> None:
     """This is a task of its own, so that the hosts still hear of a fence or a held snapshot while it waits."""
     assert save.plan and save.upload
@@ -39,11 +39,11 @@ async def commit(
     # The hosts' data is durable, so the manifest may now point to it.
     segments = [segment for report in reports for segment in report.segments]
     keepers = [(report.keeper, len(report.segments)) for report in reports]
-    timeline = _learn_from_timeline(services, save.barrier)
-    manifest = await services.library.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
+    timeline = _learn_from_timeline(context, save.barrier)
+    manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
 
     # A node may have lost its disk since it acknowledged its fragments.
-    await _require_redundancy(services, stored_as, [*segments, *manifest])
+    await _require_redundancy(context, stored_as, [*segments, *manifest])
 
     checkpoint = Checkpoint(
         stored_as.serial,
@@ -56,9 +56,9 @@ async def commit(
         head_size(segments),
     )
     # This is the commit point. The call returns once a quorum of nodes has a copy of the record.
-    save.move(State.RECORDING)
-    await services.ledger.update(run, lambda record: rule(record, checkpoint, warnings))
-    save.move(State.COMMITTED)
+    save.move(StateOnLeader.RECORDING)
+    await context.records.update(run, lambda record: rule(record, checkpoint, warnings))
+    save.move(StateOnLeader.COMMITTED)
 
 
 def _check_reports(plan: CachedPlan, reports: list[Report], has_latecomers: bool) -> tuple[str, ...]:
@@ -77,9 +77,9 @@ def _check_reports(plan: CachedPlan, reports: list[Report], has_latecomers: bool
     return warnings
 
 
-def _learn_from_timeline(services: Services, barrier: SaveBarrier) -> bytes:
+def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:
     """Note which nodes the next save should go around, and return the timeline as the manifest stores it."""
-    timeline, suspects = barrier.chronicle.timeline(services.ledger.store.nodes), services.fleet.suspects
+    timeline, suspects = barrier.trace_builder.timeline(context.records.store.nodes), context.registry.suspects
     avoided = suspects.avoided()
     for lane in timeline.nodes:
         lane.why_avoided = avoided.get(lane.name, "")
@@ -87,11 +87,11 @@ def _learn_from_timeline(services: Services, barrier: SaveBarrier) -> bytes:
     return pack_timeline(timeline) if timeline.hosts else b""
 
 
-async def _require_redundancy(services: Services, save: SaveId, segments: list[Segment]) -> None:
-    fleet, give_up = services.fleet, math.inf
-    while not await fleet.confirm(save, segments):
+async def _require_redundancy(context: LeaderContext, save: SaveId, segments: list[Segment]) -> None:
+    registry, give_up = context.registry, math.inf
+    while not await registry.confirm(save, segments):
         if clock.now() > (give_up := min(give_up, clock.now() + _CONFIRM_SECONDS)):
-            down = ", ".join(sorted(name for name, node in fleet.nodes.items() if not node.up)[:_NAMES_MAX])
+            down = ", ".join(sorted(name for name, node in registry.nodes.items() if not node.up)[:_NAMES_MAX])
             raise DataLossError(
                 "Storage nodes were lost during the save, and it could not survive the loss of another failure "
                 f"domain. {f'These are down: {down}.' if down else 'A node has lost fragments that it had taken.'}"

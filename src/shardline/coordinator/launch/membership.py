@@ -47,7 +47,7 @@ class Membership:
             if is_holder:
                 del self.members[member.rank]
             return ""
-        if not is_holder and not member.epoch and (problem := _misfit(member, launch, is_taken=holder is not None)):
+        if not is_holder and not member.epoch and (problem := _mismatch(member, launch, is_taken=holder is not None)):
             if self.digest is None and launch.roster is None:
                 self.broken = self.broken or problem
             return problem
@@ -143,7 +143,7 @@ def _agree(choose: Callable[[set[int]], int], values: Iterable[int | None]) -> i
     return choose(named) if named else None
 
 
-def _misfit(member: Member, launch: Launch, is_taken: bool) -> str:
+def _mismatch(member: Member, launch: Launch, is_taken: bool) -> str:
     who = f"In launch {launch.token!r}, rank {member.rank}"
     if member.world_size != launch.world_size:
         return f"{who} has a world size of {member.world_size}, but another rank has world_size={launch.world_size}."

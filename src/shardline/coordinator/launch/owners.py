@@ -18,7 +18,7 @@ from shardline.plan.restore import owners
 from shardline.plan.restore.owners import DUE_MAX, Candidates, Wants, share_out
 from shardline.protocol.coordinator_api import Homes, Progress, Want, Watermark
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background, Pulse, in_thread, wait_for_event
+from shardline.runtime.tasks import Notifier, TaskScope, in_thread, wait_for_event
 
 _HOMES_PER_LOT = 3
 _WANTS_BYTES_MAX = 64 * MIB
@@ -69,31 +69,31 @@ def answer(wants: Sequence[Want]) -> dict[int, Homes]:
 
 
 @dataclass
-class _Cohort:
+class _Batch:
     wants: dict[int, Want] = field(default_factory=dict)
     answers: dict[int, Homes] = field(default_factory=dict)
     is_answered: asyncio.Event = field(default_factory=asyncio.Event)
 
 
-class Exchange:
+class OwnerAssignment:
     """Hosts that come too late for one cohort form the next, so that a straggler holds nobody up."""
 
-    def __init__(self, world_size: int, linger: float, background: Background) -> None:
+    def __init__(self, world_size: int, linger: float, background: TaskScope) -> None:
         self._world_size = world_size
         self._linger = linger
         self._background = background
         self._ranks: set[int] = set()
-        self._forming: _Cohort | None = None
-        self._cohorts: dict[int, _Cohort] = {}
+        self._forming: _Batch | None = None
+        self._cohorts: dict[int, _Batch] = {}
         self._last_arrival = self._last_word = 0.0
-        self._is_complete = Pulse()
+        self._is_complete = Notifier()
         self._dealt: dict[int, Homes] = {}
         """By rank, for ranks that come again because their agent was restarted."""
         self._positions = np.zeros(world_size, np.int64)
         # A new leader knows no positions. It must not release any lot before the hosts have had time to report.
         self._heard_at = np.full(world_size, clock.now())
         self._watermark = 0
-        self._has_risen = Pulse()
+        self._has_risen = Notifier()
 
     async def ask(self, want: Want) -> Homes:
         if want.runs is None:
@@ -103,7 +103,7 @@ class Exchange:
             if want.address and (homes := self._unfinished_lots(want.ranks)):
                 return msgspec.structs.replace(homes, is_resumed=True)
             if self._forming is None:
-                self._forming = _Cohort()
+                self._forming = _Batch()
                 self._background.spawn(self._conduct(self._forming))
             self._forming.wants[want.nonce], self._cohorts[want.nonce] = want, self._forming
             self._ranks.update(want.ranks)
@@ -137,7 +137,7 @@ class Exchange:
     def _deadline(self) -> float:
         return min(self._last_word + self._linger, self._last_arrival + _LINGERS_MAX * self._linger)
 
-    async def _conduct(self, cohort: _Cohort) -> None:
+    async def _conduct(self, cohort: _Batch) -> None:
         while len(self._ranks) < self._world_size and (left := self._deadline() - clock.now()) > 0:
             await self._is_complete.until(lambda: len(self._ranks) >= self._world_size, left)
         self._forming = None

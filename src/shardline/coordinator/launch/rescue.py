@@ -9,7 +9,7 @@ import logging
 from collections.abc import Iterable, Mapping
 
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
-from shardline.coordinator.launch.save import LeaderSave, State
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_lost
 from shardline.coordinator.records import rules
@@ -69,7 +69,7 @@ class _Wait:
     def _awaits_save(self, save: LeaderSave, deadline: float, now: float) -> bool:
         if save not in self._saves.in_flight():
             return False
-        if save.state in (State.COMMITTING, State.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
+        if save.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
             return True
         if now > deadline or not save.is_whole:
             return False

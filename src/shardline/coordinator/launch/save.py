@@ -18,14 +18,14 @@ from shardline.format.manifest import Index
 from shardline.format.records import Attempt, Verdict
 from shardline.plan.boxes import Tensor
 from shardline.plan.ranks import name_ranks
-from shardline.plan.save import Share, Twins
+from shardline.plan.save import ReplicaPairs, UploadAssignment
 from shardline.protocol.coordinator_api import SlowHost, SnapshotOutcome, Upload
 from shardline.states import transition
 
 _IN_TOUCH_SECONDS = 2.0
 
 
-class State(Enum):
+class StateOnLeader(Enum):
     COLLECTING = auto()
     """Some ranks have staged it."""
     STAGED = auto()
@@ -42,14 +42,14 @@ class State(Enum):
 
 
 _NEXT = {
-    State.COLLECTING: {State.STAGED, State.ENDED},
-    State.STAGED: {State.UPLOADING, State.ENDED},
+    StateOnLeader.COLLECTING: {StateOnLeader.STAGED, StateOnLeader.ENDED},
+    StateOnLeader.STAGED: {StateOnLeader.UPLOADING, StateOnLeader.ENDED},
     # A save goes back to be planned again. A snapshot also goes back when its commit fails or gives way to another.
-    State.UPLOADING: {State.COMMITTING, State.STAGED, State.ENDED},
-    State.COMMITTING: {State.RECORDING, State.STAGED, State.ENDED},
-    State.RECORDING: {State.COMMITTED, State.STAGED, State.ENDED},
-    State.COMMITTED: {State.ENDED},
-    State.ENDED: set(),
+    StateOnLeader.UPLOADING: {StateOnLeader.COMMITTING, StateOnLeader.STAGED, StateOnLeader.ENDED},
+    StateOnLeader.COMMITTING: {StateOnLeader.RECORDING, StateOnLeader.STAGED, StateOnLeader.ENDED},
+    StateOnLeader.RECORDING: {StateOnLeader.COMMITTED, StateOnLeader.STAGED, StateOnLeader.ENDED},
+    StateOnLeader.COMMITTED: {StateOnLeader.ENDED},
+    StateOnLeader.ENDED: set(),
 }
 
 
@@ -57,16 +57,16 @@ class CachedPlan(NamedTuple):
     """All that can be worked out from layouts alone. It serves every save until one of them changes."""
 
     digest: bytes
-    shares: dict[bytes, Share]
+    shares: dict[bytes, UploadAssignment]
     tensors: list[Tensor]
-    twins: Twins
+    twins: ReplicaPairs
     page_index: Index
 
 
 @dataclass(eq=False)
 class LeaderSave:
     barrier: SaveBarrier
-    state: State = State.COLLECTING
+    state: StateOnLeader = StateOnLeader.COLLECTING
     sequence: int = 0
     """Its place among the launch's saves and snapshots, as rank 0 counts them. It is known from `STAGED` on."""
     plan: CachedPlan | None = None
@@ -97,7 +97,7 @@ class LeaderSave:
 
     @property
     def is_whole(self) -> bool:
-        return self.state is not State.COLLECTING or self.barrier.is_complete
+        return self.state is not StateOnLeader.COLLECTING or self.barrier.is_complete
 
     @property
     def is_sound(self) -> bool:
@@ -106,12 +106,12 @@ class LeaderSave:
 
     @property
     def deadline(self) -> float:
-        is_waiting_for_ranks = self.state is State.COLLECTING
+        is_waiting_for_ranks = self.state is StateOnLeader.COLLECTING
         return self.upload_deadline if self.is_snapshot and not is_waiting_for_ranks else self.barrier.deadline
 
-    def move(self, state: State) -> None:
+    def move(self, state: StateOnLeader) -> None:
         self.state = transition(_NEXT, self.state, state)
-        if state in (State.STAGED, State.ENDED):
+        if state in (StateOnLeader.STAGED, StateOnLeader.ENDED):
             self.upload = None
             if self.committing:
                 self.committing.cancel()

@@ -9,13 +9,13 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from shardline.coordinator.context import Services
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
 from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
-from shardline.coordinator.launch.save import LeaderSave, State
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.records import rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, Verdict
@@ -44,7 +44,9 @@ _NEWS_KEPT = 32
 
 
 class Saves:
-    def __init__(self, launch: LaunchId, membership: Membership, services: Services, wake: Callable[[], None]) -> None:
+    def __init__(
+        self, launch: LaunchId, membership: Membership, context: LeaderContext, wake: Callable[[], None]
+    ) -> None:
         """`wake` has `advance` called soon."""
         self.live: dict[Attempt, LeaderSave] = {}
         self.membership = membership
@@ -53,9 +55,9 @@ class Saves:
         self.commit_failure: CommitFailure | None = None
         self._hosts_due = -math.inf
         self._launch = launch
-        self._services = services
-        self._ledger = services.ledger
-        self._figures = services.figures[launch.run]
+        self._context = context
+        self._records = context.records
+        self._figures = context.figures[launch.run]
         self._wake = wake
         self._planner = Planner()
         self._is_accepted = False
@@ -65,17 +67,17 @@ class Saves:
     @property
     def record(self) -> Launch:
         token = self._launch.token
-        return rules.find_launch(self._ledger.run(self._launch.run), token) or Launch(token, 0, 0, False)
+        return rules.find_launch(self._records.run(self._launch.run), token) or Launch(token, 0, 0, False)
 
     def resume(self) -> None:
         """Take over a launch that began under an earlier leader. Its hosts will tell the rest."""
         now = clock.now()
-        if rules.may_have_staged_work(self._ledger.run(self._launch.run), self.record):
+        if rules.may_have_staged_work(self._records.run(self._launch.run), self.record):
             self._hosts_due = now + LOST_HOST_SECONDS
         if opened := self.record.open:
             save = self._save(opened.attempt, now, opened.deadline_seconds)
             save.sequence, save.upload_deadline = opened.sequence, now + opened.deadline_seconds
-            save.move(State.STAGED)
+            save.move(StateOnLeader.STAGED)
             if opened.is_rescue:
                 self.schedule.request(opened.sequence, True, now)
 
@@ -114,7 +116,7 @@ class Saves:
 
     def snapshots(self) -> list[LeaderSave]:
         """Those that are whole, oldest first."""
-        whole = (each for each in self.live.values() if each.is_snapshot and each.state is not State.COLLECTING)
+        whole = (each for each in self.live.values() if each.is_snapshot and each.state is not StateOnLeader.COLLECTING)
         return sorted(whole, key=lambda each: each.sequence)
 
     def uncommitted_snapshots(self) -> list[LeaderSave]:
@@ -152,9 +154,9 @@ class Saves:
         if told.is_urgent:
             save.stopping_agents.add(agent)
         if told.status and save.is_snapshot:  # an earlier leader may have said so
-            if save.state is State.COLLECTING:
+            if save.state is StateOnLeader.COLLECTING:
                 save.sequence = told.status.sequence
-                save.move(State.STAGED)
+                save.move(StateOnLeader.STAGED)
                 self.schedule.note_snapshot(now)
             save.outcome = "held" if told.status.outcome == "held" else save.outcome or told.status.outcome
 
@@ -175,10 +177,10 @@ class Saves:
                 self._note_commit(save)
             elif self._is_open(save):
                 return failure
-        if (save.state is State.RECORDING and save.committing) or save.attempt not in self.live:
+        if (save.state is StateOnLeader.RECORDING and save.committing) or save.attempt not in self.live:
             return None
         # If only some ranks have restored, every snapshot of the rest looks rolled back. The barrier tells which it is.
-        lacks_ranks = save.is_snapshot and save.state is State.COLLECTING and not save.barrier.is_complete
+        lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
         if reason := fenced or ("" if lacks_ranks else rules.why_undone(self.record, save.attempt)):
             if not (fenced or save.is_snapshot):
                 return Verdict(save.attempt, "failed", reason)
@@ -186,13 +188,13 @@ class Saves:
         elif verdict := save.why_not_to_wait(self.membership, clock.now()):
             save.is_given_up = True
             return verdict
-        elif save.state is State.COLLECTING:
+        elif save.state is StateOnLeader.COLLECTING:
             return await self._collect(save)
-        elif save.state is not State.COMMITTED and save.upload and not self._is_open(save):
+        elif save.state is not StateOnLeader.COMMITTED and save.upload and not self._is_open(save):
             self._give_way(save)
-        elif save.state is State.STAGED and (self._is_open(save) or not save.is_snapshot):
+        elif save.state is StateOnLeader.STAGED and (self._is_open(save) or not save.is_snapshot):
             return self._why_upload_fails(save) or await self._open(save)
-        elif save.state is State.UPLOADING:
+        elif save.state is StateOnLeader.UPLOADING:
             return await self._follow_upload(save)
         return None
 
@@ -208,9 +210,9 @@ class Saves:
             if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
                 return None
             self._is_accepted = True
-        if save.state is State.COLLECTING:  # unless a host has said meanwhile that an earlier leader did this
+        if save.state is StateOnLeader.COLLECTING:  # unless a host has said meanwhile that an earlier leader did this
             save.sequence = barrier.sequences.get(0, 0)
-            save.move(State.STAGED)
+            save.move(StateOnLeader.STAGED)
         self._figures.stall_seconds = barrier.stall_seconds
         if save.is_snapshot:
             self.schedule.note_snapshot(now)
@@ -219,7 +221,7 @@ class Saves:
 
     async def _open(self, save: LeaderSave) -> Verdict | None:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
-        if reason := self._services.fleet.why_saves_are_refused():
+        if reason := self._context.registry.why_saves_are_refused():
             return Verdict(save.attempt, "failed", reason)
         if not (plan := await self._planner.plan(save, self.live.values())):
             return None
@@ -233,14 +235,14 @@ class Saves:
         ):
             self._is_accepted, save.upload = True, Upload(save.attempt, serial, plan.digest)
             save.upload_began = clock.now()
-            save.move(State.UPLOADING)
+            save.move(StateOnLeader.UPLOADING)
             self._wake()
         return None
 
     async def _follow_upload(self, save: LeaderSave) -> Verdict | None:
         assert save.upload
         if save.upload.plan_digest != save.barrier.plan_digest():  # a new agent has found more of its host's ranks
-            save.move(State.STAGED)
+            save.move(StateOnLeader.STAGED)
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             self._begin_commit(save, reports)
@@ -268,13 +270,13 @@ class Saves:
 
         async def run() -> Verdict | None:
             try:
-                await commit(self._services, self._launch.run, self.record, save, reports, rule)
+                await commit(self._context, self._launch.run, self.record, save, reports, rule)
             except Exception as error:
                 return _verdict_of(save.attempt, error)
             return None
 
-        save.move(State.COMMITTING)
-        save.committing = self._services.background.spawn(run())
+        save.move(StateOnLeader.COMMITTING)
+        save.committing = self._context.background.spawn(run())
         save.committing.add_done_callback(lambda _: self._wake())
 
     def _note_commit(self, save: LeaderSave) -> None:
@@ -283,12 +285,12 @@ class Saves:
         self._figures.commit_seconds = clock.now() - (save.upload_began if save.is_snapshot else save.barrier.began)
         log.info("Run %r committed step %d", self._launch.run, save.attempt.step)
         if not save.is_snapshot:  # its hosts read the verdict in the run's record
-            save.move(State.ENDED)
+            save.move(StateOnLeader.ENDED)
             del self.live[save.attempt]
 
     def _give_way(self, save: LeaderSave) -> None:
         """Another save has been opened in its place. If it is no snapshot, that has put its verdict in the catalog."""
-        save.move(State.STAGED if save.is_snapshot else State.ENDED)
+        save.move(StateOnLeader.STAGED if save.is_snapshot else StateOnLeader.ENDED)
         if not save.is_snapshot:
             del self.live[save.attempt]
 
@@ -302,7 +304,9 @@ class Saves:
         for snapshot in [] if self.awaits_hosts(now) else snapshots.needless(whole, self.record.committed_sequence):
             if snapshot is not opened and not snapshot.committing:
                 self._end(snapshot, Verdict(snapshot.attempt, "staged"))
-        is_saving = any(not each.is_snapshot and each.state is not State.COLLECTING for each in self.live.values())
+        is_saving = any(
+            not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
+        )
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
         if chosen and not is_saving:
             await self._step(chosen, opens=True)
@@ -313,16 +317,16 @@ class Saves:
         That is needless if a host has given the save up for good, or if it is a snapshot that was never whole: a host
         reports such a one as failed only while it has the sole copy of its part, which it then drops.
         """
-        if save.state is State.COMMITTING:  # its task must not reach the catalog while we wait for that
-            save.move(State.STAGED)
+        if save.state is StateOnLeader.COMMITTING:  # its task must not reach the catalog while we wait for that
+            save.move(StateOnLeader.STAGED)
         if self._is_open(save) or not (save.is_snapshot or save.refusal):
-            # If a commit's own outcome was in doubt, the mandate has ended and this raises: nobody hears "failed".
+            # If a commit's own outcome was in doubt, the leadership has ended and this raises: nobody hears "failed".
             await self._update(lambda run: rules.abort_save(run, self._launch.token, verdict))
-        if not save.is_snapshot or save.state is State.COLLECTING:
+        if not save.is_snapshot or save.state is StateOnLeader.COLLECTING:
             self._end(save, verdict)
             return
-        if save.state is not State.STAGED:
-            save.move(State.STAGED)
+        if save.state is not StateOnLeader.STAGED:
+            save.move(StateOnLeader.STAGED)
         self._note_failure(save, verdict)
         self._figures.saves["failed"] += 1
         self.schedule.note_failure(clock.now())
@@ -331,11 +335,11 @@ class Saves:
 
     def _end(self, save: LeaderSave, verdict: Verdict) -> None:
         """A snapshot that was whole keeps its outcome, whatever ends it."""
-        if save.is_snapshot and save.state is not State.COLLECTING:
+        if save.is_snapshot and save.state is not StateOnLeader.COLLECTING:
             verdict = Verdict(save.attempt, save.outcome or "staged")
         elif verdict.status == "failed":
             self._note_failure(save, verdict)
-        save.move(State.ENDED)
+        save.move(StateOnLeader.ENDED)
         del self.live[save.attempt]
         self._remember(verdict, is_new=verdict.status in ("failed", "skipped"))
         self._announce(verdict)
@@ -343,9 +347,9 @@ class Saves:
     def _note_failure(self, save: LeaderSave, verdict: Verdict) -> None:
         attempt = save.attempt
         log.warning("Run %r aborted step %d: %s", self._launch.run, attempt.step, verdict.reason)
-        save.barrier.chronicle.fail(verdict.reason, self.membership.hosts, clock.now())
+        save.barrier.trace_builder.fail(verdict.reason, self.membership.hosts, clock.now())
         occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
-        self._services.diary.keep(occasion, save.barrier.chronicle)
+        self._context.recent_traces.keep(occasion, save.barrier.trace_builder)
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save
@@ -367,7 +371,7 @@ class Saves:
             self._news.append(verdict)
 
     async def _update(self, rule: Callable[[Run], T]) -> T:
-        return await self._ledger.update(self._launch.run, rule)
+        return await self._records.update(self._launch.run, rule)
 
 
 def _verdict_of(attempt: Attempt, error: Exception) -> Verdict:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.save import LeaderSave, State
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.format.records import Attempt
 from shardline.protocol.coordinator_api import SnapshotOutcome
 
@@ -123,11 +123,18 @@ class Schedule:
     def choose(self, uncommitted: Sequence[LeaderSave], opened: LeaderSave | None, now: float) -> LeaderSave | None:
         """Return the snapshot whose upload should begin now. `opened` is the one that is open in the catalog."""
         self._notice_trouble(uncommitted, now)
-        if opened and opened.state is State.UPLOADING and self._requested and opened.lost_ranks(now, FALLBACK_SECONDS):
+        if (
+            opened
+            and opened.state is StateOnLeader.UPLOADING
+            and self._requested
+            and opened.lost_ranks(now, FALLBACK_SECONDS)
+        ):
             # Its host was lost before the mirror was done. An older snapshot need not wait until that is certain.
             others = [each for each in uncommitted if each is not opened and _is_at_hand(each, now)]
             return others[-1] if others else None
-        if opened and (opened.sequence >= self._requested or opened.state in (State.COMMITTING, State.RECORDING)):
+        if opened and (
+            opened.sequence >= self._requested or opened.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING)
+        ):
             return None
         if now < self._retry_at or not (self._requested or now >= self.last_commit + self._membership.commit_every):
             return None

@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from shardline.coordinator.context import Services
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.launch.owners import Exchange, linger_seconds
+from shardline.coordinator.launch.owners import OwnerAssignment, linger_seconds
 from shardline.coordinator.launch.rescue import Rescue
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import fallbacks
@@ -33,7 +33,7 @@ from shardline.protocol.coordinator_api import (
 )
 from shardline.protocol.messages import Failure
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background, Pulse, wait_for_event
+from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
 _TICK_SECONDS = 0.1
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
@@ -51,25 +51,25 @@ class _AskedRestore(NamedTuple):
 
 class LaunchState:
     def __init__(
-        self, launch: LaunchId, sessions: Mapping[LaunchId, "LaunchState"], services: Services, pin_seconds: float
+        self, launch: LaunchId, sessions: Mapping[LaunchId, "LaunchState"], context: LeaderContext, pin_seconds: float
     ) -> None:
         self._id = launch
         self._sessions = sessions
-        self._ledger = services.ledger
-        self._library = services.library
+        self._records = context.records
+        self._manifest_store = context.manifest_store
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership()
-        self.saves = Saves(launch, self._membership, services, self._has_news.set)
-        self._exchanges: dict[int, Exchange] = {}
-        self._background = Background()
+        self.saves = Saves(launch, self._membership, context, self._has_news.set)
+        self._exchanges: dict[int, OwnerAssignment] = {}
+        self._background = TaskScope()
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
         self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
-        self._changed = Pulse()
+        self._changed = Notifier()
         self._partners: dict[int, str] = {}
         if self._launch:
             self.saves.resume()
@@ -77,14 +77,14 @@ class LaunchState:
 
     @property
     def _launch(self) -> Launch | None:
-        return rules.find_launch(self._ledger.run(self._id.run), self._id.token)
+        return rules.find_launch(self._records.run(self._id.run), self._id.token)
 
     async def tell(self, tell: Tell) -> Told:
         self._agents_heard = clock.now()
         if not self._launch and not tell.epoch and tell.members:
             token, first = self._id.token, tell.members[0]
             active = {other.token for other in self._sessions if other.run == self._id.run}
-            await self._ledger.update(
+            await self._records.update(
                 self._id.run,
                 lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
             )
@@ -93,7 +93,7 @@ class LaunchState:
         launch, fenced, now = self._launch, self._why_fenced(), clock.now()
         self._membership.hear_agent(tell.agent, now, tell.address)
         told = Told(self._view.session, launch.epoch if launch else tell.epoch)
-        told.run_has_checkpoints = bool(self._ledger.run(self._id.run).checkpoints)
+        told.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(tell.members, key=lambda member: not member.epoch)
         misfits = {member.nonce: self._membership.add(member, launch, tell.host, now) for member in members if launch}
@@ -130,21 +130,21 @@ class LaunchState:
         return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""))
 
     async def want(self, want: Want) -> Homes:
-        exchange = self._exchange(want.restore.number)
-        return await exchange.ask(want) if exchange else Homes(is_ready=True)
+        owner_assignment = self._owner_assignment(want.restore.number)
+        return await owner_assignment.ask(want) if owner_assignment else Homes(is_ready=True)
 
     async def progress(self, progress: Progress) -> Watermark:
-        exchange = self._exchange(progress.restore.number)
-        return await exchange.hear(progress) if exchange else Watermark(DUE_MAX)
+        owner_assignment = self._owner_assignment(progress.restore.number)
+        return await owner_assignment.hear(progress) if owner_assignment else Watermark(DUE_MAX)
 
-    def _exchange(self, number: int) -> Exchange | None:
+    def _owner_assignment(self, number: int) -> OwnerAssignment | None:
         launch = self._launch
         pin = next((pin for pin in launch.pins if pin.number == number), None) if launch else None
         if not (launch and pin and pin.checkpoint):  # the pin has expired, so the other hosts have long finished
             return None
         if number not in self._exchanges:
             linger = linger_seconds(launch.world_size, pin.checkpoint.size)
-            self._exchanges[number] = Exchange(launch.world_size, linger, self._background)
+            self._exchanges[number] = OwnerAssignment(launch.world_size, linger, self._background)
         return self._exchanges[number]
 
     async def run(self) -> None:
@@ -178,14 +178,14 @@ class LaunchState:
         launch, token = self._launch, self._id.token
         is_writer = launch is not None and not launch.read_only and not self._why_fenced()
         if launch and is_writer and launch.has_ended != has_ended and launch.roster is not None:
-            await self._ledger.update(self._id.run, lambda run: rules.set_ended(run, token, has_ended))
+            await self._records.update(self._id.run, lambda run: rules.set_ended(run, token, has_ended))
 
     async def _finish_joining(self) -> None:
         launch, roster = self._launch, self._membership.digest
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
-            await self._ledger.update(self._id.run, lambda run: rules.complete_launch(run, launch.token, roster))
+            await self._records.update(self._id.run, lambda run: rules.complete_launch(run, launch.token, roster))
 
     async def _settle_pins(self) -> None:
         token = self._id.token
@@ -197,13 +197,13 @@ class LaunchState:
             pin = partial(
                 rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
             )
-            await self._ledger.update(self._id.run, pin)
+            await self._records.update(self._id.run, pin)
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
             self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
-                await self._ledger.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
+                await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
@@ -227,7 +227,7 @@ class LaunchState:
     def _why_fenced(self) -> str:
         launch = self._launch
         # Before any host has spoken, a launch with no record is a new one.
-        return rules.why_fenced(self._ledger.run(self._id.run), launch) if launch or self._is_known_to_hosts else ""
+        return rules.why_fenced(self._records.run(self._id.run), launch) if launch or self._is_known_to_hosts else ""
 
     def _is_idle(self) -> bool:
         launch = self._launch
@@ -238,7 +238,7 @@ class LaunchState:
         return (have_all_left and not self.saves.live) or clock.now() - self._agents_heard > _IDLE_SECONDS
 
     def _successor(self, launch: Launch) -> Successor | None:
-        newer = [] if launch.read_only else rules.successors(self._ledger.run(self._id.run), launch)
+        newer = [] if launch.read_only else rules.successors(self._records.run(self._id.run), launch)
         steps = {pin.checkpoint.step for each in newer for pin in each.pins if pin.checkpoint}
         return Successor(tuple(sorted(steps))) if newer else None
 
@@ -251,7 +251,7 @@ class LaunchState:
             joining_is_over=launch.roster is not None or bool(self._membership.broken or fenced),
             fenced=fenced,
             upload=upload,
-            nodes=self._library.nodes(),
+            nodes=self._manifest_store.nodes(),
             verdicts=self.saves.verdicts(),
             restores=launch.restores,
             unasked=launch.unasked,

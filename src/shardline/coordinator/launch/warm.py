@@ -11,7 +11,7 @@ from shardline.format.records import SaveId
 from shardline.protocol.peer_api import IsKept, Kept
 from shardline.rpc.client import Client
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background, run_all
+from shardline.runtime.tasks import TaskScope, run_all
 
 _ANSWER_SECONDS = 0.25
 """What a restore waits at most for a host that is lost, beyond the time that it takes to plan."""
@@ -20,9 +20,7 @@ _ASKED_AT_ONCE = 256
 
 
 class _Poll:
-    def __init__(
-        self, client: Client, background: Background, save: SaveId, keepers: Sequence[tuple[str, int]]
-    ) -> None:
+    def __init__(self, client: Client, background: TaskScope, save: SaveId, keepers: Sequence[tuple[str, int]]) -> None:
         self.addresses = [address for address, _ in keepers]
         self.stops = np.cumsum([count for _, count in keepers])
         self.willing: set[str] = set()
@@ -38,8 +36,8 @@ class _Poll:
         client.hang_up(address)  # agents come and go, and are seldom asked twice
 
 
-class Keepers:
-    def __init__(self, client: Client, background: Background) -> None:
+class WarmLookup:
+    def __init__(self, client: Client, background: TaskScope) -> None:
         self._client = client
         self._background = background
         self._polls: dict[SaveId, _Poll] = {}

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from shardline.coordinator.records import lineage, recovery
 from shardline.errors import RefusedError
-from shardline.format.records import Note, Term
+from shardline.format.records import RecordCopy, Term
 from shardline.protocol.node_api import Origin
 from shardline.protocol.operator_api import RefusedInfo
 from shardline.runtime import clock
@@ -104,7 +104,7 @@ class Admission:
         refusal = self._refusals.get((name, address))
         return bool(refusal and refusal.is_outvoted) and not lineage.outside(self.lineage, origin.commit_terms)
 
-    def can_spare(self, notes: Iterable[Note]) -> bool:
+    def can_spare(self, notes: Iterable[RecordCopy]) -> bool:
         """Whether a node that may start over can lose these notes, and the store lose no acknowledged commit by it.
 
         A term that committed nothing still rewrites the notes of runs, and so passes on the commits of earlier terms.

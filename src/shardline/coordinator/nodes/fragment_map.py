@@ -23,7 +23,9 @@ Place = tuple[str, str]
 
 
 class _Sites:
-    """Where the nodes were when a census was taken. A node itself may move while a thread works on the census."""
+    """Where the nodes were when a fragment map was taken. A node itself may move while a thread works on the fragment
+    map.
+    """
 
     def __init__(self, places: tuple[tuple[NodeState, str, str], ...]) -> None:
         self.listed = places
@@ -49,7 +51,7 @@ def _list_places(nodes: Iterable[NodeState]) -> tuple[tuple[NodeState, str, str]
 
 
 @dataclass(frozen=True)
-class Census:
+class FragmentMap:
     """Its tables have a column for each segment, and a row for each of that segment's holders, and not for each node.
 
     Within a column, the holders of one domain are next to each other. The rows that are left over have no bits.
@@ -100,13 +102,13 @@ class Census:
         """Whether these are other nodes than were counted at first, or in other places."""
         return self._sites.listed != _list_places(nodes)
 
-    def among(self, nodes: Collection[NodeState]) -> "Census":
+    def among(self, nodes: Collection[NodeState]) -> "FragmentMap":
         kept = list(filter(set(nodes).__contains__, self.nodes))
         return replace(self, nodes=kept, _bits=self._bits * self._sites.mark(kept)[self._holders])
 
-    def only(self, columns: Ints) -> "Census":
+    def only(self, columns: Ints) -> "FragmentMap":
         tables = self._holders[:, columns], self._bits[:, columns], self._is_same_domain[:, columns], self._k[columns]
-        return Census(self.nodes, [self.segments[each] for each in columns.tolist()], self._sites, *tables)
+        return FragmentMap(self.nodes, [self.segments[each] for each in columns.tolist()], self._sites, *tables)
 
     @cached_property
     def domains(self) -> dict[str, str]:

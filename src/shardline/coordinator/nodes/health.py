@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import NamedTuple
 
-from shardline.format.records import STORE_KEY, TERM_SHIFT, Note, SaveId, Term
+from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, SaveId, Term
 from shardline.protocol.coordinator_api import Use
 from shardline.protocol.node_api import Cursor, DiskFault, Inventory
 from shardline.runtime import clock
@@ -186,13 +186,17 @@ class NodeState:
 
     @property
     def evidence(self) -> Evidence:
-        """What is known from this node alone. `Fleet.health` adds the hosts' blame, and how the other nodes fare."""
+        """What is known from this node alone. `NodeRegistry.health` adds the hosts' blame, and how the other nodes
+        fare.
+        """
         why_down = "" if self.up else self.why_down or "not asked yet"
         return Evidence(self.name, self.disk_fault, why_down, self.is_hesitant, self.is_lagging)
 
     @property
     def own_health(self) -> NodeHealth:
-        """This is never `SUSPECT` or `LATE`. Whoever chooses between nodes needs those too, and asks `Fleet.health`."""
+        """This is never `SUSPECT` or `LATE`. Whoever chooses between nodes needs those too, and asks
+        `NodeRegistry.health`.
+        """
         return conclude_health(self.evidence) if self.shows_trouble else HEALTHY
 
     @property
@@ -233,10 +237,10 @@ class NodeState:
     def knows(self, term: Term) -> bool:
         return self.note_versions.get(STORE_KEY, 0) >> TERM_SHIFT >= term.number
 
-    def holds(self, note: Note) -> bool:
+    def holds(self, note: RecordCopy) -> bool:
         return self.note_versions.get(note.key, 0) >= note.version
 
-    def has_refused(self, note: Note) -> bool:
+    def has_refused(self, note: RecordCopy) -> bool:
         return self.refused_versions.get(note.key, 0) >= note.version
 
 

@@ -1,6 +1,6 @@
 """Manifests: written last, stored as safely as the data, and read from the nodes once for all readers.
 
-Of every checkpoint the leader keeps the segments and their census, about 0.4 MB at 5 TB. It keeps the rest of a
+Of every checkpoint the leader keeps the segments and their fragment map, about 0.4 MB at 5 TB. It keeps the rest of a
 manifest only for the few checkpoints that were last saved or read.
 """
 
@@ -11,11 +11,11 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import starmap
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import domain_sizes
-from shardline.coordinator.nodes.registry import Fleet, consult
+from shardline.coordinator.nodes.registry import NodeRegistry, consult
 from shardline.coordinator.records import rules
-from shardline.coordinator.records.store import Ledger
+from shardline.coordinator.records.store import Records
 from shardline.errors import PinExpiredError
 from shardline.format.manifest import Manifest, pack_manifest, unpack_head, unpack_manifest
 from shardline.format.records import Checkpoint, SaveId
@@ -39,7 +39,7 @@ class _Summary:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     segments: Sequence[Segment] | None = None
     """A tuple, which the garbage collector learns to skip. Walking a million segments stops the leader for 0.5 s."""
-    census: Census | None = None
+    fragment_map: FragmentMap | None = None
     version: int = 0
 
 
@@ -55,35 +55,35 @@ class _Opened:
     good_until: float = 0
 
 
-class Library:
-    def __init__(self, client: Client, ledger: Ledger, fleet: Fleet, nodes_planned: int) -> None:
+class ManifestStore:
+    def __init__(self, client: Client, records: Records, registry: NodeRegistry, nodes_planned: int) -> None:
         self._reader = SegmentReader(client)
         self._client = client
-        self._ledger = ledger
-        self._fleet = fleet
+        self._records = records
+        self._registry = registry
         self._nodes_planned = nodes_planned
         self._buffers = coding_buffers()
         self._summaries: dict[SaveId, _Summary] = {}
         self._opened: OrderedDict[SaveId, _Opened] = OrderedDict()
 
     def nodes(self) -> NodeSet:
-        return self._fleet.node_set(stripe_width(domain_sizes(self._fleet.in_service()), self._nodes_planned))
+        return self._registry.node_set(stripe_width(domain_sizes(self._registry.in_service()), self._nodes_planned))
 
     def checkpoints(self) -> Iterator[tuple[SaveId, Checkpoint]]:
-        for run in list(self._ledger.runs.values()):
+        for run in list(self._records.runs.values()):
             for serial, checkpoint in rules.readable(run).items():
-                if not self._fleet.is_dead(save := SaveId(run.name, serial)):
+                if not self._registry.is_dead(save := SaveId(run.name, serial)):
                     yield save, checkpoint
 
     def forget_dead(self) -> None:
         for cache in (self._summaries, self._opened):
-            for save in list(filter(self._fleet.is_dead, cache)):
+            for save in list(filter(self._registry.is_dead, cache)):
                 del cache[save]
 
     async def store(self, save: SaveId, manifest: Manifest) -> tuple[Segment, ...]:
         data = memoryview(pack_manifest(manifest))
         writer = SegmentWriter(self._client, self._buffers, save, self.nodes)
-        writer.avoid(node.address for node in self._fleet.up() if node.own_health.has_gone_quiet)
+        writer.avoid(node.address for node in self._registry.up() if node.own_health.has_gone_quiet)
         parts = [data[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
         stored = tuple([(await writer.write(spans_of(part), number)).segment for number, part in enumerate(parts)])
         self.forget_dead()  # saves that fail after this point never become checkpoints
@@ -111,25 +111,27 @@ class Library:
                 summary.segments = (*checkpoint.manifest, *segments)
             return summary.segments
 
-    async def census(self, save: SaveId) -> Census:
+    async def fragment_map(self, save: SaveId) -> FragmentMap:
         """Of all its `segments`, on all nodes. Unless the save `is_listed`, the nodes may hold more."""
-        segments, nodes = await self.segments(save), self._fleet.nodes.values()
+        segments, nodes = await self.segments(save), self._registry.nodes.values()
         async with (summary := self._summary(save)).lock:
-            version = self._fleet.version_of(save)
-            if summary.census is None or summary.version != version or summary.census.is_outdated(nodes):
-                summary.census, summary.version = await consult(nodes, save, segments, lambda each: each), version
-            return summary.census
+            version = self._registry.version_of(save)
+            if summary.fragment_map is None or summary.version != version or summary.fragment_map.is_outdated(nodes):
+                summary.fragment_map, summary.version = await consult(nodes, save, segments, lambda each: each), version
+            return summary.fragment_map
 
     async def locate(self, save: SaveId, numbers: Sequence[int]) -> list[Placement]:
         """Hundreds of hosts ask for some of the data's segments each, so all are looked up at once."""
-        fleet, segments = self._fleet, (await self.manifest(save)).segments
-        await fleet.learn(save)
+        registry, segments = self._registry, (await self.manifest(save)).segments
+        await registry.learn(save)
         async with (opened := self._open(save)).lock:
-            began, slow = clock.now(), fleet.read_last()
-            versions = fleet.version_of(save), fleet.nodes_version(), slow
+            began, slow = clock.now(), registry.read_last()
+            versions = registry.version_of(save), registry.nodes_version(), slow
             if versions != opened.versions and began >= opened.good_until:
-                is_complete = fleet.is_complete(save)
-                opened.holders = await consult(fleet.nodes.values(), save, segments, partial(Census.copies, slow=slow))
+                is_complete = registry.is_complete(save)
+                opened.holders = await consult(
+                    registry.nodes.values(), save, segments, partial(FragmentMap.copies, slow=slow)
+                )
                 opened.is_complete, opened.versions = is_complete, versions
                 opened.good_until = began + _LOCATING_RATIO * (clock.now() - began)
         return [Placement(segments[each], opened.holders[each], "", opened.is_complete) for each in numbers]
@@ -143,12 +145,12 @@ class Library:
             await self._reader.read(save, placement, blocks, memoryview(data)[start:])
 
         data = bytearray(size + BLOCK_BYTES)
-        placements = await self._fleet.placements(save, checkpoint.manifest[: -(-size // SECTION_BYTES)])
+        placements = await self._registry.placements(save, checkpoint.manifest[: -(-size // SECTION_BYTES)])
         await run_all(starmap(read_part, enumerate(placements)), min(len(placements), EXTENTS_AT_ONCE))
         return data[:size]
 
     def _find(self, save: SaveId) -> Checkpoint:
-        checkpoint = rules.readable(self._ledger.run(save.run)).get(save.serial)
+        checkpoint = rules.readable(self._records.run(save.run)).get(save.serial)
         if checkpoint is None:
             raise PinExpiredError(
                 f"The pin on this checkpoint of run {save.run!r} has expired, and retention has removed it. "

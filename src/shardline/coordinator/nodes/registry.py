@@ -16,7 +16,7 @@ from itertools import count
 from typing import TypeVar
 
 from shardline.coordinator.nodes.admission import Admission
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import (
     HEALTHY,
     SURVEY_SECONDS,
@@ -35,7 +35,7 @@ from shardline.errors import (
     UnavailableError,
     VersionError,
 )
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, SaveId
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, RecordCopy, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import Announce, NodeRow, NodeSet, Placement, Use
@@ -43,7 +43,7 @@ from shardline.protocol.messages import Done
 from shardline.protocol.node_api import DiskFault, DropNotes, GetNotes, Inventory, KeepNotes, Notes, Page, Survey
 from shardline.rpc.client import Client
 from shardline.runtime import clock
-from shardline.runtime.tasks import Background, Pulse, in_thread, wait_for_event
+from shardline.runtime.tasks import Notifier, TaskScope, in_thread, wait_for_event
 
 T = TypeVar("T")
 
@@ -58,10 +58,10 @@ _PAGES_AT_ONCE = 4
 """So many nodes that have more to tell are asked again at once. The leader has other work too."""
 
 
-class Fleet:
-    def __init__(self, client: Client, background: Background) -> None:
+class NodeRegistry:
+    def __init__(self, client: Client, background: TaskScope) -> None:
         self.nodes: dict[str, NodeState] = {}
-        self.changed = Pulse()
+        self.changed = Notifier()
         self.admission = Admission()
         self.is_store_busy = False
         self.headroom = 0.0
@@ -69,7 +69,7 @@ class Fleet:
         self.suspects = Suspects(self.nodes)
         self._client = client
         self._background = background
-        self.notes: dict[str, Note] = {}
+        self.notes: dict[str, RecordCopy] = {}
         self._dismissed: set[str] = set()
         self._is_uploading: dict[SaveId, bool] = {}
         """For each open save, until it comes to be confirmed."""
@@ -191,12 +191,12 @@ class Fleet:
             return ""
         return str(problems.one_domain(nodes[0].domain))
 
-    def publish(self, note: Note) -> None:
+    def publish(self, note: RecordCopy) -> None:
         self.notes[note.key] = note
         for node in self.nodes.values():
             node.has_news.set()
 
-    async def until_all_hold(self, note: Note, seconds: float) -> None:
+    async def until_all_hold(self, note: RecordCopy, seconds: float) -> None:
         def is_nobody_worth_waiting_for() -> bool:
             prompt = (node for node in self.up() if node.takes_notes and node.own_health.is_worth_waiting_for)
             return all(node.holds(note) for node in prompt)
@@ -230,7 +230,7 @@ class Fleet:
         return all(node.up for node in self.nodes.values()) and self.is_listed(save)
 
     def is_dead(self, save: SaveId) -> bool:
-        """The nodes are told of that, and delete the save, a moment before the ledger shows it."""
+        """The nodes are told of that, and delete the save, a moment before the record store shows it."""
         note = self.notes.get(RUN_KEY_PREFIX + save.run)
         return note is not None and note.declares_dead(save.serial)
 
@@ -252,7 +252,7 @@ class Fleet:
     async def placements(self, save: SaveId, segments: Sequence[Segment]) -> list[Placement]:
         await self.learn(save)
         is_complete = self.is_complete(save)
-        copies = await consult(self.nodes.values(), save, segments, partial(Census.copies, slow=self.read_last()))
+        copies = await consult(self.nodes.values(), save, segments, partial(FragmentMap.copies, slow=self.read_last()))
         return [Placement(segment, each, "", is_complete) for segment, each in zip(segments, copies, strict=True)]
 
     def set_holding(self, node: NodeState, save: SaveId, holding: bytes | None) -> None:
@@ -283,7 +283,7 @@ class Fleet:
         while any(surveys[job].up for job in pending):
             _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
             answered = [node for job, node in surveys.items() if job.done() and node.up and node.name in self.nodes]
-            if await consult(answered, save, segments, Census.tolerance) >= 1:
+            if await consult(answered, save, segments, FragmentMap.tolerance) >= 1:
                 return True
         return False
 
@@ -398,14 +398,14 @@ class Fleet:
 
 
 async def consult(
-    nodes: Iterable[NodeState], save: SaveId, segments: Sequence[Segment], question: Callable[[Census], T]
+    nodes: Iterable[NodeState], save: SaveId, segments: Sequence[Segment], question: Callable[[FragmentMap], T]
 ) -> T:
     listed = list(nodes)
-    return await _work_on(segments, lambda: question(Census.take(listed, save, segments)))
+    return await _work_on(segments, lambda: question(FragmentMap.take(listed, save, segments)))
 
 
-async def ask(census: Census, question: Callable[[Census], T]) -> T:
-    return await _work_on(census.segments, lambda: question(census))
+async def ask(fragment_map: FragmentMap, question: Callable[[FragmentMap], T]) -> T:
+    return await _work_on(fragment_map.segments, lambda: question(fragment_map))
 
 
 async def _work_on(segments: Sequence[Segment], work: Callable[[], T]) -> T:
@@ -417,5 +417,5 @@ def _has_more(node: NodeState) -> bool:
     return node.up and node.inventory is not None and not node.inventory.page.is_last
 
 
-def _is_store_note(note: Note) -> bool:
+def _is_store_note(note: RecordCopy) -> bool:
     return note.key == STORE_KEY

@@ -14,7 +14,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.coordinator.records.lineage import is_majority
-from shardline.format.records import STORE_KEY, Note, Quorum, Store, Term
+from shardline.format.records import STORE_KEY, Quorum, RecordCopy, Store, Term
 
 WITNESSES_MIN = 2
 
@@ -45,11 +45,11 @@ def is_enough(store: Store, holders: Nodes, nodes: Nodes) -> bool:
     return is_spread and all(_count(quorum, holders) >= quorum.needed for quorum in store.quorums)
 
 
-def is_commit_witnessed(note: Note, store: Store, nodes: Nodes) -> bool:
+def is_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
     return is_enough(store, _holders(note, nodes), nodes)
 
 
-def is_inherited_commit_witnessed(note: Note, store: Store, nodes: Nodes) -> bool:
+def is_inherited_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
     """This is the same, except that a store of two domains must be able to begin with one of them down."""
     holders, up = _holders(note, nodes), [node for node in nodes if node.up]
     return _is_all_that_can_be(store, holders, up) and all(
@@ -58,7 +58,7 @@ def is_inherited_commit_witnessed(note: Note, store: Store, nodes: Nodes) -> boo
     )
 
 
-def is_witnessed_as_far_as_possible(note: Note, store: Store, nodes: Nodes) -> bool:
+def is_witnessed_as_far_as_possible(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
     """Asks nothing of nodes that are down or cannot write, since restores must work with fewer than a commit."""
     willing = [node for node in nodes if node.up and not node.has_refused(note)]
     return _is_all_that_can_be(store, _holders(note, nodes), willing)
@@ -74,7 +74,7 @@ def unheard(store: Store, heard: Nodes) -> list[str]:
     return sorted(store.quorum.witnesses.keys() - {node.name for node in heard if STORE_KEY in node.note_versions})
 
 
-def next_quorums(store: Store, notes: Mapping[str, Note], nodes: Nodes) -> tuple[Quorum, Quorum | None]:
+def next_quorums(store: Store, notes: Mapping[str, RecordCopy], nodes: Nodes) -> tuple[Quorum, Quorum | None]:
     """Return what the record should have as its quorum, and as its former quorum. Mostly that is what it has."""
     current, former = store.quorum, store.former_quorum
     members = [node for node in nodes if node.name in store.nodes and not node.is_leaving]
@@ -90,7 +90,7 @@ def next_quorums(store: Store, notes: Mapping[str, Note], nodes: Nodes) -> tuple
     return (wanted, current) if has_all_notes else (current, None)
 
 
-def forced_quorum(store: Store, store_note: Note, nodes: Nodes) -> Quorum | None:
+def forced_quorum(store: Store, store_note: RecordCopy, nodes: Nodes) -> Quorum | None:
     """For `recover --force` on a store that serves. None unless that helps, and the leader could not do it safely."""
     ready = [node for node in _ready(store_note, nodes) if node.name in store.nodes]
     return quorum_of(ready) if _is_stuck(store, nodes) and count_domains(ready) >= WITNESSES_MIN else None
@@ -151,7 +151,7 @@ def _is_all_that_can_be(store: Store, holders: Nodes, candidates: Nodes) -> bool
     )
 
 
-def _holders(note: Note, nodes: Nodes) -> list[NodeState]:
+def _holders(note: RecordCopy, nodes: Nodes) -> list[NodeState]:
     return [node for node in nodes if node.holds(note)]
 
 
@@ -159,7 +159,7 @@ def _able(nodes: Nodes) -> list[NodeState]:
     return [node for node in nodes if node.can_witness]
 
 
-def _ready(store_note: Note, nodes: Nodes) -> list[NodeState]:
+def _ready(store_note: RecordCopy, nodes: Nodes) -> list[NodeState]:
     """The store's note is sent last, so whoever holds it has caught up."""
     return _holders(store_note, _able(nodes))
 

@@ -14,13 +14,13 @@ import msgspec
 
 from shardline.coordinator.records import lineage
 from shardline.errors import RefusedError
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, Note, Run, Store
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, RecordCopy, Run, Store
 from shardline.protocol.operator_api import Deletion
 
-Notes = Mapping[str, Note]
+Notes = Mapping[str, RecordCopy]
 
 
-class Holder(NamedTuple):
+class RecordHolder(NamedTuple):
     """A node that has answered. Two may have the same name."""
 
     name: str
@@ -29,15 +29,15 @@ class Holder(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Plan:
+class RecoveryPlan:
     store: Store | None
     """None if nobody has a note of the store."""
-    changes: list[Note]
+    changes: list[RecordCopy]
     """What to write to the catalog. The store's note is last, so that a recovery that is cut short shows as such."""
     deletions: list[Deletion]
-    believed: list[Holder]
-    left_out: list[Holder]
-    heard: list[Holder]
+    believed: list[RecordHolder]
+    left_out: list[RecordHolder]
+    heard: list[RecordHolder]
     """The nodes that can hide no commit from this plan: those believed, and those left out that have nothing to add."""
 
     @property
@@ -45,7 +45,7 @@ class Plan:
         return sorted(note.key.removeprefix(RUN_KEY_PREFIX) for note in self.changes if note.key != STORE_KEY)
 
 
-def plan(catalog: Notes, holders: Sequence[Holder], is_catalog_foreign: bool, force: bool) -> Plan:
+def plan(catalog: Notes, holders: Sequence[RecordHolder], is_catalog_foreign: bool, force: bool) -> RecoveryPlan:
     if STORE_KEY in catalog:
         holders = [each for each in holders if _are_all_of(catalog[STORE_KEY].store_id, each.notes)]
     source = _choose_source({} if is_catalog_foreign else catalog, holders, force)
@@ -66,10 +66,10 @@ def plan(catalog: Notes, holders: Sequence[Holder], is_catalog_foreign: bool, fo
     store = _store_of(newest[STORE_KEY]) if STORE_KEY in newest else None
     left_out = [each for each in holders if each not in believed]
     heard = believed + [each for each in left_out if store and _adds_nothing(each, store, newest)]
-    return Plan(store, changes, sorted(deletions), believed, left_out, heard)
+    return RecoveryPlan(store, changes, sorted(deletions), believed, left_out, heard)
 
 
-def lists_nothing_new(note: Note, known: Notes) -> bool:
+def lists_nothing_new(note: RecordCopy, known: Notes) -> bool:
     """Whether the known notes have each checkpoint and kept step of this one, and the same latest checkpoint."""
     if note.key == STORE_KEY or note.key not in known:
         return note.key == STORE_KEY or not _run_of(note).checkpoints
@@ -78,14 +78,14 @@ def lists_nothing_new(note: Note, known: Notes) -> bool:
     return is_within and theirs.checkpoints[-1:] == ours.checkpoints[-1:]
 
 
-def _adds_nothing(holder: Holder, store: Store, newest: Notes) -> bool:
+def _adds_nothing(holder: RecordHolder, store: Store, newest: Notes) -> bool:
     """Whether one of the store's own nodes knows of no checkpoint that the plan lacks, whatever terms it has heard of.
 
     A leader that reached only a few nodes before its catalog was lost leaves them like that. None of their notes is
     used, since a copy's disk looks the same. But recovery would wait for them for ever if they counted as silent.
     """
 
-    def is_covered(note: Note) -> bool:
+    def is_covered(note: RecordCopy) -> bool:
         if note.key != STORE_KEY and note.key in newest and _is_of(newest[STORE_KEY], note):
             return note.version <= newest[note.key].version and not _have_diverged(note, newest[note.key])
         return lists_nothing_new(note, newest)
@@ -94,7 +94,7 @@ def _adds_nothing(holder: Holder, store: Store, newest: Notes) -> bool:
     return is_ours and all(map(is_covered, holder.notes.values()))
 
 
-def _choose_source(catalog: Notes, holders: Sequence[Holder], force: bool) -> Notes | None:
+def _choose_source(catalog: Notes, holders: Sequence[RecordHolder], force: bool) -> Notes | None:
     """Return the notes, a node's or the catalog's, whose history most nodes fit."""
     voters = [each for each in holders if STORE_KEY in each.notes]
     # A node that its own notes do not list is no witness, so no commit rests on it. It may be a copy's.
@@ -120,7 +120,7 @@ def _choose_source(catalog: Notes, holders: Sequence[Holder], force: bool) -> No
     return max(best, key=lambda source: source[STORE_KEY].version)
 
 
-def _may_replace(catalog: Notes, notes: Notes, voters: Sequence[Holder]) -> bool:
+def _may_replace(catalog: Notes, notes: Notes, voters: Sequence[RecordHolder]) -> bool:
     """A history that has parted from the catalog's needs most of the catalog's witnesses behind it, even with `force`.
 
     Otherwise one node of a copy would replace an intact catalog whenever the real nodes are down.
@@ -133,14 +133,14 @@ def _may_replace(catalog: Notes, notes: Notes, voters: Sequence[Holder]) -> bool
     return lineage.is_majority(len(electorate & backers), len(electorate))
 
 
-def _undecidable(voters: Sequence[Holder]) -> RefusedError:
+def _undecidable(voters: Sequence[RecordHolder]) -> RefusedError:
     return RefusedError(
         f"The nodes ({', '.join(each.name for each in voters)}) hold different histories, and none has a majority. "
         "Stop those that come from another store or from a copy of this one, and run `shardline recover` again."
     )
 
 
-def _is_outvoted(store_note: Note, voters: Sequence[Holder], force: bool) -> bool:
+def _is_outvoted(store_note: RecordCopy, voters: Sequence[RecordHolder], force: bool) -> bool:
     """Whether most of the witnesses have never heard of the note's term. With `force`, most of those heard."""
     electorate = {each.name for each in voters} if force else _store_of(store_note).quorum.witnesses.keys()
     against = {each.name for each in voters if not _is_of(each.notes[STORE_KEY], store_note)}
@@ -155,7 +155,7 @@ def _fits(source: Notes, other: Notes) -> bool:
     )
 
 
-def _is_of(store_note: Note, note: Note) -> bool:
+def _is_of(store_note: RecordCopy, note: RecordCopy) -> bool:
     return note.store_id == store_note.store_id and lineage.includes(store_note.lineage, note.term)
 
 
@@ -163,7 +163,7 @@ def _are_all_of(store_id: str, notes: Notes) -> bool:
     return all(note.store_id == store_id for note in notes.values())
 
 
-def _have_diverged(one: Note, other: Note) -> bool:
+def _have_diverged(one: RecordCopy, other: RecordCopy) -> bool:
     """Whether neither record of a run can have led to the other. A run never gives out an epoch or a serial twice."""
     if one.key == STORE_KEY or one == other:
         return False
@@ -178,7 +178,9 @@ def _have_diverged(one: Note, other: Note) -> bool:
     )
 
 
-def _deletions(old: Note, newest: Notes, catalog: Notes, believed: Collection[Holder]) -> Iterator[Deletion]:
+def _deletions(
+    old: RecordCopy, newest: Notes, catalog: Notes, believed: Collection[RecordHolder]
+) -> Iterator[Deletion]:
     """The checkpoints of an older note that recovery gives up, but not those that the store itself had retired."""
     if old.key == STORE_KEY:
         return
@@ -190,26 +192,26 @@ def _deletions(old: Note, newest: Notes, catalog: Notes, believed: Collection[Ho
         yield from (Deletion(run.name, each.step) for each in run.checkpoints if each.manifest not in kept)
 
 
-def _is_corroborated(new: Note, old: Note, catalog: Notes, believed: Collection[Holder]) -> bool:
+def _is_corroborated(new: RecordCopy, old: RecordCopy, catalog: Notes, believed: Collection[RecordHolder]) -> bool:
     """A term that only one node has heard of may be a copy's, and then so are the retirements that it made."""
     store_notes = [each.notes[STORE_KEY] for each in believed if STORE_KEY in each.notes]
     is_in_catalog = STORE_KEY in catalog and _is_of(catalog[STORE_KEY], new)
     return new.term == old.term or is_in_catalog or sum(_is_of(each, new) for each in store_notes) > 1
 
 
-def _blank_run(key: str, store_note: Note) -> Note:
+def _blank_run(key: str, store_note: RecordCopy) -> RecordCopy:
     """Stands in for the record of a run that only a foreign catalog knows."""
     body = msgspec.msgpack.encode(Run(key.removeprefix(RUN_KEY_PREFIX)))
-    return Note(store_note.store_id, key, store_note.version, body, term_id=store_note.term_id)
+    return RecordCopy(store_note.store_id, key, store_note.version, body, term_id=store_note.term_id)
 
 
-def _store_last(note: Note) -> bool:
+def _store_last(note: RecordCopy) -> bool:
     return note.key == STORE_KEY
 
 
-def _store_of(note: Note) -> Store:
+def _store_of(note: RecordCopy) -> Store:
     return msgspec.msgpack.decode(note.body, type=Store)
 
 
-def _run_of(note: Note) -> Run:
+def _run_of(note: RecordCopy) -> Run:
     return msgspec.msgpack.decode(note.body, type=Run)

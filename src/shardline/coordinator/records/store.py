@@ -16,16 +16,16 @@ from typing import TypeVar
 import msgspec
 
 from shardline.catalog import ABSENT
-from shardline.coordinator.election.leadership import Mandate
+from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.registry import Fleet
+from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records import lineage, recovery, rules
 from shardline.coordinator.records import quorum as witnesses
 from shardline.coordinator.status import problems
 from shardline.errors import RefusedError, UnavailableError, VersionError
 from shardline.format import FORMAT_VERSION, READABLE_FORMATS
 from shardline.format.checksums import seal, unseal
-from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, Note, Run, Store, Term
+from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, Run, Store, Term
 from shardline.limits import CONTROL_SECONDS
 from shardline.protocol.operator_api import Problem
 from shardline.runtime import clock
@@ -46,24 +46,24 @@ def copy_of(record: T) -> T:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))
 
 
-def _as_node(holder: recovery.Holder) -> NodeState:
+def _as_node(holder: recovery.RecordHolder) -> NodeState:
     return NodeState(
         holder.name, holder.address, note_versions={key: note.version for key, note in holder.notes.items()}
     )
 
 
-class Ledger:
-    def __init__(self, mandate: Mandate, fleet: Fleet) -> None:
+class Records:
+    def __init__(self, leadership: Leadership, registry: NodeRegistry) -> None:
         self.store = Store()
         self.runs: dict[str, Run] = {}
         self.location: tuple[str, ...] = ()
         """Where the catalog is. The nodes learn it from the store's note, and repeat it to every coordinator."""
-        self._mandate = mandate
-        self._fleet = fleet
-        self._notes: dict[str, Note] = {}
+        self._leadership = leadership
+        self._registry = registry
+        self._notes: dict[str, RecordCopy] = {}
         self._revisions: dict[str, int] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._admission = fleet.admission
+        self._admission = registry.admission
         self._term = Term(0, 0)
         self._newest_store = self.store
         """Its quorums bind from the moment that the catalog may have it, which is before it is shown."""
@@ -74,16 +74,16 @@ class Ledger:
 
     @property
     def _nodes(self) -> Collection[NodeState]:
-        return self._fleet.nodes.values()
+        return self._registry.nodes.values()
 
     def run(self, name: str) -> Run:
         return self.runs.get(name) or Run(name)
 
     async def load(self) -> None:
-        for key, entry in (await in_thread(self._mandate.catalog.scan, RECORDS_PREFIX)).items():
+        for key, entry in (await in_thread(self._leadership.catalog.scan, RECORDS_PREFIX)).items():
             self._revisions[key.removeprefix(RECORDS_PREFIX)] = entry.revision
             if body := unseal(entry.value):  # a rotten record is a lost one, which the nodes will show
-                self._show(msgspec.msgpack.decode(body, type=Note))
+                self._show(msgspec.msgpack.decode(body, type=RecordCopy))
         self._admission.inherited = self._notes
 
     def is_behind(self, node: NodeState) -> bool:
@@ -98,7 +98,7 @@ class Ledger:
         Sending them its notes would delete whatever the copy has retired, and forget what they have committed since.
         """
         last_known = max((note.term.number for note in self._notes.values() if note.is_term_known), default=0)
-        heard = [node for node in self._fleet.nodes.values() if node.inventory and node.name in self.store.nodes]
+        heard = [node for node in self._registry.nodes.values() if node.inventory and node.name in self.store.nodes]
         terms = [node.note_versions[STORE_KEY] >> TERM_SHIFT for node in heard if STORE_KEY in node.note_versions]
         voters = self.store.quorum.witnesses
         votes = len(voters) - len(witnesses.unheard(self.store, heard))
@@ -107,12 +107,12 @@ class Ledger:
 
     def has_heard_enough(self, nodes_expected: int) -> bool:
         """Whether the nodes that have answered must include a witness of every acknowledged commit."""
-        heard = [node for node in self._fleet.nodes.values() if node.inventory]
+        heard = [node for node in self._registry.nodes.values() if node.inventory]
         if self.is_blank:
             return len(heard) >= nodes_expected
         return witnesses.meets_every_witness(self.store, heard)
 
-    def unsettled_commits(self) -> list[Note]:
+    def unsettled_commits(self) -> list[RecordCopy]:
         return [note for note in self._notes.values() if note.key != STORE_KEY and not note.is_settled]
 
     async def witness_inherited_commits(self, seconds: float) -> bool:
@@ -123,8 +123,8 @@ class Ledger:
 
         unsettled = self.unsettled_commits()
         for note in self._notes.values():
-            self._fleet.publish(note)
-        return await self._fleet.changed.until(are_witnessed, seconds)
+            self._registry.publish(note)
+        return await self._registry.changed.until(are_witnessed, seconds)
 
     def why_no_commit(self, soon: bool = False) -> Problem | None:
         """With `soon`, notes that are only on their way do not count as a reason."""
@@ -140,7 +140,7 @@ class Ledger:
         """The same for a leader that reaches just these nodes. One that we have not heard is taken to have notes."""
         if self.is_blank:
             return len(names) >= nodes_expected
-        known = {name: node for name, node in self._fleet.nodes.copy().items() if node.inventory}
+        known = {name: node for name, node in self._registry.nodes.copy().items() if node.inventory}
         heard = [known.get(name) or NodeState(name, "", note_versions={STORE_KEY: 0}) for name in names]
         return witnesses.meets_every_witness(self.store, heard)
 
@@ -151,8 +151,8 @@ class Ledger:
         self._admission.lineage = lineage.extend(self._admission.lineage, self._term)
         self._admission.store_id = self._admission.store_id or clock.new_name(8)
         for note in self._notes.values():
-            self._fleet.publish(note)
-        await self.enrol(node for node in self._fleet.nodes.values() if node.up)
+            self._registry.publish(note)
+        await self.enrol(node for node in self._registry.nodes.values() if node.up)
         for note in self.unsettled_commits():
             self._show(await self._settle(note))
 
@@ -219,13 +219,13 @@ class Ledger:
 
         if (key := RUN_KEY_PREFIX + name) in self._notes:
             note = self._notes[key]
-            if not await self._fleet.changed.until(is_witnessed, _OPERATOR_PATIENCE_SECONDS):
+            if not await self._registry.changed.until(is_witnessed, _OPERATOR_PATIENCE_SECONDS):
                 raise RefusedError(
                     "The catalog has the change, but too few storage nodes have a note of it, so it would be lost with "
                     f"the catalog. {self.why_no_commit() or 'Some are slow. Try again.'}"
                 )
 
-    def plan_recovery(self, holders: Sequence[recovery.Holder], force: bool) -> recovery.Plan:
+    def plan_recovery(self, holders: Sequence[recovery.RecordHolder], force: bool) -> recovery.RecoveryPlan:
         plan = recovery.plan(self._notes, holders, self.is_foreign(), force)
         heard = list(map(_as_node, plan.heard))
         if force and not plan.believed:
@@ -240,10 +240,10 @@ class Ledger:
             )
         return plan
 
-    async def recover(self, plan: recovery.Plan, force: bool) -> None:
+    async def recover(self, plan: recovery.RecoveryPlan, force: bool) -> None:
         for node in plan.left_out:
-            if node.name in self._fleet.nodes and self._fleet.nodes[node.name].address == node.address:
-                self._fleet.dismiss(node.name)  # or the new term would send it notes
+            if node.name in self._registry.nodes and self._registry.nodes[node.name].address == node.address:
+                self._registry.dismiss(node.name)  # or the new term would send it notes
         for note in plan.changes:
             await self._write(note)
             self._show(note)
@@ -263,14 +263,14 @@ class Ledger:
 
     async def _require_witnesses_at_hand(self) -> None:
         """Once a commit is written, its run can do nothing else until it is witnessed. So rather fail it before."""
-        if not await self._fleet.changed.until(lambda: not self.why_no_commit(), _COMMIT_PATIENCE_SECONDS):
+        if not await self._registry.changed.until(lambda: not self.why_no_commit(), _COMMIT_PATIENCE_SECONDS):
             raise RefusedError(str(self.why_no_commit()))
 
-    def _next_note(self, key: str, body: bytes, run: Run | None = None, is_commit: bool = False) -> Note:
+    def _next_note(self, key: str, body: bytes, run: Run | None = None, is_commit: bool = False) -> RecordCopy:
         assert self._admission.store_id
         old = self._notes.get(key)
         version = max(old.version + 1 if old else 0, self._term.number << TERM_SHIFT)
-        note = Note(self._admission.store_id, key, version, body, term_id=self._term.id)
+        note = RecordCopy(self._admission.store_id, key, version, body, term_id=self._term.id)
         if run is None:
             return msgspec.structs.replace(note, lineage=self._admission.lineage, catalog=self.location)
         old, voters = old or note, self._newest_store.quorum.witnesses
@@ -289,44 +289,47 @@ class Ledger:
             is_settled=not is_commit,
         )
 
-    async def _record(self, note: Note, is_commit: bool = False) -> None:
+    async def _record(self, note: RecordCopy, is_commit: bool = False) -> None:
         try:
             await self._write_and_witness(note, is_commit)
         except Exception:
             # The catalog may have a change that this leader has not shown. Going on, it could abort a committed save.
-            self._mandate.end()
+            self._leadership.end()
             raise
 
-    async def _write_and_witness(self, note: Note, is_commit: bool) -> None:
+    async def _write_and_witness(self, note: RecordCopy, is_commit: bool) -> None:
         await self._write(note)
-        self._fleet.publish(note)
+        self._registry.publish(note)
         # A commit waits for its witnesses however long that takes. Restores must work with fewer nodes.
         if is_commit:
             await self._until(witnesses.is_commit_witnessed, note, None)
             note = await self._settle(note)
-            await self._fleet.until_all_hold(note, _LAST_WITNESS_SECONDS)
+            await self._registry.until_all_hold(note, _LAST_WITNESS_SECONDS)
         else:
             await self._until(witnesses.is_witnessed_as_far_as_possible, note, CONTROL_SECONDS)
         self._show(note)
 
-    async def _settle(self, commit: Note) -> Note:
+    async def _settle(self, commit: RecordCopy) -> RecordCopy:
         """Record that a commit has its witnesses. The nodes may then delete, and no later leader has to wait for it."""
         note = self._next_note(commit.key, commit.body, msgspec.msgpack.decode(commit.body, type=Run))
         await self._write(note)
-        self._fleet.publish(note)
+        self._registry.publish(note)
         return note
 
     async def _until(
-        self, is_witnessed: Callable[[Note, Store, Collection[NodeState]], bool], note: Note, seconds: float | None
+        self,
+        is_witnessed: Callable[[RecordCopy, Store, Collection[NodeState]], bool],
+        note: RecordCopy,
+        seconds: float | None,
     ) -> None:
-        await self._fleet.changed.until(lambda: is_witnessed(note, self._newest_store, self._nodes), seconds)
+        await self._registry.changed.until(lambda: is_witnessed(note, self._newest_store, self._nodes), seconds)
 
-    async def _write(self, note: Note) -> None:
+    async def _write(self, note: RecordCopy) -> None:
         old_revision, value = self._revisions.get(note.key, ABSENT), seal(msgspec.msgpack.encode(note))
-        self._revisions[note.key] = await self._mandate.write(RECORDS_PREFIX + note.key, old_revision, value)
+        self._revisions[note.key] = await self._leadership.write(RECORDS_PREFIX + note.key, old_revision, value)
         self._notes[note.key] = note
 
-    def _show(self, note: Note) -> None:
+    def _show(self, note: RecordCopy) -> None:
         if note.format not in READABLE_FORMATS:
             raise VersionError(f"The catalog has format {note.format}, and this release reads up to {FORMAT_VERSION}.")
         self._notes[note.key] = note
@@ -335,11 +338,11 @@ class Ledger:
             self._admission.store_id, self._admission.lineage = note.store_id, note.lineage
             self._admission.members, self._admission.nodes = self.store.quorum.witnesses.keys(), self.store.nodes.keys()
             for name, address in self.store.nodes.items():
-                if name not in self._fleet.nodes:
-                    self._fleet.add(name, address)
+                if name not in self._registry.nodes:
+                    self._registry.add(name, address)
             for name in self.store.drained:
-                self._fleet.dismiss(name)
-            for node in self._fleet.nodes.values():
+                self._registry.dismiss(name)
+            for node in self._registry.nodes.values():
                 node.is_draining = node.name in self.store.draining
                 node.is_leaving &= node.is_draining
                 if not node.inventory:
@@ -347,4 +350,4 @@ class Ledger:
         else:
             run = msgspec.msgpack.decode(note.body, type=Run)
             self.runs[run.name] = run
-            self._fleet.set_open_saves(run.name, rules.open_serials(run))
+            self._registry.set_open_saves(run.name, rules.open_serials(run))

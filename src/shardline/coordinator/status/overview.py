@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping
 from typing import get_args
 
-from shardline.coordinator.context import RunFigures, Services
+from shardline.coordinator.context import LeaderContext, RunMeasurements
 from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
@@ -32,25 +32,25 @@ _OF_RUNS = {
 
 class Overview:
     def __init__(
-        self, services: Services, repair: Repair, sessions: Mapping[LaunchId, LaunchState], address: str
+        self, context: LeaderContext, repair: Repair, sessions: Mapping[LaunchId, LaunchState], address: str
     ) -> None:
-        self._services = services
-        self._ledger, self._fleet = services.ledger, services.fleet
+        self._context = context
+        self._records, self._registry = context.records, context.registry
         self._repair = repair
         self._sessions = sessions
         self._address = address
 
     def status(self) -> Status:
         now = clock.now()
-        health = sorted(self._fleet.health().items(), key=lambda each: each[0].name)
+        health = sorted(self._registry.health().items(), key=lambda each: each[0].name)
         nodes = [self._describe(node, each) for node, each in health]
         saves = [
             SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
             for launch, session in self._sessions.items()
             for each in session.saves.in_flight()
         ]
-        writes, drained = self._services.mandate.writes, self._ledger.store.drained
-        refused = self._fleet.admission.refused()
+        writes, drained = self._context.leadership.writes, self._records.store.drained
+        refused = self._registry.admission.refused()
         found = [*self._why_saves_fail(is_saving=bool(saves)), *self._why_restores_fail()]
         sick = [
             problems.sick_disk(node.name, node.disk_fault.kind, each.disk_trouble)
@@ -62,7 +62,7 @@ class Overview:
         return Status(self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, self._runs())
 
     def metrics(self) -> Iterator[Metric]:
-        runs, infos, repairs = self._ledger.runs, self._runs(), self._repairs()
+        runs, infos, repairs = self._records.runs, self._runs(), self._repairs()
         latest = {name: run.checkpoints[-1] for name, run in runs.items() if run.checkpoints}
         saves = {(run, status): self._figures(run).saves[status] for run in runs for status in _OF_SAVES}
         snapshots = {(run, status): self._figures(run).snapshots[status] for run in runs for status in _OF_SNAPSHOTS}
@@ -71,20 +71,20 @@ class Overview:
             writers[launch.run] = writers.get(launch.run, 0) + session.count_writers()
         for save, health in self._repair.health.items():
             tolerates[save.run] = min(health.tolerates, tolerates.get(save.run, health.tolerates))
-        up = {name: node.up for name, node in self._fleet.nodes.items()}
+        up = {name: node.up for name, node in self._registry.nodes.items()}
         faults = {
             (name, kind): node.disk_fault is not None and node.disk_fault.kind == kind
-            for name, node in self._fleet.nodes.items()
+            for name, node in self._registry.nodes.items()
             for kind in get_args(DiskFaultKind)
         }
-        writable = [node for node in self._fleet.staying() if node.is_writable]
+        writable = [node for node in self._registry.staying() if node.is_writable]
         in_flight = sum(len(session.saves.in_flight()) for session in self._sessions.values())
         committed_at = {run: each.committed_at for run, each in latest.items()}
 
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")
         yield Metric("node_disk_fault", "Whether the node's disk has that fault.", faults, "node fault")
         yield Metric("domains_up", "Failure domains that take saves.", count_domains(writable))
-        yield Metric("refused", "Processes that the leader keeps out.", len(self._fleet.admission.refused()))
+        yield Metric("refused", "Processes that the leader keeps out.", len(self._registry.admission.refused()))
         yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
         yield Metric("snapshots_total", "Snapshots decided by this leader.", snapshots, "run status")
         for name, text in _OF_RUNS.items():
@@ -101,15 +101,15 @@ class Overview:
         yield Metric("fragments_lacking", "Fragments that repair has yet to make.", repairs.lacking)
         yield Metric("fragments_rebuilt_total", "Fragments that repair has made.", repairs.rebuilt)
 
-    def _figures(self, run: str) -> RunFigures:
-        return self._services.figures.get(run) or RunFigures()
+    def _figures(self, run: str) -> RunMeasurements:
+        return self._context.figures.get(run) or RunMeasurements()
 
     def _runs(self) -> list[RunInfo]:
         now, infos, held = clock.now(), [], dict[str, LeaderSave]()
         for launch, session in self._sessions.items():  # a newer launch's first snapshot ends those of the older
             if snapshots := [each for each in session.saves.uncommitted_snapshots() if each.outcome == "held"]:
                 held[launch.run] = snapshots[-1]
-        for name, run in sorted(self._ledger.runs.items()):
+        for name, run in sorted(self._records.runs.items()):
             snapshot, figures, latest = held.get(name), self._figures(name), next(reversed(run.checkpoints), None)
             infos.append(
                 RunInfo(
@@ -120,16 +120,16 @@ class Overview:
                     max(clock.calendar_time() - latest.committed_at, 0) if latest and latest.committed_at else None,
                     figures.stall_seconds,
                     figures.commit_seconds,
-                    self._services.diary.restore_seconds(name),
+                    self._context.recent_traces.restore_seconds(name),
                 )
             )
         return infos
 
     def _why_saves_fail(self, is_saving: bool) -> Iterator[Problem]:
-        in_service, staying = self._fleet.in_service(), self._fleet.staying()
+        in_service, staying = self._registry.in_service(), self._registry.staying()
         free = {node: node.inventory.free_bytes - RESERVED_BYTES for node in staying if node.inventory}
         full = [node for node, size in free.items() if size < MIB]
-        latest = [(run.checkpoints[-1], run.name) for run in self._ledger.runs.values() if run.checkpoints]
+        latest = [(run.checkpoints[-1], run.name) for run in self._records.runs.values() if run.checkpoints]
         if count_domains(in_service) == 1:
             yield problems.one_domain(in_service[0].domain)
         elif count_domains(staying) < 2:
@@ -138,7 +138,7 @@ class Overview:
             yield problems.disks_full(full)
         elif count_domains(node for node in staying if node.is_writable) < 2:
             yield problems.too_few_disks_take_writes([node for node in staying if not node.is_writable])
-        elif problem := self._ledger.why_no_commit(soon=True):
+        elif problem := self._records.why_no_commit(soon=True):
             yield problem
         elif latest and not is_saving:  # a save in flight has taken some of its room already
             checkpoint, run = max(latest, key=lambda each: each[0].committed_at)
@@ -147,15 +147,15 @@ class Overview:
 
     def _why_restores_fail(self) -> Iterator[Problem]:
         if runs := sorted({save.run for save, health in self._repair.health.items() if health.tolerates < 0}):
-            yield problems.unreadable(runs, list(self._fleet.nodes.values()))
+            yield problems.unreadable(runs, list(self._registry.nodes.values()))
 
     def _describe(self, node: NodeState, health: NodeHealth) -> NodeInfo:
         inventory = node.inventory or _UNHEARD
         space, traffic = (inventory.free_bytes, inventory.total_bytes), inventory.traffic
-        store = self._ledger.store
+        store = self._records.store
         # Whoever restarts nodes waits for "up" before the next step, so the catalog must know all about it by then.
         is_recorded = store.nodes.get(node.name) == node.address
-        is_up = node.up and is_recorded and not quorum.is_about_to_join(store, node, self._fleet.nodes.values())
+        is_up = node.up and is_recorded and not quorum.is_about_to_join(store, node, self._registry.nodes.values())
         return NodeInfo(
             node.name,
             node.address,
@@ -175,7 +175,7 @@ class Overview:
     def _pins(self) -> list[PinInfo]:
         return [
             PinInfo(name, pin.checkpoint.step, launch.token, launch.world_size)
-            for name, run in sorted(self._ledger.runs.items())
+            for name, run in sorted(self._records.runs.items())
             for launch in run.launches
             for pin in launch.pins
             if pin.checkpoint
@@ -185,5 +185,5 @@ class Overview:
         health = self._repair.health.values()
         tolerates = min((each.tolerates for each in health), default=None)
         lacking, homeless = sum(each.lacking for each in health), sum(each.homeless for each in health)
-        unchecked = sum(save not in self._repair.health for save, _ in self._services.library.checkpoints())
+        unchecked = sum(save not in self._repair.health for save, _ in self._context.manifest_store.checkpoints())
         return RepairInfo(lacking, homeless, self._repair.rebuilt, tolerates, unchecked)

@@ -10,7 +10,7 @@ import numpy as np
 
 from shardline.errors import NotFoundError
 from shardline.format.records import Launch
-from shardline.format.timeline import TALLY, Account, HostLane, Kind, NodeLane, Span, Timeline
+from shardline.format.timeline import STATS, HostLane, HostTrace, Kind, NodeLane, Span, Timeline
 from shardline.protocol.coordinator_api import Occasion, Recount
 
 _ACCOUNTS_MAX = 16384
@@ -20,12 +20,12 @@ _OCCASIONS_MAX = 2
 
 
 class _Heard(NamedTuple):
-    account: Account
+    account: HostTrace
     shift: float
     """From the host's clock to ours."""
 
 
-class Chronicle:
+class TraceBuilder:
     """Of one save or restore."""
 
     def __init__(self, kind: Kind, step: int, world_size: int, now: float) -> None:
@@ -38,7 +38,7 @@ class Chronicle:
         self._names: Mapping[int, str] = {}
         self._reason, self._failed_at = "", -math.inf
 
-    def add(self, account: Account, now: float) -> None:
+    def add(self, account: HostTrace, now: float) -> None:
         # A host's word on a save replaces its last. But one restore may be several reads, each told once.
         start = account.spans[0].start
         key = account.host, account.ranks[0], start if self._kind == "restore" else 0
@@ -75,34 +75,34 @@ class Chronicle:
         return [HostLane(name, its, [], 0, is_finished=False) for name, its in ranks.items()]
 
 
-class Diary:
+class RecentTraces:
     """The last restores and failed saves of the runs that had any lately. It is lost with the leader."""
 
     def __init__(self) -> None:
-        self._runs: dict[str, dict[Occasion, Chronicle]] = {}
+        self._runs: dict[str, dict[Occasion, TraceBuilder]] = {}
 
-    def find(self, occasion: Occasion) -> Chronicle | None:
+    def find(self, occasion: Occasion) -> TraceBuilder | None:
         return self._runs.get(occasion.launch.run, {}).get(occasion)
 
-    def keep(self, occasion: Occasion, chronicle: Chronicle) -> None:
+    def keep(self, occasion: Occasion, trace_builder: TraceBuilder) -> None:
         run = occasion.launch.run
-        self._runs[run] = self._runs.pop(run, {}) | {occasion: chronicle}
+        self._runs[run] = self._runs.pop(run, {}) | {occasion: trace_builder}
         for old in self._in_order(run, occasion.kind)[:-_OCCASIONS_MAX]:
             del self._runs[run][old]
         if len(self._runs) > _RUNS_MAX:
             del self._runs[next(iter(self._runs))]
 
-    def hear(self, recount: Recount, launch: Launch | None, in_flight: Chronicle | None, now: float) -> None:
+    def hear(self, recount: Recount, launch: Launch | None, in_flight: TraceBuilder | None, now: float) -> None:
         """A host may have failed a save that is still `in_flight` here."""
         occasion = recount.occasion
         if launch and occasion.kind == "restore":
-            chronicle = self.find(occasion) or Chronicle("restore", occasion.step, launch.world_size, now)
-            chronicle.add(recount.account, now)
-            self.keep(occasion, chronicle)
+            trace_builder = self.find(occasion) or TraceBuilder("restore", occasion.step, launch.world_size, now)
+            trace_builder.add(recount.account, now)
+            self.keep(occasion, trace_builder)
         elif failure := self.find(occasion) or in_flight:
             failure.add(recount.account, now)
 
-    def last(self, run: str, kind: Kind) -> Chronicle:
+    def last(self, run: str, kind: Kind) -> TraceBuilder:
         if kept := self._in_order(run, kind):
             return self._runs[run][kept[-1]]
         raise NotFoundError(f"The leader knows of no {kind} of run {run!r}. It remembers only its own term.")
@@ -139,8 +139,8 @@ def _node_lanes(heard: Sequence[_Heard], nodes: Mapping[str, str]) -> list[NodeL
         return np.array([numbers.get(each, -1) for each in addresses.split("\n") if addresses], np.int16).tobytes()
 
     node = np.frombuffer(b"".join(number(each.account.nodes) for each in heard), np.int16)
-    tallies = np.frombuffer(b"".join(each.account.tallies for each in heard), TALLY)
-    counts = [len(each.account.tallies) // TALLY.itemsize for each in heard]
+    tallies = np.frombuffer(b"".join(each.account.tallies for each in heard), STATS)
+    counts = [len(each.account.tallies) // STATS.itemsize for each in heard]
     shifts = np.repeat([each.shift for each in heard], counts)
     has_finished = np.repeat(np.array([each.account.is_finished for each in heard], np.bool_), counts)
     is_unserved = has_finished & (tallies["bytes"] == 0) & ((tallies["failed"] > 0) | (tallies["outrun"] > 0))

@@ -10,13 +10,13 @@ import logging
 from collections.abc import Collection
 from functools import partial
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.manifests import Library
-from shardline.coordinator.nodes.registry import Fleet, ask
+from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.quorum import WITNESSES_MIN
-from shardline.coordinator.records.store import Ledger
+from shardline.coordinator.records.store import Records
 from shardline.errors import NotFoundError, RefusedError
 from shardline.format.records import SaveId, Store
 from shardline.storage.placement import choose_code
@@ -43,31 +43,32 @@ def set_draining(store: Store, name: str, is_draining: bool) -> None:
     store.draining.append(name)
 
 
-class Drain:
-    def __init__(self, ledger: Ledger, fleet: Fleet, library: Library) -> None:
-        self._ledger = ledger
-        self._fleet = fleet
-        self._library = library
+class Drainer:
+    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
+        self._records = records
+        self._registry = registry
+        self._manifest_store = manifest_store
         self._whole: dict[SaveId, object] = {}
         """How the nodes that stay looked when they had all of a checkpoint."""
 
     async def release(self) -> None:
         """Checking everything can take longer than a job leaves between commits, so each try builds on the last."""
-        saves = [save for save, _ in self._library.checkpoints()]
+        saves = [save for save, _ in self._manifest_store.checkpoints()]
         self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
         for save in (each for each in saves if each not in self._whole):
-            looks, staying = (self._fleet.version_of(save), self._fleet.nodes_version()), self._fleet.staying()
-            if await ask(await self._library.census(save), partial(_is_all_on, staying)):
+            looks, staying = (self._registry.version_of(save), self._registry.nodes_version()), self._registry.staying()
+            if await ask(await self._manifest_store.fragment_map(save), partial(_is_all_on, staying)):
                 self._whole[save] = looks
-        await self._ledger.update_store(self._let_go)
+        await self._records.update_store(self._let_go)
 
     def _let_go(self, store: Store) -> None:
-        # Nothing is awaited from the check until the node has left the fleet, so no commit can count on it between.
-        saves = [save for save, _ in self._library.checkpoints()]
+        # Nothing is awaited from the check until the node has left the node registry, so no commit can count on it
+        # between.
+        saves = [save for save, _ in self._manifest_store.checkpoints()]
         if self._still_whole(saves) == saves:
-            idle = [node for name in store.draining if not self._holds_open_save(node := self._fleet.nodes[name])]
-            for name in [node.name for node in idle if self._ledger.release_witness(node)]:
-                self._fleet.dismiss(name)
+            idle = [node for name in store.draining if not self._holds_open_save(node := self._registry.nodes[name])]
+            for name in [node.name for node in idle if self._records.release_witness(node)]:
+                self._registry.dismiss(name)
                 del store.nodes[name]
                 store.domains.pop(name, None)
                 store.draining.remove(name)
@@ -75,12 +76,12 @@ class Drain:
                 log.info("%s is drained", name)
 
     def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
-        nodes_version = self._fleet.nodes_version()
-        return [save for save in saves if self._whole.get(save) == (self._fleet.version_of(save), nodes_version)]
+        nodes_version = self._registry.nodes_version()
+        return [save for save in saves if self._whole.get(save) == (self._registry.version_of(save), nodes_version)]
 
     def _holds_open_save(self, node: NodeState) -> bool:
-        return any(save.serial in rules.open_serials(self._ledger.run(save.run)) for save in node.holdings)
+        return any(save.serial in rules.open_serials(self._records.run(save.run)) for save in node.holdings)
 
 
-def _is_all_on(nodes: Collection[NodeState], census: Census) -> bool:
-    return not (census.among(nodes).lacking() > 0).any()
+def _is_all_on(nodes: Collection[NodeState], fragment_map: FragmentMap) -> bool:
+    return not (fragment_map.among(nodes).lacking() > 0).any()

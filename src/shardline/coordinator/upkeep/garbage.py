@@ -21,10 +21,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.nodes.manifests import Library
-from shardline.coordinator.nodes.registry import Fleet, ask
+from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.upkeep.headroom import is_short_of_room
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX, Checkpoint, SaveId
@@ -60,18 +60,18 @@ def find_strays(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]
     return strays
 
 
-def find_surplus(save: SaveId, donors: Sequence[str], census: Census) -> list[Surplus]:
+def find_surplus(save: SaveId, donors: Sequence[str], fragment_map: FragmentMap) -> list[Surplus]:
     """At most one copy of each segment, without which the segment still has its full width in the right places.
 
     `donors` are the addresses of the nodes that may lose a copy. The first of them that can spare one is chosen.
     """
-    census = census.only(np.flatnonzero(census.has_surplus() & ~census.has_damage()))
+    fragment_map = fragment_map.only(np.flatnonzero(fragment_map.has_surplus() & ~fragment_map.has_damage()))
     ranks, found = {address: rank for rank, address in enumerate(donors)}, list[Surplus]()
-    for segment, copies in zip(census.segments, census.copies(), strict=True):
+    for segment, copies in zip(fragment_map.segments, fragment_map.copies(), strict=True):
         counts = Counter(index for index, _ in copies)
         for _, index, address in sorted((ranks[at], i, at) for i, at in copies if at in ranks and counts[i] > 1):
             rest = [each for each in copies if each != (index, address)]
-            in_place = well_placed(rest, census.domains, census.limits[segment.width])
+            in_place = well_placed(rest, fragment_map.domains, fragment_map.limits[segment.width])
             if index in in_place and len(in_place) >= segment.width:
                 found.append(Surplus(Fragment(save, segment, index), address, in_place[index]))
                 break
@@ -80,11 +80,11 @@ def find_surplus(save: SaveId, donors: Sequence[str], census: Census) -> list[Su
     return found
 
 
-class Collector:
-    def __init__(self, client: Client, fleet: Fleet, library: Library) -> None:
+class GarbageCollector:
+    def __init__(self, client: Client, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
         self._client = client
-        self._fleet = fleet
-        self._library = library
+        self._registry = registry
+        self._manifest_store = manifest_store
         self._seen: dict[SaveId, int] = {}
         """The version of each checkpoint's holdings in the last round."""
         self._clean: dict[SaveId, object] = {}
@@ -97,16 +97,16 @@ class Collector:
         """A checkpoint is left alone while it is changing, as it does after its commit and during its repair."""
         while True:
             await asyncio.sleep(_PAUSE_SECONDS)
-            checkpoints, before, is_calm = dict(self._library.checkpoints()), self._seen, self._is_calm()
-            self._seen = {save: self._fleet.version_of(save) for save in checkpoints}
-            no_room = {node for node in self._fleet.up() if is_short_of_room(node, self._fleet.headroom)}
+            checkpoints, before, is_calm = dict(self._manifest_store.checkpoints()), self._seen, self._is_calm()
+            self._seen = {save: self._registry.version_of(save) for save in checkpoints}
+            no_room = {node for node in self._registry.up() if is_short_of_room(node, self._registry.headroom)}
             if no_room - self._no_room:
                 self._clean = {}
             self._no_room = no_room
             self._clean = {save: each for save, each in self._clean.items() if save in checkpoints}
             for save, version in self._seen.items():
                 is_clean = self._clean.get(save) in ((version, True), (version, is_calm))
-                if before.get(save) == version and not is_clean and self._fleet.is_listed(save):
+                if before.get(save) == version and not is_clean and self._registry.is_listed(save):
                     await asyncio.sleep(0)
                     with contextlib.suppress(ShardlineError):  # the manifest is out of reach, or has been retired
                         has_strays = await self._drop_strays(save, checkpoints[save])
@@ -115,21 +115,21 @@ class Collector:
                             self._clean[save] = version, is_calm
 
     def _is_calm(self) -> bool:
-        if (version := self._fleet.nodes_version()) != self._nodes_version:
+        if (version := self._registry.nodes_version()) != self._nodes_version:
             self._nodes_version, self._nodes_changed_at = version, clock.now()
             self._clean = {}
-        is_draining = any(node.is_draining for node in self._fleet.nodes.values())
+        is_draining = any(node.is_draining for node in self._registry.nodes.values())
         return not is_draining and clock.now() - self._nodes_changed_at >= CALM_SECONDS
 
     async def _drop_strays(self, save: SaveId, checkpoint: Checkpoint) -> bool:
         """Return whether there were any."""
-        census = await self._library.census(save)
-        holdings = {node: node.holdings[save] for node in self._fleet.up() if save in node.holdings}
-        if not (strays := await ask(census, lambda each: find_strays(holdings, each.segments))):
+        fragment_map = await self._manifest_store.fragment_map(save)
+        holdings = {node: node.holdings[save] for node in self._registry.up() if save in node.holdings}
+        if not (strays := await ask(fragment_map, lambda each: find_strays(holdings, each.segments))):
             return False
         # A wrong list of segments would make a stray of everything, so there must be two signs that it is right.
-        is_committed_list = tuple(census.segments[: len(checkpoint.manifest)]) == checkpoint.manifest
-        if is_committed_list and await ask(census.among(self._fleet.up()), Census.tolerance) >= 1:
+        is_committed_list = tuple(fragment_map.segments[: len(checkpoint.manifest)]) == checkpoint.manifest
+        if is_committed_list and await ask(fragment_map.among(self._registry.up()), FragmentMap.tolerance) >= 1:
             for node, ids in strays.items():
                 if node.is_writable:
                     with contextlib.suppress(ShardlineError):  # the next round tries again
@@ -139,26 +139,26 @@ class Collector:
 
     async def _drop_surplus(self, save: SaveId, is_calm: bool) -> bool:
         """Return whether there may be more. Each costs the reading of a fragment, so they go singly, when idle."""
-        is_postponed = is_calm and self._fleet.is_store_busy
+        is_postponed = is_calm and self._registry.is_store_busy
         if not self._no_room and (is_postponed or not is_calm):
             return is_postponed
-        census = await self._library.census(save)
-        nodes = [node for node in self._fleet.staying() if node.own_health.can_free_space]
+        fragment_map = await self._manifest_store.fragment_map(save)
+        nodes = [node for node in self._registry.staying() if node.own_health.can_free_space]
         urgent = {node.address for node in self._no_room}
         # A node deletes nothing unless it has the run's newest note, and its refusal would hold up the others.
-        note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
+        note = self._registry.notes[RUN_KEY_PREFIX + save.run]
         informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(note)]
         donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]
-        surplus = await ask(census.among(nodes), partial(find_surplus, save, donors))
+        surplus = await ask(fragment_map.among(nodes), partial(find_surplus, save, donors))
         for fragment, address, twin in surplus:
-            is_calm = is_calm and not self._fleet.is_store_busy and self._is_calm()
+            is_calm = is_calm and not self._registry.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
                 request = DropSurplus(fragment, *self._note_of(save), twin)
                 await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
         return is_postponed or bool(surplus) or len(informed) < len(nodes)
 
     def _note_of(self, save: SaveId) -> tuple[int, int]:
-        note = self._fleet.notes[RUN_KEY_PREFIX + save.run]
+        note = self._registry.notes[RUN_KEY_PREFIX + save.run]
         return note.version, note.term_id
 
 

@@ -17,14 +17,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import SURVEY_SECONDS, NodeState
-from shardline.coordinator.nodes.manifests import Library
-from shardline.coordinator.nodes.registry import Fleet, ask
-from shardline.coordinator.records.store import Ledger
-from shardline.coordinator.upkeep.drain import Drain
+from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.registry import NodeRegistry, ask
+from shardline.coordinator.records.store import Records
+from shardline.coordinator.upkeep.drain import Drainer
 from shardline.coordinator.upkeep.headroom import headroom_fraction, is_short_of_room
-from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Health, Job, assess, list_jobs
+from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Health, RepairJob, assess, list_jobs
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, SaveId
 from shardline.limits import MIB, TRANSFER_SECONDS
@@ -58,28 +58,28 @@ class _Finding:
 
     version: int | None = None
     nodes_look: object = None
-    """The finding holds while the fleet has this version of the save, and the nodes look like this."""
-    census: Census | None = None
+    """The finding holds while the node registry has this version of the save, and the nodes look like this."""
+    fragment_map: FragmentMap | None = None
     """Only if something lacks or is damaged."""
     up: Sequence[NodeState] = ()
     returning: Sequence[NodeState] = ()
-    jobs: list[tuple[str, Job]] | None = None
+    jobs: list[tuple[str, RepairJob]] | None = None
     """None until they are listed."""
     listed_at: float = 0
 
 
 class Repair:
-    def __init__(self, client: Client, ledger: Ledger, fleet: Fleet, library: Library) -> None:
+    def __init__(self, client: Client, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
         self.health: dict[SaveId, Health] = {}
         self.rebuilt = 0
         self._client = client
-        self._ledger = ledger
-        self._fleet = fleet
-        self._library = library
-        self._drain = Drain(ledger, fleet, library)
+        self._records = records
+        self._registry = registry
+        self._manifest_store = manifest_store
+        self._drain = Drainer(records, registry, manifest_store)
         self._findings: dict[SaveId, _Finding] = {}
         """Newest first."""
-        self._queues: dict[str, deque[Job]] = {}
+        self._queues: dict[str, deque[RepairJob]] = {}
         self._held_until: dict[tuple[int, str], float] = {}
         """By segment and node, the jobs that are under way, or have just ended."""
         self._avoid_until: dict[str, float] = {}
@@ -104,14 +104,14 @@ class Repair:
                         self._working[node] = group.create_task(self._work(node))
                 if not self._working:
                     self._bytes_read.clear()
-                if self._ledger.store.draining and not any(each.lacking for each in self.health.values()):
+                if self._records.store.draining and not any(each.lacking for each in self.health.values()):
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
                         await self._drain.release()
 
     async def _forget_restarted(self) -> None:
         """A node that has restarted will never answer the rebuild that it was asked for, and may begin it again now."""
         before = self._process_ids
-        self._process_ids = {node.address: node.process_id for node in self._fleet.nodes.values()}
+        self._process_ids = {node.address: node.process_id for node in self._registry.nodes.values()}
         restarted = {node for node, now in self._process_ids.items() if before.get(node) not in (None, now)}
         await cancel_all(task for node, task in self._working.items() if node in restarted)
         self._held_until = {key: when for key, when in self._held_until.items() if key[1] not in restarted}
@@ -119,75 +119,78 @@ class Repair:
     async def _watch_traffic(self) -> None:
         """The surveys tell the nodes. A round can wait long for a manifest, so this is no part of it."""
         while True:
-            launches = (launch for run in self._ledger.runs.values() for launch in run.launches)
-            self._fleet.is_store_busy = any(launch.open or launch.pins for launch in launches)
-            self._fleet.headroom = headroom_fraction(self._ledger.runs.values(), self._fleet.staying())
+            launches = (launch for run in self._records.runs.values() for launch in run.launches)
+            self._registry.is_store_busy = any(launch.open or launch.pins for launch in launches)
+            self._registry.headroom = headroom_fraction(self._records.runs.values(), self._registry.staying())
             await asyncio.sleep(SURVEY_SECONDS)
 
-    async def _find_jobs(self) -> dict[str, deque[Job]]:
+    async def _find_jobs(self) -> dict[str, deque[RepairJob]]:
         """Replace every node's queue."""
         self._held_until = {key: when for key, when in self._held_until.items() if when > clock.now()}
         self._avoid_until = {node: when for node, when in self._avoid_until.items() if when > clock.now()}
-        avoided = {*self._avoid_until, *self._fleet.repair_avoids()}
+        avoided = {*self._avoid_until, *self._registry.repair_avoids()}
         if avoided != self._avoided:
             self._avoided = avoided
             for finding in self._findings.values():
                 finding.jobs = None
-        if (no_room := {node.address for node in self._fleet.up() if self._has_no_room(node)}) != self._no_room:
+        if (no_room := {node.address for node in self._registry.up() if self._has_no_room(node)}) != self._no_room:
             self._no_room, self._queues = no_room, {}
             for finding in self._findings.values():
-                if finding.census:
+                if finding.fragment_map:
                     finding.version = finding.jobs = None
         await self._examine_changed()
-        queues: dict[str, deque[Job]] = defaultdict(deque)
+        queues: dict[str, deque[RepairJob]] = defaultdict(deque)
         for node, job in self._not_held(await self._list_most_urgent()):
             queues[node].append(job)
         self._queues = dict(queues)
         return self._queues
 
     async def _examine_changed(self) -> None:
-        fleet, findings, nodes_look = self._fleet, {}, self._nodes_look()
+        registry, findings, nodes_look = self._registry, {}, self._nodes_look()
         for save, checkpoint in self._newest_first():
             findings[save] = finding = self._findings.get(save) or _Finding()
-            is_same = (finding.version, finding.nodes_look) == (fleet.version_of(save), nodes_look)
+            is_same = (finding.version, finding.nodes_look) == (registry.version_of(save), nodes_look)
             # A checkpoint is left alone for one round, while the surveys catch up with its commit.
             if is_same or save not in self._findings:
                 continue
             findings[save] = _Finding()
-            if fleet.is_listed(save):
+            if registry.is_listed(save):
                 await asyncio.sleep(0)
                 findings[save] = await self._examine(save, checkpoint, finding)
                 nodes_look = self._nodes_look()
         self._findings, self.health = findings, {save: self.health[save] for save in findings if save in self.health}
 
     async def _examine(self, save: SaveId, checkpoint: Checkpoint, last: _Finding) -> _Finding:
-        fleet = self._fleet
+        registry = self._registry
         # Taken before any wait, or what was true of the nodes earlier would be kept under how they look later.
-        finding = _Finding(fleet.version_of(save), self._nodes_look(), None, fleet.up(), self._returning())
+        finding = _Finding(registry.version_of(save), self._nodes_look(), None, registry.up(), self._returning())
         try:
-            census = await self._library.census(save)
-            health = await ask(census, partial(assess, finding.up, no_room=self._no_room))
+            fragment_map = await self._manifest_store.fragment_map(save)
+            health = await ask(fragment_map, partial(assess, finding.up, no_room=self._no_room))
         except ShardlineError:  # the manifest comes first, and is tried again in the next round
-            census, health = Census.take(fleet.nodes.values(), save, checkpoint.manifest), Health(-1, 1, 1)
+            fragment_map, health = (
+                FragmentMap.take(registry.nodes.values(), save, checkpoint.manifest),
+                Health(-1, 1, 1),
+            )
             finding.version = None
-        if fleet.is_dead(save) or not fleet.is_listed(save):  # a save that was retired meanwhile lacks nothing
+        if registry.is_dead(save) or not registry.is_listed(save):  # a save that was retired meanwhile lacks nothing
             return _Finding()
         before, self.health[save] = self.health.get(save, health), health
-        if health.lacking or census.has_damage().any():
-            finding.census = census
+        if health.lacking or fragment_map.has_damage().any():
+            finding.fragment_map = fragment_map
         is_no_worse = health.tolerates == before.tolerates and health.lacking <= before.lacking
         is_recent = clock.now() - last.listed_at < _LONG_LIST_SECONDS and last.nodes_look == finding.nodes_look
         if is_no_worse and is_recent and len(left := self._not_held(last.jobs or [])) > _LONG_LIST_JOBS:
             finding.jobs, finding.listed_at, finding.version = left, last.listed_at, None
         return finding
 
-    async def _list_most_urgent(self) -> list[tuple[str, Job]]:
+    async def _list_most_urgent(self) -> list[tuple[str, RepairJob]]:
         """Stop once every node has enough to do. What this round has no time to list, the next ones will."""
-        room = {node.address: _QUEUE_BYTES for node in self._fleet.staying() if node.is_writable}
-        needy = [(save, each, each.census) for save, each in self._findings.items() if each.census]
+        room = {node.address: _QUEUE_BYTES for node in self._registry.staying() if node.is_writable}
+        needy = [(save, each, each.fragment_map) for save, each in self._findings.items() if each.fragment_map]
         turns = [(True, *each) for each in needy if self.health[each[0]].tolerates <= 0]
-        jobs, stop = list[tuple[str, Job]](), math.inf
-        for is_urgent, save, finding, census in (*turns, *((False, *each) for each in needy)):
+        jobs, stop = list[tuple[str, RepairJob]](), math.inf
+        for is_urgent, save, finding, fragment_map in (*turns, *((False, *each) for each in needy)):
             if finding.jobs is None:
                 if clock.now() > stop:
                     continue
@@ -196,7 +199,7 @@ class Repair:
                 expected = [*finding.up, *finding.returning]
                 no_room = () if self._may_use_headroom(save) else self._no_room
                 listing = partial(list_jobs, save, finding.up, expected, avoided=self._avoided, no_room=no_room)
-                finding.jobs = await ask(census, listing)
+                finding.jobs = await ask(fragment_map, listing)
             for node, job in finding.jobs:
                 if (job.margin <= 0) == is_urgent:
                     jobs.append((node, job))
@@ -206,39 +209,39 @@ class Repair:
         return jobs
 
     def _has_no_room(self, node: NodeState) -> bool:
-        return is_short_of_room(node, self._fleet.headroom, self._bytes_unreported[node.address])
+        return is_short_of_room(node, self._registry.headroom, self._bytes_unreported[node.address])
 
     def _may_use_headroom(self, save: SaveId) -> bool:
         """A run cannot do without its latest checkpoint, so that must be able to lose a domain, whatever it costs."""
         if not self._no_room or self.health[save].tolerates > 0:
             return False
-        return any(each.serial == save.serial for each in self._ledger.run(save.run).checkpoints[-1:])
+        return any(each.serial == save.serial for each in self._records.run(save.run).checkpoints[-1:])
 
-    def _not_held(self, jobs: list[tuple[str, Job]]) -> list[tuple[str, Job]]:
+    def _not_held(self, jobs: list[tuple[str, RepairJob]]) -> list[tuple[str, RepairJob]]:
         return [(node, job) for node, job in jobs if (job.fragment.segment.id, node) not in self._held_until]
 
     def _newest_first(self) -> list[tuple[SaveId, Checkpoint]]:
         counts, ranked = Counter[str](), []
-        for save, checkpoint in reversed(list(self._library.checkpoints())):
+        for save, checkpoint in reversed(list(self._manifest_store.checkpoints())):
             counts[save.run] += 1
             ranked.append((counts[save.run], save, checkpoint))
         return [(save, checkpoint) for _, save, checkpoint in sorted(ranked, key=lambda each: each[0])]
 
     def _nodes_look(self) -> object:
-        return self._fleet.nodes_version(), self._returning()
+        return self._registry.nodes_version(), self._returning()
 
     def _returning(self) -> list[NodeState]:
-        down = (node for node in self._fleet.nodes.values() if not node.up)
+        down = (node for node in self._registry.nodes.values() if not node.up)
         return [node for node in down if clock.now() - node.last_seen < _AWAY_SECONDS]
 
     async def _work(self, node: str) -> None:
-        states = [each for each in self._fleet.up() if each.address == node]
+        states = [each for each in self._registry.up() if each.address == node]
         while queue := self._queues.get(node):
             if node not in self._no_room and any(map(self._has_no_room, states)):
                 return  # its queue was made while it had room, and the next round makes another
             job = queue.popleft()
             save, key = job.fragment.save, (job.fragment.segment.id, node)
-            if self._fleet.is_dead(save):
+            if self._registry.is_dead(save):
                 continue
             request = Rebuild(job.fragment, self._least_read_first(job))
             self._held_until[key] = math.inf
@@ -246,7 +249,7 @@ class Repair:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 self._held_until[key] = clock.now() + _RETRY_SECONDS
-                if not self._fleet.is_dead(save):  # or else the holders were right to delete it
+                if not self._registry.is_dead(save):  # or else the holders were right to delete it
                     log.warning("%s could not rebuild a fragment of run %r: %s", node, save.run, error)
                     self._avoid_until[node] = clock.now() + _AVOID_SECONDS
             else:
@@ -255,7 +258,7 @@ class Repair:
                 self._bytes_unreported.update(written := {node: job.fragment.segment.fragment_size})
                 asyncio.get_running_loop().call_later(_SURVEYED_SECONDS, self._bytes_unreported.subtract, written)
 
-    def _least_read_first(self, job: Job) -> list[tuple[int, str]]:
+    def _least_read_first(self, job: RepairJob) -> list[tuple[int, str]]:
         """The node reads from the first k, and turns to the others only if one of those fails or lags."""
         segment = job.fragment.segment
         holders = sorted(job.holders, key=lambda each: self._bytes_read[each[1]] if each[1] in job.sound else math.inf)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment
@@ -20,7 +20,7 @@ failure domains needs several hundred thousand, which would be listed anew for e
 _PRIME = (1 << 31) - 1
 
 
-class Job(NamedTuple):
+class RepairJob(NamedTuple):
     margin: int
     fragment: Fragment
     holders: list[tuple[int, str]]
@@ -69,15 +69,17 @@ def _pick(segment: Segment, nodes: Sequence[str]) -> str:
     return min(nodes, key=lambda node: segment.id * zlib.crc32(node.encode()) % _PRIME)
 
 
-def assess(up: Sequence[NodeState], census: Census, no_room: Container[str] = ()) -> Health:
+def assess(up: Sequence[NodeState], fragment_map: FragmentMap, no_room: Container[str] = ()) -> Health:
     """What a draining node holds can be read, but does not count as being in place.
 
     `no_room` has the addresses of the nodes that need what they have free for the next saves.
     """
     staying = [node for node in up if not node.is_draining]
-    lacking, tolerates = census.among(staying).lacking(), census.among(up).tolerance()
+    lacking, tolerates = fragment_map.among(staying).lacking(), fragment_map.among(up).tolerance()
     writable = {node for node in staying if node.is_writable and node.address not in no_room}
-    homeless = census.only(np.flatnonzero(lacking)).among(staying).unplaceable(writable) if tolerates >= 0 else lacking
+    homeless = (
+        fragment_map.only(np.flatnonzero(lacking)).among(staying).unplaceable(writable) if tolerates >= 0 else lacking
+    )
     return Health(tolerates, int(lacking.sum()), int(homeless.sum()))
 
 
@@ -85,40 +87,47 @@ def list_jobs(
     save: SaveId,
     up: Sequence[NodeState],
     expected: Sequence[NodeState],
-    census: Census,
+    fragment_map: FragmentMap,
     avoided: Container[str] = (),
     no_room: Container[str] = (),
-) -> list[tuple[str, Job]]:
+) -> list[tuple[str, RepairJob]]:
     """Each with the address of the node that should do it, and the least margin first."""
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
-    reachable = census.among(up)
-    (needy,) = np.nonzero((census.among(staying).lacking() > 0) | reachable.has_damage())
+    reachable = fragment_map.among(up)
+    (needy,) = np.nonzero((fragment_map.among(staying).lacking() > 0) | reachable.has_damage())
     needy = needy[reachable.tolerances()[needy].argsort(kind="stable")]
-    parts = (census.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE))
+    parts = (
+        fragment_map.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE)
+    )
     needs = chain.from_iterable(_needs(save, part, up, staying, awaited, avoided, no_room) for part in parts)
     return list(islice(needs, JOBS_MAX))
 
 
 def _needs(
     save: SaveId,
-    census: Census,
+    fragment_map: FragmentMap,
     up: Sequence[NodeState],
     staying: Sequence[NodeState],
     awaited: Sequence[NodeState],
     avoided: Container[str],
     no_room: Container[str],
-) -> Iterator[tuple[str, Job]]:
-    down = [node for node in census.nodes if node not in up]
-    addresses, reachable = [census.places[node][0] for node in staying if node.is_writable], census.among(up)
+) -> Iterator[tuple[str, RepairJob]]:
+    down = [node for node in fragment_map.nodes if node not in up]
+    addresses, reachable = (
+        [fragment_map.places[node][0] for node in staying if node.is_writable],
+        fragment_map.among(up),
+    )
     roomy = [address for address in addresses if address not in no_room]
-    unwritable = {census.places[node][0] for node in up if not node.is_writable}
-    domains = census.domains | reachable.domains  # a node that is down may have left its address to another
-    holders = (census.among(nodes).intact() for nodes in (staying, awaited))
-    indexes = reachable.readable(), census.among(down).readable()
+    unwritable = {fragment_map.places[node][0] for node in up if not node.is_writable}
+    domains = fragment_map.domains | reachable.domains  # a node that is down may have left its address to another
+    holders = (fragment_map.among(nodes).intact() for nodes in (staying, awaited))
+    indexes = reachable.readable(), fragment_map.among(down).readable()
     margins = reachable.tolerances().tolist()
-    rows = zip(census.segments, margins, census.copies(), reachable.damaged(), *holders, *indexes, strict=True)
+    rows = zip(
+        fragment_map.segments, margins, fragment_map.copies(), reachable.damaged(), *holders, *indexes, strict=True
+    )
     for segment, margin, copies, damaged, in_place, hoped_for, readable, away in rows:
-        held, limit = hoped_for if margin > 0 else in_place, census.limits[segment.width]
+        held, limit = hoped_for if margin > 0 else in_place, fragment_map.limits[segment.width]
         if len(readable | damaged.keys()) >= segment.k:
             # At full width, what is damaged is a spare. Readers would still be sent to it.
             if len(held) >= segment.width:
@@ -129,4 +138,4 @@ def _needs(
                 targets = assign(segment, held, damaged, nodes, domains, limit, readable, away, avoided)
             sound = [node for node in in_place.values() if node not in avoided]
             for index, node in targets.items():
-                yield node, Job(margin, Fragment(save, segment, index), copies, sound)
+                yield node, RepairJob(margin, Fragment(save, segment, index), copies, sound)

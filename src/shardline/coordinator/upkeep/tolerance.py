@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 from typing import NamedTuple
 
-from shardline.coordinator.nodes.fragment_map import Census
+from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import SURVEY_SECONDS
-from shardline.coordinator.nodes.manifests import Library
-from shardline.coordinator.nodes.registry import Fleet, ask
+from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import retention
-from shardline.coordinator.records.store import Ledger
+from shardline.coordinator.records.store import Records
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, Run, SaveId
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
@@ -29,33 +29,33 @@ class _Count(NamedTuple):
 
 
 class Tolerances:
-    def __init__(self, ledger: Ledger, fleet: Fleet, library: Library) -> None:
-        self._ledger = ledger
-        self._fleet = fleet
-        self._library = library
+    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
+        self._records = records
+        self._registry = registry
+        self._manifest_store = manifest_store
         self._counts: dict[SaveId, _Count] = {}
 
     async def run(self) -> None:
         saves: list[SaveId] = []
         while True:
             await asyncio.sleep(SURVEY_SECONDS)
-            before, saves = saves, [save for save, _ in self._library.checkpoints()][::-1]
+            before, saves = saves, [save for save, _ in self._manifest_store.checkpoints()][::-1]
             if saves != before:
                 self._counts = {save: self._counts[save] for save in saves if save in self._counts}
-                self._library.forget_dead()
+                self._manifest_store.forget_dead()
             known = self._known(saves)
             await run_all((self._count(save) for save in saves if save not in known), _AT_ONCE)
 
     async def describe_all(self) -> list[CheckpointInfo]:
         """A checkpoint that is being retired has lost its fragments for a good reason. The answer waits for its end."""
         began = clock.now()
-        await self._fleet.refresh()
+        await self._registry.refresh()
         while True:
-            runs = sorted(self._ledger.runs.items())
+            runs = sorted(self._records.runs.items())
             kept = [(run, each) for _, run in runs for each in run.checkpoints]
             saves = [SaveId(run.name, each.serial) for run, each in kept]
             counts = await self._count_all(saves[::-1], began + _ANSWER_SECONDS)
-            is_retiring = any(self._fleet.is_dead(save) for save in saves if save not in counts)
+            is_retiring = any(self._registry.is_dead(save) for save in saves if save not in counts)
             if not is_retiring or clock.now() - began > CONTROL_SECONDS:
                 reasons = {name: retention.reasons(run) for name, run in runs}
                 return [
@@ -79,30 +79,32 @@ class Tolerances:
         return counts
 
     def _known(self, saves: list[SaveId]) -> dict[SaveId, int]:
-        nodes_version, counts = self._fleet.nodes_version(), zip(saves, map(self._counts.get, saves), strict=True)
+        nodes_version, counts = self._registry.nodes_version(), zip(saves, map(self._counts.get, saves), strict=True)
         return {
             save: count.tolerates
             for save, count in counts
-            if count and count.versions == (self._fleet.version_of(save), nodes_version)
+            if count and count.versions == (self._registry.version_of(save), nodes_version)
         }
 
     def _can_count(self, save: SaveId) -> bool:
         """One server that has started again counts as still away, until it has listed the save."""
-        domains = (node.domain for node in self._fleet.yet_to_list(save))
+        domains = (node.domain for node in self._registry.yet_to_list(save))
         first = next(domains, None)
         return all(domain == first for domain in domains)
 
     async def _count(self, save: SaveId) -> int | None:
-        fleet = self._fleet
+        registry = self._registry
         if not self._can_count(save):
             return None
         await asyncio.sleep(0)
-        versions, is_listed = (fleet.version_of(save), fleet.nodes_version()), fleet.is_listed(save)
+        versions, is_listed = (registry.version_of(save), registry.nodes_version()), registry.is_listed(save)
         try:
-            tolerates = await ask((await self._library.census(save)).among(fleet.up()), Census.tolerance)
+            tolerates = await ask(
+                (await self._manifest_store.fragment_map(save)).among(registry.up()), FragmentMap.tolerance
+            )
         except ShardlineError:  # the manifest cannot be read, which may be over at the next try
-            return -1 if is_listed and fleet.is_listed(save) and not fleet.is_dead(save) else None
-        if fleet.is_dead(save) or not self._can_count(save) or (tolerates < 0 and not fleet.is_listed(save)):
+            return -1 if is_listed and registry.is_listed(save) and not registry.is_dead(save) else None
+        if registry.is_dead(save) or not self._can_count(save) or (tolerates < 0 and not registry.is_listed(save)):
             return None
         self._counts[save] = _Count(versions, tolerates)
         return tolerates

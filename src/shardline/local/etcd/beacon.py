@@ -11,13 +11,13 @@ from typing import Any
 
 from shardline.catalog.gateway import ATTEMPT_SECONDS, split_url
 from shardline.errors import UnavailableError
-from shardline.local.etcd.rules import Waiting
+from shardline.local.etcd.rules import WaitingMember
 
 _POLL_SECONDS = 0.05
 
 
-class Beacon(ThreadingHTTPServer):
-    state: Waiting
+class PositionServer(ThreadingHTTPServer):
+    state: WaitingMember
     tls: ssl.SSLContext
 
     def get_request(self) -> tuple[socket.socket, Any]:
@@ -31,7 +31,7 @@ class Beacon(ThreadingHTTPServer):
 
 
 class _Handler(BaseHTTPRequestHandler):
-    server: Beacon
+    server: PositionServer
 
     def do_GET(self) -> None:
         if self.path != "/members":
@@ -47,10 +47,10 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def run_beacon(name: str, peer_url: str, state: Waiting, tls: ssl.SSLContext) -> Iterator[Beacon]:
+def run_beacon(name: str, peer_url: str, state: WaitingMember, tls: ssl.SSLContext) -> Iterator[PositionServer]:
     host, _, port = split_url(peer_url)[1].rpartition(":")
     try:
-        beacon = Beacon((host, int(port)), _Handler)
+        beacon = PositionServer((host, int(port)), _Handler)
     except OSError as error:
         raise UnavailableError(f"Cannot listen on {peer_url}: {error}. Is {name} still running?") from error
     beacon.state = state

@@ -20,7 +20,7 @@ from shardline.local.etcd.beacon import run_beacon
 from shardline.local.etcd.certificate import PeerTls
 from shardline.local.etcd.gate import ETCD_SOCKET, INTACT_PATH, start_gate
 from shardline.local.etcd.origin import is_intact, mark_intact, require_ours, unmark, unmark_if_copied
-from shardline.local.etcd.rules import Running, Sighting, Verdict, Waiting, decide
+from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
 from shardline.local.etcd.wal import Position, read_member_id, read_position
 from shardline.local.ports import await_free
 from shardline.rpc.auth.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
@@ -60,7 +60,7 @@ log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class Member:
+class EtcdMember:
     name: str
     client_url: str
     peer_url: str
@@ -109,7 +109,7 @@ def is_serving(client_url: str, token: str) -> bool:
     return False
 
 
-def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Member], token: str) -> NoReturn:
+def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[EtcdMember], token: str) -> NoReturn:
     """Wait until it is safe, then replace this process with etcd, so that signals to our pid reach it."""
     others = [member for member in members if member.name != name]
     if len({member.name for member in members}) != len(members) or len(others) == len(members):
@@ -125,10 +125,10 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Mem
     data_dir.chmod(0o700)  # etcd insists
     while True:
         verdict, cluster = _await_turn(data_dir, me, others, keys)
-        argv = _etcd_argv(binary, me, cluster, founding=verdict is Verdict.FOUND) + keys.peers.etcd_options
-        if verdict is Verdict.FOUND:
+        argv = _etcd_argv(binary, me, cluster, founding=verdict is StartDecision.FOUND) + keys.peers.etcd_options
+        if verdict is StartDecision.FOUND:
             mark_intact(data_dir)
-        if verdict is not Verdict.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
+        if verdict is not StartDecision.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
             os.chdir(workdir)
             os.execve(binary, [*argv, f"--data-dir={data_dir}"], _etcd_environment())
 
@@ -138,7 +138,7 @@ def _etcd_environment() -> dict[str, str]:
     return ETCD_ENVIRONMENT | {key: value for key, value in os.environ.items() if key.upper() != "HTTPS_PROXY"}
 
 
-def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding: bool) -> list[str]:
+def _etcd_argv(binary: Path, me: EtcdMember, cluster: Sequence[EtcdMember], *, founding: bool) -> list[str]:
     return [
         str(binary),
         f"--name={me.name}",
@@ -152,7 +152,9 @@ def _etcd_argv(binary: Path, me: Member, cluster: Sequence[Member], *, founding:
     ]
 
 
-def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Keys) -> tuple[Verdict, list[Member]]:
+def _await_turn(
+    data_dir: Path, me: EtcdMember, others: Sequence[EtcdMember], keys: _Keys
+) -> tuple[StartDecision, list[EtcdMember]]:
     """Return how to start and with whom. To rejoin, we are by then enrolled as a learner with no data."""
     everyone = [me, *others]
     said = ""
@@ -163,15 +165,19 @@ def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Key
             heard_at |= {name: now for name, seen in sightings.items() if seen}
             silent_seconds = min((now - heard_at[name] for name, seen in sightings.items() if not seen), default=0.0)
             verdict = decide(me.name, beacon.state, sightings, silent_seconds)
-            if verdict is Verdict.RESUME and beacon.state.is_intact and _was_replaced(data_dir, me, others, keys.token):
+            if (
+                verdict is StartDecision.RESUME
+                and beacon.state.is_intact
+                and _was_replaced(data_dir, me, others, keys.token)
+            ):
                 unmark(data_dir)
                 beacon.state = _read_state(data_dir)
                 continue
             if verdict.value != said:
                 log.info("%s, %s: %s", me.name, beacon.state, said := verdict.value)
-            if verdict in (Verdict.FOUND, Verdict.RESUME):
+            if verdict in (StartDecision.FOUND, StartDecision.RESUME):
                 return verdict, everyone
-            if verdict is Verdict.REJOIN:
+            if verdict is StartDecision.REJOIN:
                 for other in others:
                     with suppress(UnavailableError), Gateway(other.client_url, keys.token) as gateway:
                         _resign(gateway, me)
@@ -182,11 +188,11 @@ def _await_turn(data_dir: Path, me: Member, others: Sequence[Member], keys: _Key
             time.sleep(POLL_SECONDS)
 
 
-def _read_state(data_dir: Path) -> Waiting:
-    return Waiting(read_position(data_dir), is_intact(data_dir))
+def _read_state(data_dir: Path) -> WaitingMember:
+    return WaitingMember(read_position(data_dir), is_intact(data_dir))
 
 
-def _was_replaced(data_dir: Path, me: Member, others: Sequence[Member], token: str) -> bool:
+def _was_replaced(data_dir: Path, me: EtcdMember, others: Sequence[EtcdMember], token: str) -> bool:
     """Whether this disk, though untouched, was laid aside while the member went on with another and a new ID."""
     for other in others:
         with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
@@ -197,21 +203,21 @@ def _was_replaced(data_dir: Path, me: Member, others: Sequence[Member], token: s
     return False
 
 
-def _sight(member: Member, keys: _Keys) -> Sighting:
+def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
     try:
         with Gateway(member.peer_url, keys.token, tls=keys.peers.client) as gateway:
             reply = gateway.get("/members")
     except UnavailableError:
         return None
     if isinstance(reply, dict):
-        return Waiting(Position(reply["term"], reply["entry"]), reply.get("is_intact", False))
+        return WaitingMember(Position(reply["term"], reply["entry"]), reply.get("is_intact", False))
     if any(url.startswith("http:") for entry in reply or () for url in entry["peerURLs"]):
         raise InvalidInputError(
             "This etcd was founded without TLS between its members, who can no longer reach each other. "
             "Stop them all, empty their directories, start them, and run `shardline recover`."
         )
     status = _status(member, keys.token)
-    return Running(
+    return RunningMember(
         # A member publishes its client URLs through Raft before it opens to clients.
         has_served=any(entry.get("clientURLs") for entry in reply or ()),
         leads=status is not None and status.get("leader") == status["header"]["member_id"],
@@ -219,19 +225,19 @@ def _sight(member: Member, keys: _Keys) -> Sighting:
     )
 
 
-def _says_intact(member: Member, token: str) -> bool:
+def _says_intact(member: EtcdMember, token: str) -> bool:
     with suppress(UnavailableError), Gateway(member.client_url, token) as gateway:
         return bool(gateway.get(INTACT_PATH))
     return False
 
 
-def _status(member: Member, token: str) -> Any | None:
+def _status(member: EtcdMember, token: str) -> Any | None:
     with suppress(UnavailableError), Gateway(member.client_url, token, STATUS_SECONDS) as gateway:
         return gateway.call("maintenance/status", {})
     return None
 
 
-def _resign(gateway: Gateway, me: Member) -> None:
+def _resign(gateway: Gateway, me: EtcdMember) -> None:
     """Give up the member ID under which we may have acknowledged more than we now hold."""
     # A write that commits without us proves that a majority has all we ever had, and leaves their logs
     # fresher than ours: if we are interrupted below, our directory will not be the one to start.
@@ -249,7 +255,7 @@ def _discard(data_dir: Path) -> None:
         shutil.rmtree(scratch)
 
 
-def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member], token: str) -> set[str]:
+def _enrol_as_learner(gateway: Gateway, me: EtcdMember, others: Sequence[EtcdMember], token: str) -> set[str]:
     """Return the peer URLs of the cluster that now expects us."""
     reply = gateway.call("cluster/member/add", {"peerURLs": [me.peer_url], "isLearner": True})
     # etcd will ask any one of them for its new ID. A linearizable read makes each apply the change first.
@@ -259,7 +265,7 @@ def _enrol_as_learner(gateway: Gateway, me: Member, others: Sequence[Member], to
 
 
 def _earn_vote(
-    argv: Sequence[str], workdir: Path, data_dir: Path, me: Member, others: Sequence[Member], token: str
+    argv: Sequence[str], workdir: Path, data_dir: Path, me: EtcdMember, others: Sequence[EtcdMember], token: str
 ) -> bool:
     """Catch up as a learner and get promoted. Until both are done, our directory counts as empty."""
     scratch = data_dir / "learner"
@@ -279,7 +285,7 @@ def _earn_vote(
 
 
 def _catch_up(
-    argv: Sequence[str], workdir: Path, scratch: Path, me: Member, others: Sequence[Member], token: str
+    argv: Sequence[str], workdir: Path, scratch: Path, me: EtcdMember, others: Sequence[EtcdMember], token: str
 ) -> Any | None:
     """Run a learner until it serves, and return its status."""
     deadline = time.monotonic() + CATCH_UP_SECONDS

@@ -22,7 +22,7 @@ from shardline.local.etcd.wal import EMPTY, Position
 
 
 @dataclass(frozen=True)
-class Running:
+class RunningMember:
     """A member whose etcd is up, with or without a quorum."""
 
     has_served: bool
@@ -32,21 +32,21 @@ class Running:
 
 
 @dataclass(frozen=True)
-class Waiting:
+class WaitingMember:
     """A member that has yet to start its etcd."""
 
     position: Position
     is_intact: bool = False
 
 
-Sighting = Running | Waiting | None
+Sighting = RunningMember | WaitingMember | None
 """None stands for a member that is silent."""
 
 GRACE_SECONDS = 5.0
 """How long a member must have been silent before others start without it. Each is silent briefly as its etcd starts."""
 
 
-class Verdict(Enum):
+class StartDecision(Enum):
     FOUND = "no member has any data: founding the cluster"
     RESUME = "our log is the first in line of those waiting: starting on it"
     REJOIN = "the others are a majority: joining them as a new member"
@@ -57,30 +57,30 @@ class Verdict(Enum):
     AWAIT_DATA = "waiting: the members that have any data are too few for a majority"
 
 
-def decide(name: str, me: Waiting, others: Mapping[str, Sighting], silent_seconds: float = 0.0) -> Verdict:
+def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting], silent_seconds: float = 0.0) -> StartDecision:
     """`silent_seconds` is the time for which all of the silent members have been so."""
-    running = [seen for seen in others.values() if isinstance(seen, Running)]
-    waiting = {other: seen for other, seen in others.items() if isinstance(seen, Waiting)} | {name: me}
+    running = [seen for seen in others.values() if isinstance(seen, RunningMember)]
+    waiting = {other: seen for other, seen in others.items() if isinstance(seen, WaitingMember)} | {name: me}
     majority = (len(others) + 1) // 2 + 1
 
     # Whatever runs is counted. Counting too many costs a wait; counting too few would start one member more
     # than a bare majority, and the stale ones could then outvote the freshest.
     if len(running) >= majority:
-        return Verdict.REJOIN
+        return StartDecision.REJOIN
     if None in others.values():
         waiting = {member: seen for member, seen in waiting.items() if seen.is_intact}
         if not me.is_intact or len(waiting) + sum(seen.is_intact for seen in running) < majority:
-            return Verdict.AWAIT_SILENT
+            return StartDecision.AWAIT_SILENT
         if silent_seconds < GRACE_SECONDS:
-            return Verdict.AWAIT_GRACE
+            return StartDecision.AWAIT_GRACE
     if all(seen.position == EMPTY for seen in waiting.values()):
-        return Verdict.AWAIT_DATA if any(seen.has_served for seen in running) else Verdict.FOUND
+        return StartDecision.AWAIT_DATA if any(seen.has_served for seen in running) else StartDecision.FOUND
     # Beside a running member, intact logs go first. If a doubtful one began to start and then fell silent, an
     # intact one would start as well, and those two could outvote the running member.
     line = {member: (bool(running) and seen.is_intact, seen.position, member) for member, seen in waiting.items()}
     if line[name] != max(line.values()):
-        return Verdict.AWAIT_FRESHER
+        return StartDecision.AWAIT_FRESHER
     # That leader remembers what we acknowledged, and etcd panics on being told of entries that it lacks.
     if any(seen.leads for seen in running):
-        return Verdict.AWAIT_ABDICATION
-    return Verdict.RESUME
+        return StartDecision.AWAIT_ABDICATION
+    return StartDecision.RESUME

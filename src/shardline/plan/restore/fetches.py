@@ -1,4 +1,4 @@
-"""Cuts what a host wants into trips, each of which is one request. It works on runs, and never lists their blocks."""
+"""Cuts what a host wants into fetches, each of which is one request. It works on runs, and never lists their blocks."""
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
@@ -17,15 +17,15 @@ Run = tuple[int, int]
 NO_LOT = -1
 FEW_READERS = 3
 """So many hosts may each ask a keeper for the same blocks. More of them ask the lot's home."""
-_TRIPS_MIN, _TRIPS_MIN_IN_A_CROWD = 100, 32
+_FETCHES_MIN, _FETCHES_MIN_IN_A_CROWD = 100, 32
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _CROWD_RANKS = 256
 """Their hosts outnumber the nodes, so it is the nodes' work for each request that limits the restore."""
 _STRIPS_BYTES = EXTENT_BYTES * 3 // 4
-"""What a trip's strips are meant to come to. It is an estimate, and a trip that does not fit is split later."""
+"""What a fetch's strips are meant to come to. It is an estimate, and a fetch that does not fit is split later."""
 
 
-class Trip(NamedTuple):
+class Fetch(NamedTuple):
     """Runs that a host fetches in one go. They lie in one section, unless it wants only strips of them."""
 
     runs: tuple[Run, ...]
@@ -45,27 +45,27 @@ class _Wanted(NamedTuple):
     density: float
 
 
-def plan_trips(wants: Wants, lots: Lots, rng: np.random.Generator, world_size: int = 1) -> list[Trip]:
-    """Return the trips in the order in which to make them.
+def plan_fetches(wants: Wants, lots: Lots, rng: np.random.Generator, world_size: int = 1) -> list[Fetch]:
+    """Return the fetches in the order in which to make them.
 
     All hosts take each home's lots in the order in which they are due, so a home holds only a few at a time. Among
     the homes the order is random, so that none is everybody's first.
     """
     most, total = EXTENT_BYTES, (wants.stop - wants.start).sum()
-    fewest = _TRIPS_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _TRIPS_MIN
+    fewest = _FETCHES_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _FETCHES_MIN
     while most * fewest > total and most > SMALL_EXTENT_BYTES:
         most //= 2
     readers, due_from, due_until = lots.readers.tolist(), lots.due_from.tolist(), lots.due_until.tolist()
-    timed: list[tuple[float, Trip]] = []
+    timed: list[tuple[float, Fetch]] = []
     for lot, rows in _wants_by_lot(wants, lots):
         if lot == NO_LOT:
             parts = [part for section in by_section(_runs_of(rows)) for part in _by_size(section, most)]
-            timed += [(rng.random() * DUE_MAX, Trip(part, lot)) for part in parts]
+            timed += [(rng.random() * DUE_MAX, Fetch(part, lot)) for part in parts]
             continue
-        trips = _cut_lot(lot, rows, may_be_wide=readers[lot] > FEW_READERS)
-        step = (due_until[lot] - due_from[lot]) / len(trips)
-        timed += [(due_from[lot] + (n + rng.random()) * step, trip) for n, trip in enumerate(trips)]
-    return [trip for _, trip in sorted(timed, key=lambda pair: pair[0])]
+        fetches = _cut_lot(lot, rows, may_be_wide=readers[lot] > FEW_READERS)
+        step = (due_until[lot] - due_from[lot]) / len(fetches)
+        timed += [(due_from[lot] + (n + rng.random()) * step, fetch) for n, fetch in enumerate(fetches)]
+    return [fetch for _, fetch in sorted(timed, key=lambda pair: pair[0])]
 
 
 def size_of(runs: Iterable[Run]) -> int:
@@ -111,7 +111,7 @@ def _runs_of(rows: Iterable[_Wanted]) -> list[Run]:
     return _joined((row.start, row.stop) for row in rows)
 
 
-def _cut_lot(lot: int, rows: list[_Wanted], may_be_wide: bool) -> list[Trip]:
+def _cut_lot(lot: int, rows: list[_Wanted], may_be_wide: bool) -> list[Fetch]:
     """A small lot is sent all in strips or all in blocks. In a large one, each run goes the way that suits it."""
 
     def wanted_of(rows: list[_Wanted]) -> int:
@@ -124,8 +124,8 @@ def _cut_lot(lot: int, rows: list[_Wanted], may_be_wide: bool) -> list[Trip]:
         dense = [row for row in rows if row.density > STRIPS_FRACTION_MAX]
     runs, count = _runs_of(sparse), 1 + wanted_of(sparse) // _STRIPS_BYTES
     most = -(-size_of(runs) // (count * BLOCK_BYTES)) * BLOCK_BYTES
-    trips = [Trip(part, lot, is_sparse=True) for part in (_by_size(runs, most) if may_be_wide else by_section(runs))]
-    return sorted(trips + [Trip(part, lot) for part in by_section(_runs_of(dense))])
+    fetches = [Fetch(part, lot, is_sparse=True) for part in (_by_size(runs, most) if may_be_wide else by_section(runs))]
+    return sorted(fetches + [Fetch(part, lot) for part in by_section(_runs_of(dense))])
 
 
 def _by_size(runs: Sequence[Run], most: int) -> Iterator[tuple[Run, ...]]:

@@ -1,7 +1,7 @@
 """Joins the boxes of a host's workers where they lie side by side, so that the host plans and fetches them as one.
 
-When rows become columns, eight workers want eight neighbouring bands of every chunk. As one hull they are an eighth
-as many pieces, and the runs of bytes that a peer cuts out are eight times as long.
+When rows become columns, eight workers want eight neighbouring bands of every chunk. As one merged box they are an
+eighth as many pieces, and the runs of bytes that a peer cuts out are eight times as long.
 """
 
 from collections.abc import Iterator
@@ -15,32 +15,36 @@ from shardline.plan.restore.pieces import Pieces
 _READERS_AT_ONCE = 8
 
 
-class Hulls:
-    """Each hull is exactly the union of its members. `reader` and `bucket_axis` are by member.
+class MergedBoxes:
+    """Each merged box is exactly the union of its members. `reader` and `bucket_axis` are by member.
 
-    Boxes are never joined along the axis of their tensor's buckets. A hull therefore touches the same buckets as
-    each of its members, and finding a member's pieces among the hull's is no more work than finding them alone.
+    Boxes are never joined along the axis of their tensor's buckets. A merged box therefore touches the same buckets as
+    each of its members, and finding a member's pieces among the merged box's is no more work than finding them alone.
     """
 
     def __init__(self, members: Boxes, reader: Ints, bucket_axis: Ints) -> None:
         self.boxes, self.first_member = members, np.arange(len(members))
         self.of_member = np.arange(len(members))
         for axis in range(members.dimensions):
-            self.boxes, first, hull = _join(self.boxes, axis, bucket_axis[self.first_member] != axis)
-            self.first_member, self.of_member = self.first_member[first], hull[self.of_member]
+            self.boxes, first, merged_box = _join(self.boxes, axis, bucket_axis[self.first_member] != axis)
+            self.first_member, self.of_member = self.first_member[first], merged_box[self.of_member]
         self._reader = reader
         origin = self.boxes.lo[self.of_member]
         self._lo, self._hi = members.lo - origin, members.hi - origin
 
     def weights(self) -> Ints:
-        """For each hull, what one of its pieces costs in memory once it is divided. Readers are served in turn."""
+        """For each merged box, what one of its pieces costs in memory once it is divided. Readers are served in
+        turn.
+        """
         most = -(-np.bincount(self.of_member, minlength=len(self.boxes)) // _READERS_AT_ONCE)
         for members in self._members_by_reader(int(self._reader.max(initial=-1)) + 1):
             most = np.maximum(most, np.bincount(self.of_member[members], minlength=len(most)))
         return most
 
     def divide(self, pieces: Pieces, readers: int) -> Iterator[Pieces]:
-        """Yield each reader's part of the hulls' pieces, in order of address. Its boxes are rows of the members."""
+        """Yield each reader's part of the merged boxes' pieces, in order of address. Its boxes are rows of the
+        members.
+        """
         stops = pieces.offset + pieces.counts
         for members in self._members_by_reader(readers):
             counts = np.bincount(self.of_member[members], minlength=len(self.boxes))
@@ -63,14 +67,16 @@ class Hulls:
 
 
 def _join(boxes: Boxes, axis: int, may_grow: np.ndarray) -> tuple[Boxes, Ints, Ints]:
-    """Join equal boxes, and neighbours along `axis`. Return the hulls, a box of each, and each box's hull."""
+    """Join equal boxes, and neighbours along `axis`. Return the merged boxes, a box of each, and each box's merged
+    box.
+    """
     others = [side[:, other] for other in range(boxes.dimensions) if other != axis for side in (boxes.lo, boxes.hi)]
     order = np.lexsort([boxes.hi[:, axis], boxes.lo[:, axis], *others, boxes.tensor])
     lo, hi = boxes.lo[order, axis], boxes.hi[order, axis]
     is_first = run_starts(lo, hi)
     is_first[1:] &= ~((lo[1:] == hi[:-1]) & may_grow[order[1:]])
     is_first |= run_starts(boxes.tensor[order], *(other[order] for other in others))
-    hull = np.empty_like(order)
-    hull[order] = np.cumsum(is_first) - 1
+    merged_box = np.empty_like(order)
+    merged_box[order] = np.cumsum(is_first) - 1
     first, last = order[is_first], order[np.roll(is_first, -1)]
-    return replace(boxes[first], hi=boxes.hi[last]), first, hull
+    return replace(boxes[first], hi=boxes.hi[last]), first, merged_box

@@ -1,9 +1,9 @@
 """All that a host's boxes have in common with the stored chunks, in bounded memory.
 
 When rows become columns, a host has a piece of every chunk, and may have millions. So only the chunks are kept, and
-their pieces are worked out in rounds, for some trips at a time.
+their pieces are worked out in rounds, for some fetches at a time.
 
-A trip brings either whole blocks or strips. Strips arrive end to end, so they get addresses of their own, beyond those
+A fetch brings either whole blocks or strips. Strips arrive end to end, so they get addresses of their own, beyond those
 of any save. To the workers each strip is then a small chunk like any other.
 """
 
@@ -18,7 +18,7 @@ from shardline.limits import EXTENT_BYTES
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, Mask, c_strides, expand, product, run_starts, starts_of
 from shardline.plan.index import Listings
-from shardline.plan.restore.fetches import Trip, by_section, size_of
+from shardline.plan.restore.fetches import Fetch, by_section, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, STRIPS_FRACTION_MAX, Runs, demand_of, wants_of
 from shardline.plan.restore.pieces import Pieces, WantedBoxes
 from shardline.plan.restore.strips import Strips
@@ -29,10 +29,10 @@ _BYTES_PER_STRIP = 32
 """What describing one is taken to cost."""
 
 
-class Fetch(NamedTuple):
-    """A trip, and the form in which its bytes come."""
+class PageFetch(NamedTuple):
+    """A fetch, and the form in which its bytes come."""
 
-    trip: Trip
+    fetch: Fetch
     strips: Strips | None
     ranges: Sequence[tuple[int, int]]
     """The addresses of those bytes, which lie end to end, as the round's pieces know them."""
@@ -40,7 +40,7 @@ class Fetch(NamedTuple):
 
 
 class Round(NamedTuple):
-    fetches: list[Fetch]
+    fetches: list[PageFetch]
     pieces: Pieces
     """In order of address."""
 
@@ -72,21 +72,21 @@ class Overlaps:
         self._addresses = self._chunks.address.astype(np.int64)
         self._pieces_before = np.concatenate([[0], np.cumsum(self._chunks.pieces, dtype=np.int64)])
 
-    def rounds(self, trips: Sequence[Trip], is_from_peer: Callable[[Trip], bool]) -> Iterator[Round]:
-        """Group the trips, in their order, so that each group has few pieces. Only a peer can send strips."""
-        trips = _narrowed(trips, self._count_pieces(trips) > PIECES_AT_ONCE)
-        counted = zip(trips, self._count_pieces(trips).tolist(), strict=True)
+    def rounds(self, fetches: Sequence[Fetch], is_from_peer: Callable[[Fetch], bool]) -> Iterator[Round]:
+        """Group the fetches, in their order, so that each group has few pieces. Only a peer can send strips."""
+        fetches = _narrowed(fetches, self._count_pieces(fetches) > PIECES_AT_ONCE)
+        counted = zip(fetches, self._count_pieces(fetches).tolist(), strict=True)
         for batch in batched_by_size(counted, lambda pair: pair[1], PIECES_AT_ONCE):
-            some = [trip for trip, _ in batch]
+            some = [fetch for fetch, _ in batch]
             first, stop = self._rows_of(_runs_of(some)[0])
             rows = np.sort(expand(first, stop - first)[1])
             *columns, _ = self._chunks[rows[run_starts(rows)]].as_int64().columns()
             yield _lay_out(some, self._wanted.find_pieces(Listings(*columns))[0].sorted(), is_from_peer)
 
-    def _count_pieces(self, trips: Sequence[Trip]) -> Ints:
-        runs, trip = _runs_of(trips)
+    def _count_pieces(self, fetches: Sequence[Fetch]) -> Ints:
+        runs, fetch = _runs_of(fetches)
         first, stop = self._rows_of(runs)
-        return np.bincount(trip, self._pieces_before[stop] - self._pieces_before[first], len(trips)).astype(np.int64)
+        return np.bincount(fetch, self._pieces_before[stop] - self._pieces_before[first], len(fetches)).astype(np.int64)
 
     def _rows_of(self, runs: Runs) -> tuple[Ints, Ints]:
         """For each run, a range of chunks. It begins with the last that starts no later than the run does."""
@@ -95,62 +95,65 @@ class Overlaps:
         return np.searchsorted(address, address[last]), np.searchsorted(address, runs.stop)  # one may be listed twice
 
 
-def _lay_out(trips: list[Trip], pieces: Pieces, is_from_peer: Callable[[Trip], bool]) -> Round:
-    """Choose between blocks and strips for each trip. From here on a strip is one piece's bytes within one run."""
-    runs, trip_of_run = _runs_of(trips)
+def _lay_out(block_fetches: list[Fetch], pieces: Pieces, is_from_peer: Callable[[Fetch], bool]) -> Round:
+    """Choose between blocks and strips for each fetch. From here on a strip is one piece's bytes within one run."""
+    runs, fetch_of_run = _runs_of(block_fetches)
     first = np.searchsorted(np.maximum.accumulate(pieces.ends()), runs.start, "right")
     run, row = expand(first, np.maximum(np.searchsorted(pieces.address, runs.stop) - first, 0))
-    found, trip = pieces[row], trip_of_run[run]
-    run_in_trip = run - np.searchsorted(trip_of_run, trip_of_run)[run]
-    strips = Strips(run_in_trip, found.address, found.itemsize, found.counts, found.strides)
+    found, fetch = pieces[row], fetch_of_run[run]
+    run_in_fetch = run - np.searchsorted(fetch_of_run, fetch_of_run)[run]
+    strips = Strips(run_in_fetch, found.address, found.itemsize, found.counts, found.strides)
     before, until = strips.bytes_before(runs.start[run]), strips.bytes_before(runs.stop[run])
 
     # Strips cost more work for each byte, and carry only the home's checksum. Take them when they are far fewer.
     # The lots were dealt by an estimate. Where that was a little low, blocks would triple the load of their home.
-    fraction = STRIPS_FRACTION_MAX * np.array([1 + each.is_sparse for each in trips])
-    whole = np.bincount(trip_of_run, runs.stop - runs.start)
-    size, count = np.bincount(trip, until - before, len(trips)), np.bincount(trip, minlength=len(trips))
+    fraction = STRIPS_FRACTION_MAX * np.array([1 + each.is_sparse for each in block_fetches])
+    whole = np.bincount(fetch_of_run, runs.stop - runs.start)
+    size, count = (
+        np.bincount(fetch, until - before, len(block_fetches)),
+        np.bincount(fetch, minlength=len(block_fetches)),
+    )
     is_cut = (size <= np.minimum(whole * fraction, EXTENT_BYTES)) & (count * _BYTES_PER_STRIP <= whole / 4)
-    is_cut &= np.array([is_from_peer(each) for each in trips]) & (size > 0)
-    if (is_too_large := ~is_cut & np.array([each.is_wide for each in trips])).any():
-        return _lay_out(_narrowed(trips, is_too_large), pieces, is_from_peer)
+    is_cut &= np.array([is_from_peer(each) for each in block_fetches]) & (size > 0)
+    if (is_too_large := ~is_cut & np.array([each.is_wide for each in block_fetches])).any():
+        return _lay_out(_narrowed(block_fetches, is_too_large), pieces, is_from_peer)
 
     is_in_blocks = np.zeros(len(pieces), np.bool_)
-    is_in_blocks[row[~is_cut[trip]]] = True
-    if not (is_sent := is_cut[trip] & (until > before)).all():
+    is_in_blocks[row[~is_cut[fetch]]] = True
+    if not (is_sent := is_cut[fetch] & (until > before)).all():
         found, strips = found[is_sent], strips[is_sent]
-        trip, before, until = trip[is_sent], before[is_sent], until[is_sent]
+        fetch, before, until = fetch[is_sent], before[is_sent], until[is_sent]
     address = ADDRESS_MAX + starts_of(strips.sizes())
     packed = replace(found, address=address, strides=c_strides(found.counts, found.itemsize))
     start, stop = address + before, address + until
-    is_first = run_starts(trip)
+    is_first = run_starts(fetch)
     is_first[1:] |= start[1:] > stop[:-1]
     ranges = list(zip(start[is_first].tolist(), stop[np.roll(is_first, -1)].tolist(), strict=True))
 
-    rows, ranges_rows = (_slices_by(each, len(trips)) for each in (trip, trip[is_first]))
+    rows, ranges_rows = (_slices_by(each, len(block_fetches)) for each in (fetch, fetch[is_first]))
     fetches = [
-        Fetch(each, strips[rows[n]], ranges[ranges_rows[n]], int(size[n]))
+        PageFetch(each, strips[rows[n]], ranges[ranges_rows[n]], int(size[n]))
         if is_cut[n]
-        else Fetch(each, None, each.runs, size_of(each.runs))
-        for n, each in enumerate(trips)
+        else PageFetch(each, None, each.runs, size_of(each.runs))
+        for n, each in enumerate(block_fetches)
     ]
     return Round(fetches, Pieces.concatenate([pieces[is_in_blocks], packed]))
 
 
-def _narrowed(trips: Sequence[Trip], chosen: Mask) -> list[Trip]:
-    """Replace each chosen trip by one for each of its sections."""
+def _narrowed(fetches: Sequence[Fetch], chosen: Mask) -> list[Fetch]:
+    """Replace each chosen fetch by one for each of its sections."""
     return [
-        trip._replace(runs=runs)
-        for trip, is_chosen in zip(trips, chosen.tolist(), strict=True)
-        for runs in (by_section(trip.runs) if is_chosen else [trip.runs])
+        fetch._replace(runs=runs)
+        for fetch, is_chosen in zip(fetches, chosen.tolist(), strict=True)
+        for runs in (by_section(fetch.runs) if is_chosen else [fetch.runs])
     ]
 
 
-def _runs_of(trips: Sequence[Trip]) -> tuple[Runs, Ints]:
-    """The trips' runs in the trips' order, and the number of each one's trip."""
-    rows = np.array([(*run, number) for number, trip in enumerate(trips) for run in trip.runs], np.int64)
-    start, stop, trip = rows.reshape(-1, 3).T
-    return Runs(start, stop), trip
+def _runs_of(fetches: Sequence[Fetch]) -> tuple[Runs, Ints]:
+    """The fetches' runs in the fetches' order, and the number of each one's fetch."""
+    rows = np.array([(*run, number) for number, fetch in enumerate(fetches) for run in fetch.runs], np.int64)
+    start, stop, fetch = rows.reshape(-1, 3).T
+    return Runs(start, stop), fetch
 
 
 def _slices_by(sorted_numbers: Ints, count: int) -> list[slice]:

@@ -242,7 +242,7 @@ def _schedule(home: Ints, size: Ints) -> tuple[Ints, Ints]:
 
 
 def _sent_of_lots(wants: Wants, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
-    """The lots that a host reads from, and the bytes that it is sent of each, as `plan.trips` will ask for them."""
+    """The lots that a host reads from, and the bytes that it is sent of each, as `plan.fetches` will ask for them."""
     first = np.searchsorted(runs.stop, wants.start, "right")
     want, row = expand(first, np.searchsorted(runs.start, wants.stop) - first)
     lengths = np.minimum(wants.stop[want], runs.stop[row]) - np.maximum(wants.start[want], runs.start[row])

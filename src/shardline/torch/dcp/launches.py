@@ -22,7 +22,7 @@ from shardline.worker.continuity import ProcessMemory, memory_of
 log = logging.getLogger("shardline")
 
 
-class Seat(NamedTuple):
+class RankInfo(NamedTuple):
     """A rank's place in a launch. DCP's coordinator hands these out with the plans."""
 
     rank: int
@@ -30,15 +30,15 @@ class Seat(NamedTuple):
     launch: str
 
 
-class Launch(NamedTuple):
-    seat: Seat
+class WriterLaunch(NamedTuple):
+    rank_info: RankInfo
     options: dict[str, Any]
     checkpointer: Checkpointer
     turns: threading.Lock
     """`async_save` can have several threads in one Checkpointer."""
 
 
-class Job:
+class WriterJob:
     """This process's part in saving one run. Get it from `job_of`."""
 
     def __init__(self, store: str, run: str) -> None:
@@ -46,9 +46,9 @@ class Job:
         self.group: object = None
         self._memory = memory_of(store, run)
         self._shared_cells: torch.Tensor | None = None
-        self.launches: dict[int, Launch] = {}
+        self.launches: dict[int, WriterLaunch] = {}
         """By rank, since ranks can be threads."""
-        self._joins: Counter[Seat] = Counter()
+        self._joins: Counter[RankInfo] = Counter()
 
     def share_memory(self, cells: torch.Tensor | None = None) -> torch.Tensor:
         """Have this process and `async_save`'s background process remember as one. One returns what the other takes."""
@@ -57,22 +57,22 @@ class Job:
         self._shared_cells, self._memory.cells = cells, cells.numpy()
         return cells
 
-    def seat_of(self, rank: int) -> Seat | None:
+    def rank_info_of(self, rank: int) -> RankInfo | None:
         """A launch is of no more use once the process has joined another, which may fence it."""
         launch = self.launches.get(rank)
         is_last = launch and launch.checkpointer._protocol.member.epoch == self._memory.last_writer
-        return launch.seat if launch and is_last else None
+        return launch.rank_info if launch and is_last else None
 
-    def join(self, seat: Seat, options: dict[str, Any]) -> Launch:
-        rank, world_size, _ = seat
-        if self.seat_of(rank) != seat:
-            self._joins[seat] += 1  # a plan from DCP's cache brings an old seat back
-            name = f"{seat.launch}-{self._joins[seat]}"
+    def join(self, rank_info: RankInfo, options: dict[str, Any]) -> WriterLaunch:
+        rank, world_size, _ = rank_info
+        if self.rank_info_of(rank) != rank_info:
+            self._joins[rank_info] += 1  # a plan from DCP's cache brings an old seat back
+            name = f"{rank_info.launch}-{self._joins[rank_info]}"
             self.leave(rank)
             checkpointer = Checkpointer(
                 self._store, self._run, rank=rank, world_size=world_size, launch=name, **options
             )
-            self.launches[rank] = Launch(seat, options, checkpointer, threading.Lock())
+            self.launches[rank] = WriterLaunch(rank_info, options, checkpointer, threading.Lock())
         launch = self.launches[rank]
         if options != launch.options:
             log.warning("Run %r goes on with the options of its first save, %s.", self._run, launch.options)
@@ -88,12 +88,12 @@ class Job:
             self.leave(rank)
 
 
-_jobs: dict[ProcessMemory, Job] = {}
+_jobs: dict[ProcessMemory, WriterJob] = {}
 
 
-def job_of(store: str, run: str) -> Job:
+def job_of(store: str, run: str) -> WriterJob:
     memory = memory_of(store, run)
-    job = _jobs.get(memory) or _jobs.setdefault(memory, Job(store, run))
+    job = _jobs.get(memory) or _jobs.setdefault(memory, WriterJob(store, run))
     if job.group != (group := dist.group.WORLD and weakref.ref(dist.group.WORLD)):  # a new one needs a new launch
         job.group, memory.last_writer = group, 0
     return job

@@ -23,11 +23,11 @@ from shardline.errors import InvalidInputError, LaunchError, NotFoundError, Unav
 from shardline.format.records import check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.protocol.operator_api import AwaitRescue, Flushed
-from shardline.rpc.client import Leader
+from shardline.rpc.client import LeaderClient
 from shardline.rpc.config import parse_store
 from shardline.rpc.manifests import list_tensors, look_at
 from shardline.torch.by_name import optimizer_of_group
-from shardline.torch.dcp.launches import Seat, job_of
+from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.group import identity
 from shardline.torch.optimizers import refuse_reordered_groups
 from shardline.torch.tensors import Sharder, data_of, dtype_named
@@ -56,25 +56,25 @@ class StorageWriter(dcp.StorageWriter):
         self.step = step
         self._store, self._run = store, check_run_name(run)
         self._options = options
-        self._seat: Seat | None = None
+        self._rank_info: RankInfo | None = None
         self._has_coordinator = True
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
-        self._seat = job_of(self._store, self._run).seat_of(kwargs.get("rank", 0))
+        self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", 0))
         self._has_coordinator = kwargs.get("use_collectives", True) or not dist.is_initialized()
-        if not self._has_coordinator and not self._seat:
-            self._seat = Seat(**identity(None))
+        if not self._has_coordinator and not self._rank_info:
+            self._rank_info = RankInfo(**identity(None))
 
     def prepare_local_plan(self, plan: dcp.SavePlan) -> dcp.SavePlan:
-        return replace(plan, storage_data=self._seat)
+        return replace(plan, storage_data=self._rank_info)
 
     def prepare_global_plan(self, plans: list[dcp.SavePlan]) -> list[dcp.SavePlan]:
         """Go on with the launch if all ranks are still in it."""
         if not self._has_coordinator:
-            return [replace(plan, storage_data=self._seat) for plan in plans]
+            return [replace(plan, storage_data=self._rank_info) for plan in plans]
         if not all(plan.usable for plan in plans):
             return _seated(plans, StorageWriter._last_dealt)
-        launch = self._seat.launch if self._seat else ""
+        launch = self._rank_info.launch if self._rank_info else ""
         if any(plan.storage_data != (rank, len(plans), launch) for rank, plan in enumerate(plans)):
             launch = secrets.token_hex(8)
         StorageWriter._last_dealt = launch
@@ -148,8 +148,10 @@ class StorageReader(dcp.StorageReader):
         return _seated(plans, secrets.token_hex(8))
 
     def read_data(self, plan: dcp.LoadPlan, planner: dcp.LoadPlanner) -> Future[None]:
-        seat: Seat = plan.storage_data
-        with Checkpointer(self._store, self._run, read_only=True, **seat._asdict(), **self._options) as checkpointer:
+        rank_info: RankInfo = plan.storage_data
+        with Checkpointer(
+            self._store, self._run, read_only=True, **rank_info._asdict(), **self._options
+        ) as checkpointer:
             _refuse_strided(planner)
             branches = list(_branches_of("", getattr(planner, "original_state_dict", {})))
             for name, branch in branches:
@@ -182,10 +184,10 @@ class StorageReader(dcp.StorageReader):
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
 
-    async def _list(self, leader: Leader) -> list[Tensor]:
+    async def _list(self, leader: LeaderClient) -> list[Tensor]:
         return await look_at(leader, self._run, self._asked_step, lambda _, save: list_tensors(leader, save))
 
-    async def _list_rescued(self, leader: Leader) -> list[Tensor]:
+    async def _list_rescued(self, leader: LeaderClient) -> list[Tensor]:
         deadline = time.monotonic() + self._options.get("timeout", 600)
         while not (await leader.call(AwaitRescue(self._run, self._asked_step), Flushed)).is_done:
             if time.monotonic() > deadline:
@@ -289,7 +291,7 @@ def _describe(tensor: Tensor) -> dcp.TensorStorageMetadata | dcp.BytesStorageMet
 
 
 def _seated(plans: list[Plan], launch: str) -> list[Plan]:
-    return [replace(plan, storage_data=Seat(rank, len(plans), launch)) for rank, plan in enumerate(plans)]
+    return [replace(plan, storage_data=RankInfo(rank, len(plans), launch)) for rank, plan in enumerate(plans)]
 
 
 def _refuse(checkpoint_id: object) -> None:
