@@ -31,12 +31,12 @@ from shardline.format.manifest import Index, build_index
 from shardline.format.tables import dump_columns, pack_table, unpack_table
 from shardline.limits import MIB
 from shardline.plan.layout import combine
-from shardline.plan.restore.fetches import NO_LOT, plan_fetches
+from shardline.plan.restore.fetches import NO_PARTITION, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
-from shardline.plan.restore.owners import Lots, no_lots
+from shardline.plan.restore.owners import Partitions, no_partitions
 from shardline.plan.save import plan_save
-from shardline.protocol.agent_api import Plan
-from shardline.protocol.coordinator_api import Homes, LaunchId, RestoreId, Want
+from shardline.protocol.agent_api import RestorePlan
+from shardline.protocol.coordinator_api import Demand, Homes, LaunchId, RestoreId
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.restore import RestoreTarget
 
@@ -90,7 +90,7 @@ def peak_mib() -> float:
     return int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0]) / 1024
 
 
-def lead(wants: list[Want]) -> tuple[Figures, dict[int, Homes]]:
+def lead(wants: list[Demand]) -> tuple[Figures, dict[int, Homes]]:
     figures: Figures = {}
     with timed(figures, "leader"):
         answers = owners.answer(wants)
@@ -104,15 +104,17 @@ def plan(workload: Workload, layout: WorkloadLayout, index: Index, host: int, ho
     with timed(figures, "look_up"):
         lookup, overlaps = look_up(index, fillings)
     with timed(figures, "host"):
-        lots = unpack_table(Lots, homes.lots) if homes.lots else no_lots()
-        block_fetches = plan_fetches(overlaps.wants, lots, np.random.default_rng(0), layout.workers)
-        for fetches, pieces in overlaps.rounds(block_fetches, lambda block_fetch: block_fetch.lot != NO_LOT):
+        partitions = unpack_table(Partitions, homes.partitions) if homes.partitions else no_partitions()
+        block_fetches = plan_fetches(overlaps.wants, partitions, np.random.default_rng(0), layout.workers)
+        for fetches, pieces in overlaps.rounds(
+            block_fetches, lambda block_fetch: block_fetch.partition != NO_PARTITION
+        ):
             figures["rounds"] += 1
             figures["requests"] += len(fetches)
             figures["fetched_bytes"] += sum(fetch.size for fetch in fetches)
             for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):
                 figures["worker_pieces"] += len(own)
-                message = Plan(own.counts.shape[1], dump_columns(own))
+                message = RestorePlan(own.counts.shape[1], dump_columns(own))
                 with timed(figures, "of_which_workers"):
                     filling.begin(message, window)
     figures["host_cpu_seconds"] += figures["look_up_cpu_seconds"]
@@ -134,7 +136,7 @@ def main(
         restore = RestoreId(LaunchId("run", "launch"), 0, workers)
         with ProcessPoolExecutor(processes, spawn) as pool:
             runs = pool.map(partial(wants_of_host, workload, layout, index), range(hosts), chunksize=4)
-            wants = [Want(restore, [], host, f"host-{host}:1", each, 0) for host, each in enumerate(runs)]
+            wants = [Demand(restore, [], host, f"host-{host}:1", each, 0) for host, each in enumerate(runs)]
         with ProcessPoolExecutor(1, spawn, max_tasks_per_child=1) as fresh:
             figures, answers = fresh.submit(lead, wants).result()
             figures |= fresh.submit(plan, workload, layout, index, hosts // 3, answers[hosts // 3]).result()

@@ -39,7 +39,7 @@ from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
 from shardline.plan.restore.owners import Wants
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import IsLeading, LaunchId, Member, RestoreId
+from shardline.protocol.coordinator_api import IsLeading, LaunchId, LaunchMember, RestoreId
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_address, token_from_environment
@@ -93,7 +93,7 @@ class Host:
 
     async def join(self) -> None:
         # These hosts also save, without restoring first, into runs that the benchmarks have filled.
-        members = [Member(rank + 1, rank, self.world_size, False, 3, overwrite=True) for rank in self.ranks]
+        members = [LaunchMember(rank + 1, rank, self.world_size, False, 3, overwrite=True) for rank in self.ranks]
         self.workers = [self.launch.add(member, self.link) for member in members]
         self.running = asyncio.create_task(self.launch.run())
         await calls.join(self.launch, self.workers[0], Call(self.link, 0), PATIENCE)
@@ -107,8 +107,8 @@ class Host:
             )
             self.launch.stage(worker, Staging(self.link, staged, self.arena))
         for _ in self.workers:
-            verdict = (await self._next(api.Decided)).verdict
-            assert verdict.status == "committed", verdict
+            outcome = (await self._next(api.Decided)).outcome
+            assert outcome.status == "committed", outcome
 
     async def plan_restore(self) -> None:
         await calls.resolve(self.launch, self.workers[0], Call(self.link, 1), api.Resolve(1, self.restores, None))

@@ -48,13 +48,13 @@ class Results:
 def report(results: Results) -> tuple[str, bool]:
     """Return the tables, and whether every limit is met."""
     limits = _limits(results)
-    verdicts = [(what, figure, "met" if is_met else "MISSED") for what, figure, is_met in limits]
+    outcomes = [(what, figure, "met" if is_met else "MISSED") for what, figure, is_met in limits]
     tables = (
         _stalls_table(results),
         _links_table(results),
         _failures_table(results),
         _days_table(results),
-        _markdown(("Mirrored snapshots", "Measured", ""), verdicts),
+        _markdown(("Mirrored snapshots", "Measured", ""), outcomes),
     )
     return "\n\n".join(tables), all(is_met for *_, is_met in limits)
 

@@ -26,7 +26,7 @@ from shardline.format.segments import Segment
 from shardline.limits import SECTION_BYTES
 from shardline.local.ports import HOST, Ports
 from shardline.protocol.messages import Done
-from shardline.protocol.node_api import Fragment, GetRecords, Inventory, Survey
+from shardline.protocol.node_api import Fragment, GetRecords, NodeReport, PollNode
 from shardline.rpc.client import Client
 
 SIZE = 59 * SECTION_BYTES
@@ -50,17 +50,20 @@ async def until_serving(address: str, token: str, fragment: Fragment, started: f
     with contextlib.closing(Client(token)) as client:
         while True:
             with contextlib.suppress(UnavailableError):
-                page = (await client.call(address, Survey(wanted=[fragment.save]), Inventory)).page
+                page = (await client.call(address, PollNode(wanted=[fragment.save]), NodeReport)).page
                 break
             assert time.monotonic() - started < 300, "the node does not start"
             await asyncio.sleep(0.02)
         into = memoryview(bytearray(fragment.segment.records_size([0])))
         await client.call(address, GetRecords(fragment, (0,)), Done, into=into)
-        serving, listed = time.monotonic() - started, {shelf.save for shelf in page.shelves if shelf.holding}
+        serving, listed = (
+            time.monotonic() - started,
+            {save_listing.save for save_listing in page.save_listings if save_listing.holding},
+        )
         assert fragment.save in listed
         while not page.is_last:
-            page = (await client.call(address, Survey(page.cursor), Inventory)).page
-            listed |= {shelf.save for shelf in page.shelves if shelf.holding}
+            page = (await client.call(address, PollNode(page.cursor), NodeReport)).page
+            listed |= {save_listing.save for save_listing in page.save_listings if save_listing.holding}
         return {"serving_seconds": serving, "all_listed_seconds": time.monotonic() - started, "saves": len(listed)}
 
 

@@ -138,8 +138,8 @@ def targets_table(results: dict[str, Result]) -> str:
     ours = results[OURS]
 
     def row(what: str, ratio: float, target: float | None) -> list[str]:
-        verdict = "none" if target is None else f"{target:g}: {'met' if ratio >= target else 'MISSED'}"
-        return [what, f"{ratio:.2f}", verdict]
+        outcome = "none" if target is None else f"{target:g}: {'met' if ratio >= target else 'MISSED'}"
+        return [what, f"{ratio:.2f}", outcome]
 
     def best(figure: str, *names: str) -> float:
         return min(results[name].later(figure) for name in names) / ours.later(figure)

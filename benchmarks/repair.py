@@ -21,7 +21,7 @@ from unittest import mock
 import typer
 from simulation.loop import Loop
 
-from shardline.coordinator.nodes.health import SURVEY_SECONDS, NodeState
+from shardline.coordinator.nodes.health import POLL_SECONDS, NodeState
 from shardline.coordinator.nodes.manifests import ManifestStore, _Summary
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.upkeep.repair import Repair
@@ -83,7 +83,7 @@ class Store:
 
     async def keep_surveying(self) -> None:
         while True:
-            await asyncio.sleep(SURVEY_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
             while self._unsurveyed:
                 name, request = self._unsurveyed.pop()
                 node, fragment = self.registry.nodes[name], request.fragment

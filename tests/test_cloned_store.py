@@ -229,7 +229,7 @@ def test_steps_that_later_leaders_retired_are_no_deletions(real: Cluster, tmp_pa
 
 def test_a_leader_that_most_nodes_have_not_heard_of_restores_but_does_not_commit(real: Cluster) -> None:
     """If it did, and the catalog were then rolled back, the others would outvote the witnesses of a real commit."""
-    with holding(before_nodes(real)[:3], b"KeepNotes"):
+    with holding(before_nodes(real)[:3], b"PutRecordCopies"):
         real.restart("coordinator-0")
         with real.launch("run", 1) as job:
             assert job.ranks[0].restore({}) == 2

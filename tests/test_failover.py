@@ -16,7 +16,7 @@ from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import campaign
 from shardline.coordinator.leader import Leader, LeaderSettings
-from shardline.protocol.coordinator_api import LaunchId, Tell
+from shardline.protocol.coordinator_api import HostStatus, LaunchId
 from shardline.protocol.operator_api import GetStatus
 from shardline.rpc.client import Client
 
@@ -153,7 +153,7 @@ def test_a_deposed_leader_does_not_fence_a_launch_that_only_its_successor_knows(
             await asyncio.sleep(0.05)
         catalog.transact({}, {"leader": b"the successor"})
         with pytest.raises(UnavailableError):
-            await leader.handle(Tell(LaunchId("run", "newer"), epoch=1, members=[]))
+            await leader.handle(HostStatus(LaunchId("run", "newer"), epoch=1, members=[]))
         await leading
 
     with Cluster(tmp_path) as cluster:

@@ -41,17 +41,17 @@ async def uploaded_to_two_nodes(folder: Path) -> AsyncIterator[tuple[NodeRegistr
             registry.add(name, address)
         nodes = NodeSet({node.address: NodeRow(node.address) for node in registry.nodes.values()}, 2)
         written = await SegmentWriter(client, coding_buffers(), SAVE, lambda: nodes).write(spans_of(bytes(999)), 0)
-        await survey_all(registry)
+        await poll_all(registry)
         yield registry, written.segment
     finally:
         await background.close()
         client.close()
 
 
-async def survey_all(registry: NodeRegistry) -> None:
+async def poll_all(registry: NodeRegistry) -> None:
     async with asyncio.timeout(PATIENCE):
         for node in registry.nodes.values():
-            await registry.survey(node)
+            await registry.poll(node)
 
 
 def test_a_save_is_listed_from_its_confirmation_on_and_not_while_it_grows(tmp_path: Path) -> None:
@@ -61,7 +61,7 @@ def test_a_save_is_listed_from_its_confirmation_on_and_not_while_it_grows(tmp_pa
             assert not (await registry.placements(SAVE, [segment]))[0].holders
             assert await registry.confirm(SAVE, [segment])
             registry.set_open_saves(SAVE.run, [SAVE.serial])
-            await survey_all(registry)
+            await poll_all(registry)
             assert len((await registry.placements(SAVE, [segment]))[0].holders) == 2
 
     asyncio.run(main())

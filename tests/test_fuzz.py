@@ -31,7 +31,7 @@ from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import make_plan
 from shardline.format.manifest import Manifest, pack_manifest, read_tensor_pages, unpack_manifest
-from shardline.format.records import Attempt, SaveId, Verdict
+from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Segment
 from shardline.format.strips import Cutter, unpack_strips
 from shardline.format.tables import pack_layout, pack_table, unpack_layout, unpack_table
@@ -44,7 +44,7 @@ from shardline.plan.restore.strips import Strips
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Message, Payload
 from shardline.protocol.node_api import Fragment, GetRecords, Inspect, PutFragment
-from shardline.protocol.peer_api import GetBlocks, IsKept, Lot, Segments
+from shardline.protocol.peer_api import GetBlocks, IsKept, Partition, Segments
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.connection import Connection
@@ -160,7 +160,7 @@ def test_strips_that_would_take_hours_to_cut_are_refused() -> None:
 @given(wants)
 def test_one_host_that_wants_nonsense_does_not_spoil_the_sharing_of_others(data: bytes) -> None:
     restore, tables = example_of(api.RestoreId), [pack_table(WANTS), pack_table(WANTS), data]
-    answers = owners.answer([api.Want(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)])
+    answers = owners.answer([api.Demand(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)])
     assert all(answer.is_ready for answer in answers.values())
 
 
@@ -318,16 +318,16 @@ def test_junk_huge_lengths_and_idle_connections(cluster: Cluster) -> None:
     assert not any("Cannot accept" in log.read_text() for log in (cluster.local.dir / "logs").iterdir())
 
 
-def hostile_tell(run: str, layout: bytes) -> api.Tell:
+def hostile_tell(run: str, layout: bytes) -> api.HostStatus:
     """Takes a save of one rank in a new run all the way to the brink of its commit."""
     attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
     account = HostTrace("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
     save = api.HostSave(attempt, [0], 5.0, 0, [()], b"digest", account=account)
     (gathering := SaveBarrier(attempt, 1, Membership(), 0, 0)).add(save, 0, 0)
-    upload = api.Upload(attempt, 1, gathering.plan_digest())
-    save.report = api.Report(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")
-    refusal, member = Verdict(Attempt(2, 0), "failed", "why"), api.Member(1, 0, 1, False, 1)
-    return api.Tell(api.LaunchId(run, "launch"), 0, [member], [save], [refusal], {0: None}, {b"digest": layout})
+    upload = api.UploadGrant(attempt, 1, gathering.plan_digest())
+    save.report = api.UploadResult(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")
+    refusal, member = SaveOutcome(Attempt(2, 0), "failed", "why"), api.LaunchMember(1, 0, 1, False, 1)
+    return api.HostStatus(api.LaunchId(run, "launch"), 0, [member], [save], [refusal], {0: None}, {b"digest": layout})
 
 
 def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
@@ -339,25 +339,25 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         (placement,) = call(ports["coordinator"], token, api.Locate(save, [(0, 1)]), api.Placements).placements
         (index,) = (index for index, node in placement.holders if node.endswith(f":{ports['node']}"))
         fragment, restore = Fragment(save, placement.segment, index), api.RestoreId(reader, 0, 1)
-        joining = api.Tell(reader, 0, [api.Member(1, 0, 1, True, 1)], restores={0: None})
+        joining = api.HostStatus(reader, 0, [api.LaunchMember(1, 0, 1, True, 1)], restores={0: None})
         account = HostTrace("host", [0], 1.0, [Span("fetching", 0.0, 1.0)], True, 1, "node", bytes(56))
-        lot, wanted = Lot(((0, 2 * BLOCK_BYTES),), 2), ((BLOCK_BYTES, 2 * BLOCK_BYTES),)
-        blocks = GetBlocks(save, Segments([placement], [0]), lot, wanted, 1.0, pack_table(STRIPS))
+        partition, wanted = Partition(((0, 2 * BLOCK_BYTES),), 2), ((BLOCK_BYTES, 2 * BLOCK_BYTES),)
+        blocks = GetBlocks(save, Segments([placement], [0]), partition, wanted, 1.0, pack_table(STRIPS))
         sound: dict[str, list[Message]] = {
             "node": [PutFragment(fragment), GetRecords(fragment, (0, 2)), Inspect(fragment)],
             "agent": [blocks, msgspec.structs.replace(blocks, save=SaveId("victim", 2)), IsKept(save)],
             "coordinator": [
                 joining,
                 api.Watch(reader, 0, 0, 0.0, True),
-                api.Want(restore, [0], 1, "127.0.0.1:1", pack_table(WANTS), 0.0),
+                api.Demand(restore, [0], 1, "127.0.0.1:1", pack_table(WANTS), 0.0),
                 api.Progress(restore, [0], 1),
                 api.GetPages(save, [0, 1]),
-                api.GetOutline(save),
+                api.GetManifestHeader(save),
                 api.GetListings(save, (1 << 32).to_bytes(8, "little") + bytes(range(8))),
                 api.Locate(save, [(0, 1)]),
-                api.Recount(api.Occasion(reader, "restore", 1, 0), account),
-                api.Recall("victim", "restore"),
-                *map(example_of, (api.GetShare, api.Find, api.ListSteps, api.Describe)),
+                api.PutTrace(api.OperationId(reader, "restore", 1, 0), account),
+                api.GetTrace("victim", "restore"),
+                *map(example_of, (api.GetUploadAssignment, api.Find, api.ListSteps, api.Describe)),
             ],
         }
 
@@ -391,7 +391,7 @@ def test_a_launch_that_claims_a_million_ranks_costs_the_leader_little_memory(clu
     with under_attack(cluster) as ports:
         tell = hostile_tell("vast", pack_layout(LAYOUT))
         tell.members[0].world_size = WORLD_SIZE_MAX
-        call(ports["coordinator"], job_token(cluster.token), tell, api.Told)
+        call(ports["coordinator"], job_token(cluster.token), tell, api.HostStatusReply)
         time.sleep(tell.saves[0].seconds_left + 2)
 
 
@@ -401,8 +401,8 @@ def _telling(layout: bytes) -> bytes:
 
 def test_a_long_reason_is_cut_before_it_reaches_the_catalog(healthy: Cluster) -> None:
     tell = hostile_tell("wordy", b"")
-    tell.refusals, tell.saves[0].failure = [], api.PartFailure(Verdict(Attempt(1, 0), "failed", "é" * MIB))
-    call(server_of(healthy, "coordinator")[1], job_token(healthy.token), tell, api.Told)
+    tell.refusals, tell.saves[0].failure = [], api.PartFailure(SaveOutcome(Attempt(1, 0), "failed", "é" * MIB))
+    call(server_of(healthy, "coordinator")[1], job_token(healthy.token), tell, api.HostStatusReply)
     note = healthy.folder("node-0") / "notes/run.wordy"
     eventually(lambda: note.exists() and "éé".encode() in note.read_bytes())
     assert note.stat().st_size < 2000

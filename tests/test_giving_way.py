@@ -18,7 +18,7 @@ from proxy import Proxy, holding
 from shardline import AuthenticationError, UnavailableError
 from shardline.admin.client import Admin
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer, why_give_way
-from shardline.protocol.coordinator_api import Candidacy, Relay, Relayed
+from shardline.protocol.coordinator_api import CandidateInfo, Relay, Relayed
 from shardline.protocol.operator_api import GetStatus
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
@@ -99,7 +99,7 @@ def test_a_coordinator_that_has_given_way_gets_the_lead_back_only_from_one_that_
 
 
 def test_a_standby_must_be_better_for_a_while_without_a_break(clock: Clock) -> None:
-    leader, better, equal = leader_with(5, 0), Candidacy("s:1", list("abcdef")), Candidacy("s:1", list("abcde"))
+    leader, better, equal = leader_with(5, 0), CandidateInfo("s:1", list("abcdef")), CandidateInfo("s:1", list("abcde"))
     for standby in [better, better, equal] * 10:
         clock.seconds += 1
         assert not leader.gives_way_to_caller(standby)
@@ -111,7 +111,7 @@ def test_a_standby_must_be_better_for_a_while_without_a_break(clock: Clock) -> N
 
 
 def test_a_leader_gives_way_though_a_slow_catalog_makes_challenges_rare(clock: Clock) -> None:
-    leader, standby = leader_with(6, 0), Candidacy("s:1", list("abcdef"), hosts=3)
+    leader, standby = leader_with(6, 0), CandidateInfo("s:1", list("abcdef"), hosts=3)
     assert not leader.gives_way_to(standby)
     clock.seconds += 3.5 + 2 * 5  # the standby's challenge and its claim take 5 s each
     assert leader.gives_way_to(standby)
@@ -119,7 +119,7 @@ def test_a_leader_gives_way_though_a_slow_catalog_makes_challenges_rare(clock: C
 
 def test_a_busy_leader_does_not_give_way_for_hosts_while_its_standbys_calls_arrive(clock: Clock) -> None:
     """When thousands of hosts join at once, the standby counts them sooner, and it challenges if an answer is late."""
-    leader, standby = leader_with(6, 100), Candidacy("s:1", list("abcdef"), hosts=3000)
+    leader, standby = leader_with(6, 100), CandidateInfo("s:1", list("abcdef"), hosts=3000)
     for _ in range(10):
         clock.seconds += 3.5
         assert not leader.gives_way_to_caller(standby)

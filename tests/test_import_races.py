@@ -11,7 +11,7 @@ from harness import PATIENCE, Cluster, eventually, tensor_of
 
 from shardline import UnavailableError
 from shardline.admin.transfer import importing
-from shardline.protocol.coordinator_api import Tell
+from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Message
 from shardline.rpc.client import Client, LeaderClient, R
 from shardline.worker.state import Box
@@ -26,7 +26,7 @@ def import_step(
 
     class Meddled(LeaderClient):
         async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
-            is_report = isinstance(request, Tell) and any(save.report for save in request.saves)
+            is_report = isinstance(request, HostStatus) and any(save.report for save in request.saves)
             await asyncio.to_thread(before_call, is_report)
             return await super().call(request, reply_type, held_seconds)
 

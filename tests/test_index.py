@@ -67,16 +67,16 @@ class Picture:
         self.registry, self.node = NodeRegistry(mock.Mock(), mock.Mock()), NodeState("node", "node", up=True)
         self.registry.nodes["node"] = self.node
 
-    def survey(self, disk: Disk, *wanted: SaveId) -> bool:
+    def poll(self, disk: Disk, *wanted: SaveId) -> bool:
         page = disk.page(self.node.cursor, (), wanted)
         self.registry._take_page(self.node, page, wanted)
         return page.is_last
 
     def catch_up(self, disk: Disk) -> None:
-        assert any(self.survey(disk) for _ in range(1000))
+        assert any(self.poll(disk) for _ in range(1000))
 
 
-def test_neither_a_survey_nor_a_sweep_nor_a_start_s_syncs_grow_with_the_saves_kept(tmp_path: Path) -> None:
+def test_neither_a_poll_nor_a_sweep_nor_a_start_s_syncs_grow_with_the_saves_kept(tmp_path: Path) -> None:
     def costs(kept: int) -> tuple[object, ...]:
         files, picture = Files(), Picture()
         disk = disk_with(tmp_path / str(kept), [SaveId("run", serial) for serial in range(kept)], files)
@@ -85,7 +85,7 @@ def test_neither_a_survey_nor_a_sweep_nor_a_start_s_syncs_grow_with_the_saves_ke
         files.calls.clear()
         with mock.patch.object(index, "_AUDIT_SECONDS", float("inf")):
             pages = [disk.page(picture.node.cursor) for _ in range(12)]
-        assert len(picture.node.holdings) == kept and not any(page.shelves for page in pages)
+        assert len(picture.node.holdings) == kept and not any(page.save_listings for page in pages)
         return syncs // 2, dict(files.calls)  # the newest save may or may not be among those changed last
 
     assert costs(2 * index.PAGE_SAVES) == costs(6 * index.PAGE_SAVES)
@@ -107,18 +107,18 @@ def test_sweeps_take_the_runs_in_turn_and_reach_all(tmp_path: Path) -> None:
 def test_a_save_is_unknown_until_its_page_comes_or_it_is_asked_for(tmp_path: Path) -> None:
     saves = [SaveId(run, serial) for serial in (3, 2, 1) for run in "ab"]
     disk, picture = disk_with(tmp_path, saves, Files(), page_saves=2), Picture()
-    assert not picture.survey(disk)
+    assert not picture.poll(disk)
     assert [picture.registry.is_listed(save) for save in saves] == [True] * 2 + [False] * 4
     assert not picture.registry.is_complete(saves[-1])
-    picture.survey(disk, saves[-1], absent := SaveId("a", 0))
+    picture.poll(disk, saves[-1], absent := SaveId("a", 0))
     assert picture.node.holdings[saves[-1]] == WHOLE and picture.registry.is_complete(saves[-1])
     assert absent not in picture.node.holdings and picture.registry.is_complete(absent)
 
 
-def test_a_slow_disk_is_listed_over_several_surveys(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_slow_disk_is_listed_over_several_polls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(index, "_LISTING_SECONDS", -1)
     disk, picture = disk_with(tmp_path, [SaveId("run", serial) for serial in range(3)], Files()), Picture()
-    assert [picture.survey(disk) for _ in range(3)] == [False, False, True]
+    assert [picture.poll(disk) for _ in range(3)] == [False, False, True]
     assert len(picture.node.holdings) == 3
 
 
@@ -129,7 +129,7 @@ def test_a_file_that_is_cut_short_is_found_without_being_read(tmp_path: Path, mo
     os.truncate(add_save(tmp_path, saves[1]), 1)
     monkeypatch.setattr(index, "_AUDIT_SECONDS", -1)
     for _ in saves:
-        picture.survey(disk)
+        picture.poll(disk)
     assert picture.node.holdings[saves[1]] == CUT_SHORT
 
 
@@ -159,11 +159,11 @@ def test_two_leaders_come_to_agree_with_the_disk_whatever_has_happened(events: l
             elif event == "lost reply":
                 disk.page(pictures[0].node.cursor)
             elif event == "want":
-                pictures[0].survey(disk, save)
+                pictures[0].poll(disk, save)
                 assert pictures[0].node.holdings.get(save) == truth.get(save)
             elif event in (0, 1):
-                pictures[event].survey(disk)
+                pictures[event].poll(disk)
         for picture in pictures:
             for _ in range(10):
-                picture.survey(disk)
+                picture.poll(disk)
             assert picture.node.holdings == truth and picture.node.listed_so_far is None

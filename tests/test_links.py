@@ -28,7 +28,7 @@ from shardline.plan.restore.overlaps import PageFetch
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import NodeRow, NodeSet, Placement
 from shardline.protocol.messages import Done, Message, Queued
-from shardline.protocol.peer_api import GetBlocks, Lot, Segments, Served
+from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.runtime.buffers import Buffers
@@ -284,7 +284,7 @@ def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool
     async def fetch_all() -> list[bool]:
         services = SimpleNamespace(peer_address="own", client=SimpleNamespace(call=call), traffic=AgentTraffic())
         peers = PeerClient(cast(AgentContext, services), timeout)
-        request = GetBlocks(SAVE, Segments([Placement(segment, [])], [0]), Lot(FIRST_BLOCK, 2), FIRST_BLOCK, 1)
+        request = GetBlocks(SAVE, Segments([Placement(segment, [])], [0]), Partition(FIRST_BLOCK, 2), FIRST_BLOCK, 1)
         out = memoryview(bytearray(segment.size))
         return await asyncio.gather(*(peers.fetch(str(when), request, fetch, out) for when in ready_at))
 
@@ -308,7 +308,7 @@ def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run
             await asyncio.sleep(1)
             home.forget_idle()
         request = GetBlocks(
-            SAVE, Segments([Placement(segment, [(0, "node")])], [0]), Lot(FIRST_BLOCK, 10), FIRST_BLOCK, 1
+            SAVE, Segments([Placement(segment, [(0, "node")])], [0]), Partition(FIRST_BLOCK, 10), FIRST_BLOCK, 1
         )
         await home.read(request, None, memoryview(bytearray(BLOCK_BYTES)))
 

@@ -43,7 +43,10 @@ def put(disk: Disk, fragment: Fragment, records: memoryview) -> None:
 
 def held(disk: Disk) -> set[int]:
     """The serials of the saves of which some fragment is listed as intact."""
-    bits = {shelf.save.serial: unpack_holdings([shelf.holding or b""])[2] for shelf in disk.page(None).shelves}
+    bits = {
+        save_listing.save.serial: unpack_holdings([save_listing.holding or b""])[2]
+        for save_listing in disk.page(None).save_listings
+    }
     return {serial for serial, each in bits.items() if (each % (1 << DAMAGED)).any()}
 
 

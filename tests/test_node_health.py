@@ -49,7 +49,7 @@ def test_the_evidence_decides_a_state_and_the_strictest_use(evidence: dict[str, 
 
 def registry_of(names: str) -> NodeRegistry:
     registry = NodeRegistry(mock.Mock(), mock.Mock())
-    registry.nodes.update({name: NodeState(name, name, up=True, survey_seconds=1000) for name in names})
+    registry.nodes.update({name: NodeState(name, name, up=True, poll_seconds=1000) for name in names})
     return registry
 
 

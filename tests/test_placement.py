@@ -38,7 +38,9 @@ def test_disks_of_unequal_size_fill_evenly() -> None:
         NodeRegistry(mock.Mock(), mock.Mock()),
         {str(node): (4, 8, 16)[node % 3] * 10**12 for node in range(64)},
     )
-    registry.nodes = {name: NodeState(name, name, True, inventory=mock.Mock(total_bytes=sizes[name])) for name in sizes}
+    registry.nodes = {
+        name: NodeState(name, name, True, node_report=mock.Mock(total_bytes=sizes[name])) for name in sizes
+    }
     nodes = registry.node_set(10)
     load = Counter(node for stripe in stripes_of_a_save(nodes.domains_by_node(), nodes.weights()) for node in stripe)
     fills = [load[node] / size for node, size in sizes.items()]

@@ -27,10 +27,10 @@ from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
 from shardline.plan.restore import overlaps, owners
 from shardline.plan.restore.fetches import by_section, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
-from shardline.plan.restore.owners import no_lots, share_out
+from shardline.plan.restore.owners import no_partitions, share_out
 from shardline.plan.save import compare_copies, plan_save
 from shardline.plan.tiling import find_flaw
-from shardline.protocol.agent_api import Fill, Placed, Plan
+from shardline.protocol.agent_api import BlocksReady, Placed, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.restore import RestoreTarget
@@ -71,11 +71,11 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
     fillings = [RestoreTarget(state, rank, len(states), 1) for rank, state in enumerate(states)]
     lookup, found, _ = look_up(index, [filling.layout for filling in fillings])
     window = SharedMemory.create("test", SECTION_BYTES)
-    lots = share_out([found.wants] * 4)[0] if from_peers else no_lots()
-    rounds = list(found.rounds(plan_fetches(found.wants, lots, np.random.default_rng(0)), lambda _: from_peers))
+    partitions = share_out([found.wants] * 4)[0] if from_peers else no_partitions()
+    rounds = list(found.rounds(plan_fetches(found.wants, partitions, np.random.default_rng(0)), lambda _: from_peers))
     for fetches, pieces in rounds:
         for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):
-            filling.begin(Plan(own.counts.shape[1], dump_columns(own)), window)
+            filling.begin(RestorePlan(own.counts.shape[1], dump_columns(own)), window)
         for fetch, strips, ranges, _ in fetches:
             parts = [
                 (start, memoryview(segments[start // SECTION_BYTES])[start % SECTION_BYTES :][: stop - start])
@@ -88,7 +88,7 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
             else:
                 Cutter(fetch.runs, strips).cut(parts, window.view)
             offsets = accumulate((stop - start for start, stop in ranges), initial=0)
-            fill = Fill([Placed(*addresses, offset) for addresses, offset in zip(ranges, offsets, strict=False)])
+            fill = BlocksReady([Placed(*addresses, offset) for addresses, offset in zip(ranges, offsets, strict=False)])
             for filling in fillings:
                 filling.copy(fill)
     for filling in fillings:
@@ -167,9 +167,9 @@ def test_the_chunks_that_a_restore_keeps_take_under_half_the_memory_of_the_plan(
 def test_strips_of_many_hosts_rows_come_end_to_end_and_fill_each_worker_s_columns(
     monkeypatch: pytest.MonkeyPatch, columns: list[int], pieces_at_once: int
 ) -> None:
-    """Lots begin and end in the middle of chunks and of rows, and reach from one host's section into the next."""
+    """Partitions begin and end in the middle of chunks and of rows, and reach from one host's section into the next."""
     monkeypatch.setattr(overlaps, "PIECES_AT_ONCE", pieces_at_once)
-    monkeypatch.setattr(owners, "WIDE_LOT_BYTES_MIN", 0)
+    monkeypatch.setattr(owners, "WIDE_PARTITION_BYTES_MIN", 0)
     whole = np.arange(11 * 300 * 67 * 3).reshape(-1, 67, 3)
     writers = [{"w": Shard(whole[row : row + 300], whole.shape, (row, 0, 0))} for row in range(0, len(whole), 300)]
     shards = [Shard(np.zeros_like(whole[:, :1]), whole.shape, (0, column, 0)) for column in columns]
@@ -183,7 +183,7 @@ def test_a_host_plans_its_workers_neighbouring_columns_as_one() -> None:
     plan = plan_save([rows_of(rank, 64, 768, 10) for rank in range(64)])
     readers = [layout_of([Box("t0", "float32", (768, 64), (0, n), (768, 1), 4)], n)[0] for n in range(8)]
     lookup, found, _ = look_up(build_index(plan.tensors, plan.chunks), readers)
-    (only,) = found.rounds(plan_fetches(found.wants, no_lots(), np.random.default_rng(0)), lambda _: False)
+    (only,) = found.rounds(plan_fetches(found.wants, no_partitions(), np.random.default_rng(0)), lambda _: False)
     assert [len(only.pieces), *map(len, lookup.by_reader(only.pieces))] == [64] * 9
 
 
@@ -201,7 +201,7 @@ def test_planning_columns_from_rows_takes_no_more_memory_for_more_pieces() -> No
         tracemalloc.start()
         try:
             lookup, found, _ = look_up(index, readers)
-            rounds = found.rounds(plan_fetches(found.wants, no_lots(), np.random.default_rng(0)), lambda _: False)
+            rounds = found.rounds(plan_fetches(found.wants, no_partitions(), np.random.default_rng(0)), lambda _: False)
             pieces = (own for each in rounds for own in lookup.by_reader(each.pieces))
             assert sum(map(len, pieces)) >= workers * writers * tensors
             return tracemalloc.get_traced_memory()[1]

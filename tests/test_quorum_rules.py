@@ -20,7 +20,7 @@ class Life:
 
     def __init__(self, domains: int, disks: int) -> None:
         self.nodes = [
-            NodeState(f"{domain}-{disk}", "", True, inventory=mock.Mock(), domain=str(domain), last_seen=-1e9)
+            NodeState(f"{domain}-{disk}", "", True, node_report=mock.Mock(), domain=str(domain), last_seen=-1e9)
             for domain in range(domains)
             for disk in range(disks)
         ]

@@ -44,9 +44,9 @@ from shardline.rpc.host_channel import agent_address, unix_socket
 
 FOR_JOBS = {
     "coordinator": {
-        "Tell", "Watch", "GetShare", "Want", "GetPages", "Locate", "ListSteps", "Find", "ListCheckpoints", "WhichStore",
-        "Recount", "Recall", "Describe", "GetOutline", "GetListings", "Heartbeat", "Relay", "Progress",
-        "AwaitRescue",
+        "HostStatus", "Watch", "GetUploadAssignment", "Demand", "GetPages", "Locate", "ListSteps", "Find",
+        "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetListings",
+        "Heartbeat", "Relay", "Progress", "AwaitRescue",
     },
     "node": {"PutFragment", "GetRecords", "Inspect"},
     "agent": {"GetBlocks", "IsKept", "BeginMirror", "PutMirror"},
@@ -167,7 +167,7 @@ def test_tokens_are_not_on_the_wire_nor_in_command_lines_or_logs(
     commands = [Path(f"/proc/{pid}/cmdline").read_bytes() for pid in (agent, *(p.pid for p in cluster.local.processes))]
     logs = [path.read_bytes() for path in (cluster.local.dir / "logs").iterdir()]
     exposed = b"".join([*seen, *commands, *logs])
-    assert all(word in exposed for word in (b"PutFragment", b"Tell", b"Survey", b"--host", b"committed step"))
+    assert all(word in exposed for word in (b"PutFragment", b"HostStatus", b"PollNode", b"--host", b"committed step"))
     for digits in (cluster.token, job_token(cluster.token).removeprefix("job-")):
         assert digits.encode() not in exposed and bytes.fromhex(digits) not in exposed
     assert cluster.token.encode() not in Path(f"/proc/{agent}/environ").read_bytes()

@@ -17,7 +17,7 @@ from hypothesis import strategies as st
 from shardline import Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB
-from shardline.plan.restore.fetches import NO_LOT, Fetch, plan_fetches, size_of
+from shardline.plan.restore.fetches import NO_PARTITION, Fetch, plan_fetches, size_of
 from shardline.plan.restore.owners import STRIPS_FRACTION_MAX, Wants, share_out, wants_of
 from shardline.rpc.host_channel import agent_pid, agent_traffic
 
@@ -43,32 +43,36 @@ edges = st.lists(st.integers(0, 700), unique=True, max_size=12).map(sorted)
 
 @given(st.lists(edges.map(lambda at: wants_of_blocks(*zip(at[::2], at[1::2], strict=False))), min_size=1, max_size=6))
 def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(hosts: list[Wants]) -> None:
-    lots, rows_by_host = share_out(hosts)
+    partitions, rows_by_host = share_out(hosts)
     everything: set[int] = set()
     read_alone = 0
     for wants, rows in zip(hosts, rows_by_host, strict=True):
-        wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), lots[rows]
+        wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), partitions[rows]
         fetched: list[int] = []
         for fetch in plan_fetches(wants, mine, np.random.default_rng(0)):
             assert not fetch.is_wide and len(blocks_in(fetch)) <= EXTENT_BLOCKS
-            if fetch.lot == NO_LOT:
+            if fetch.partition == NO_PARTITION:
                 read_alone += len(blocks_in(fetch))
             else:
-                lot = lots[lots.number == mine.number[fetch.lot]]
-                assert set(blocks_in(fetch)) <= set().union(*map(blocks_of, lot.start, lot.stop))
+                partition = partitions[partitions.number == mine.number[fetch.partition]]
+                assert set(blocks_in(fetch)) <= set().union(*map(blocks_of, partition.start, partition.stop))
             fetched += blocks_in(fetch)
         assert sorted(fetched) == sorted(wanted)
         everything |= wanted
-    assert len(everything) <= read_alone + (lots.stop - lots.start).sum() // BLOCK_BYTES <= 1.02 * len(everything)
+    assert (
+        len(everything)
+        <= read_alone + (partitions.stop - partitions.start).sum() // BLOCK_BYTES
+        <= 1.02 * len(everything)
+    )
 
 
 def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:
     """All want the same hot blocks, and pairs of hosts share forty times as many cold ones."""
     hosts = [wants_of_blocks((0, 2048), (4096 + host // 2 * 2560, 6656 + host // 2 * 2560)) for host in range(64)]
-    lots, _ = share_out(hosts)
-    held, served = np.bincount(lots.home, lots.stop - lots.start, 64), np.zeros(64)
-    for fetch in (fetch for wants in hosts for fetch in plan_fetches(wants, lots, np.random.default_rng(0))):
-        served[lots.home[fetch.lot]] += size_of(fetch.runs)
+    partitions, _ = share_out(hosts)
+    held, served = np.bincount(partitions.home, partitions.stop - partitions.start, 64), np.zeros(64)
+    for fetch in (fetch for wants in hosts for fetch in plan_fetches(wants, partitions, np.random.default_rng(0))):
+        served[partitions.home[fetch.partition]] += size_of(fetch.runs)
     assert held.max() <= 1.3 * held.mean()
     assert served.max() <= 1.3 * served.mean()
 
@@ -83,12 +87,14 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
     wants = wants_of([demand])
     assert len(wants) <= 2 * 16
 
-    lots, _ = share_out([wants] * hosts)
+    partitions, _ = share_out([wants] * hosts)
 
     served = np.zeros(hosts)
-    for fetch in plan_fetches(wants, lots, np.random.default_rng(0)):
+    for fetch in plan_fetches(wants, partitions, np.random.default_rng(0)):
         fraction = density[blocks_in(fetch)].mean()
-        served[lots.home[fetch.lot]] += len(blocks_in(fetch)) * (1 if fraction > STRIPS_FRACTION_MAX else fraction)
+        served[partitions.home[fetch.partition]] += len(blocks_in(fetch)) * (
+            1 if fraction > STRIPS_FRACTION_MAX else fraction
+        )
     assert served.max() <= 1.5 * served.mean()
 
 
@@ -98,15 +104,15 @@ def test_a_strip_of_every_block_of_5_tb_takes_few_requests_and_little_memory_to_
     wants = Wants(*np.array([[0], [size], [size // hosts]]))
     tracemalloc.start()
     try:
-        lots, rows = share_out([wants] * hosts)
-        fetches = plan_fetches(wants, lots[rows[0]], np.random.default_rng(0))
+        partitions, rows = share_out([wants] * hosts)
+        fetches = plan_fetches(wants, partitions[rows[0]], np.random.default_rng(0))
         assert tracemalloc.get_traced_memory()[1] < 100 * MIB
     finally:
         tracemalloc.stop()
     assert len(fetches) <= 5000
     assert sum(size_of(fetch.runs) for fetch in fetches) == size
-    # Every host takes a home's lots in the same order, or the home would have to hold them all.
-    due = [lots.due_from[fetch.lot] for fetch in fetches if lots.home[fetch.lot] == 0]
+    # Every host takes a home's partitions in the same order, or the home would have to hold them all.
+    due = [partitions.due_from[fetch.partition] for fetch in fetches if partitions.home[fetch.partition] == 0]
     assert len(due) >= 10 and due == sorted(due)
 
 
@@ -127,7 +133,7 @@ def columns(rank: int, size: int) -> Shard:
 
 def bytes_out_of_nodes(cluster: Cluster) -> int:
     eventually(lambda: cluster.bytes_out_of_nodes() >= WHOLE.nbytes)
-    time.sleep(2)  # the counters come with the next surveys
+    time.sleep(2)  # the counters come with the next polls
     return cluster.bytes_out_of_nodes()
 
 

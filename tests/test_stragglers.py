@@ -14,7 +14,7 @@ from proxy import GET, PUT, Proxy, before_nodes, holding
 from trainer import Trainer
 
 from shardline import Outcome
-from shardline.protocol.agent_api import Fill
+from shardline.protocol.agent_api import BlocksReady
 from shardline.rpc.host_channel import stop_agent
 from shardline.worker.restore import RestoreTarget
 
@@ -33,7 +33,7 @@ def ailing(cluster: Cluster, nodes: list[Proxy], ailment: str, count: int) -> It
             cluster.local.kill(name)
     if ailment == "crawling":
         for node in nodes[:count]:
-            node.bytes_per_second = 100_000  # never silent, and quick to answer the leader's surveys
+            node.bytes_per_second = 100_000  # never silent, and quick to answer the leader's polls
     with cluster.frozen(*(names if ailment == "paused" else [])):
         yield
 
@@ -169,7 +169,7 @@ def test_a_worker_still_copying_from_a_dead_agent_does_not_hurry_the_new_one(
 ) -> None:
     whole, copy, is_replaced = tensor_of(1, LARGE), RestoreTarget.copy, threading.Event()
 
-    def copy_slowly(filling: RestoreTarget, fill: Fill) -> None:
+    def copy_slowly(filling: RestoreTarget, fill: BlocksReady) -> None:
         if not is_replaced.is_set():
             time.sleep(1)  # the old agent fills its window
             stop_agent(cluster.store, "host-0", cluster.token)

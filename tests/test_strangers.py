@@ -25,7 +25,7 @@ from shardline.coordinator.election.leadership import campaign
 from shardline.coordinator.leader import LeaderSettings
 from shardline.local.etcd.member import find_etcd
 from shardline.local.ports import Ports
-from shardline.protocol.coordinator_api import Announce, Checkpoints, ListCheckpoints
+from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints, NodeHeartbeat
 from shardline.protocol.node_api import Origin
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.host_channel import stop_agent
@@ -405,5 +405,5 @@ def test_most_nodes_decide_whether_a_catalog_is_the_wrong_one(
     is_embedded: bool, coordinators: int, named: list[str], is_refused: bool
 ) -> None:
     """Each letter stands for a URL, and the coordinator's own are a and b."""
-    calls = [Announce("node", "n:1", Origin(catalog=tuple(urls)), ["c:1"] * coordinators, "", 1) for urls in named]
+    calls = [NodeHeartbeat("node", "n:1", Origin(catalog=tuple(urls)), ["c:1"] * coordinators, "", 1) for urls in named]
     assert bool(why_wrong_catalog(LeaderSettings("c:1", 2, 600, ("a", "b"), is_embedded), calls)) == is_refused

@@ -27,7 +27,7 @@ def outrun(name: str) -> NodeLane:
 
 
 def registry() -> dict[str, NodeState]:
-    return {name: NodeState(name, name, True, inventory=mock.Mock(process_id=1)) for name in NAMES}
+    return {name: NodeState(name, name, True, node_report=mock.Mock(process_id=1)) for name in NAMES}
 
 
 def test_the_node_that_was_given_up_is_named_before_the_one_that_took_over_its_work() -> None:
@@ -63,7 +63,7 @@ def test_a_restart_clears_a_suspect_and_an_outage_that_the_leader_saw_makes_none
     nodes["node-01"].troubled_at = 101
     suspects.learn(save_with(outrun("node-01"), outrun("node-02")), began=100)
     assert suspects.avoided().keys() == {"node-02"}
-    nodes["node-02"].inventory = mock.Mock(process_id=2)
+    nodes["node-02"].node_report = mock.Mock(process_id=2)
     assert not suspects.all()
 
 

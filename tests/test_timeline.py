@@ -26,17 +26,17 @@ from shardline.format import FORMAT_VERSION
 from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
 from shardline.format.records import Attempt, Checkpoint, SaveId
 from shardline.format.timeline import STATS, Doing, HostTrace, NodeLane, Span, Timeline, pack_timeline, unpack_timeline
-from shardline.protocol.coordinator_api import HostSave, LaunchId, Occasion, Report, SlowHost, Upload
+from shardline.protocol.coordinator_api import HostSave, LaunchId, OperationId, SlowHost, UploadGrant, UploadResult
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.manifests import list_tensors, look_at
 
 NOT_FOUND = 5
 ATTEMPT = Attempt(1, 0)
-UPLOAD = Upload(ATTEMPT, 1, b"plan")
+UPLOAD = UploadGrant(ATTEMPT, 1, b"plan")
 
 
 def told(ranks: list[int], is_whole: bool = True, has_uploaded: bool = False) -> HostSave:
-    report = Report(UPLOAD, [], b"", "") if has_uploaded else None
+    report = UploadResult(UPLOAD, [], b"", "") if has_uploaded else None
     return HostSave(ATTEMPT, ranks, 600, 0, [()], bytes(ranks) if is_whole else None, report)
 
 
@@ -88,15 +88,15 @@ def test_nonsense_from_a_host_does_not_fail_a_commit() -> None:
 
 
 def test_the_recent_traces_keeps_the_latest_of_few_occasions_and_runs() -> None:
-    def occasion(run: int, number: int) -> Occasion:
-        return Occasion(LaunchId(str(run), "launch"), "restore", 1, number)
+    def operation(run: int, number: int) -> OperationId:
+        return OperationId(LaunchId(str(run), "launch"), "restore", 1, number)
 
     recent_traces = RecentTraces()
     for run in range(100):
         for number in (1, 2, 3, 0):  # the last is a straggler's, from long ago
-            recent_traces.keep(occasion(run, number), TraceBuilder("restore", 1, 1, now=number))
+            recent_traces.keep(operation(run, number), TraceBuilder("restore", 1, 1, now=number))
     assert recent_traces.last("99", "restore").began == 3
-    assert recent_traces.find(occasion(99, 1)) is recent_traces.find(occasion(0, 3)) is None
+    assert recent_traces.find(operation(99, 1)) is recent_traces.find(operation(0, 3)) is None
 
 
 def test_a_manifest_from_before_timelines_is_read() -> None:

@@ -95,7 +95,7 @@ def test_a_run_that_keeps_too_many_steps_is_warned_and_still_commits() -> None:
     run = Run("run", kept_steps=list(range(-1000, 0)))
     Writer(run, keep_last=1, keep_every=5).commit(5)
     assert (steps_of(run), len(run.kept_steps)) == ([5], 1000)
-    assert "`keep_every` was not obeyed" in rules.verdicts(run.launches[0])[0].warnings[0]
+    assert "`keep_every` was not obeyed" in rules.outcomes(run.launches[0])[0].warnings[0]
 
 
 def test_verify_reads_every_byte_and_finds_rot_even_in_parity(cluster: Cluster) -> None:
@@ -142,7 +142,7 @@ def test_a_node_added_to_a_running_store_takes_its_share(cluster: Cluster, tmp_p
     with cluster.launch("run", 2) as job, extra_node(cluster, "new", tmp_path / "new"):
         for step in range(1, 6):
             job.commit(step)
-        cluster.listing("run")  # surveys the nodes
+        cluster.listing("run")  # polls the nodes
         taken = [node.bytes_in for node in nodes_of(cluster).values()]
         assert len(taken) == 7 and min(taken) > 0.75 * max(taken)
         cluster.assert_restores("run", 5)
@@ -194,7 +194,7 @@ def test_a_draining_node_stays_while_a_save_in_flight_has_fragments_on_it(tmp_pa
         with holding(nodes[1:], PUT):
             saves = job.begin(1)
             eventually(lambda: cluster.fragments("run", "node-0"))
-            cluster.listing("run")  # surveys the nodes
+            cluster.listing("run")  # polls the nodes
             with pytest.raises(subprocess.TimeoutExpired):
                 subprocess.run(argv(cluster, "drain", "node-0"), timeout=6)
             assert cluster.fragments("run", "node-0")

@@ -145,7 +145,7 @@ def test_a_commit_that_is_lost_before_it_has_its_witnesses_has_deleted_nothing(t
         with cluster.launch("run", 1, keep_last=1) as job:
             job.commit(1)
             cluster.until_full_width("run")
-            with holding(nodes[3:], b"KeepNotes", let_pass=1) as notes:
+            with holding(nodes[3:], b"PutRecordCopies", let_pass=1) as notes:
                 (save,) = job.begin(2)
                 notes.wait(4)
                 with pytest.raises(TimeoutError):

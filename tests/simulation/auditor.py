@@ -19,9 +19,9 @@ from shardline.errors import VersionError
 from shardline.format.manifest import unpack_manifest
 from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId, Store
 from shardline.format.segments import M_MAX, Segment, check, decode
-from shardline.protocol.coordinator_api import Announce
+from shardline.protocol.coordinator_api import NodeHeartbeat
 from shardline.protocol.messages import Failure, Message
-from shardline.protocol.node_api import GetRecords, Inventory, PutFragment, Survey
+from shardline.protocol.node_api import GetRecords, NodeReport, PollNode, PutFragment
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import File, Mount
 from simulation.doubts import Doubts
@@ -75,9 +75,9 @@ class Auditor:
         """When a leader last sent a fragment of each save's manifest."""
         self._asked: dict[str, float] = {}
         self._answered: dict[str, float] = {}
-        """When a survey was last sent to each machine, and when each node last answered one."""
+        """When a poll was last sent to each machine, and when each node last answered one."""
         self._destroyed: list[tuple[float, Copy]] = []
-        """Each with the time of the last survey that may have seen it."""
+        """Each with the time of the last poll that may have seen it."""
         cluster.etcd.on_write = self._check_record
         cluster.taps.append(self._check_message)
         for name in cluster.nodes:
@@ -174,13 +174,13 @@ class Auditor:
     def _check_message(self, sender: Process, target: str, message: Message) -> None:
         cluster = self._cluster
         match message:
-            case Survey():
+            case PollNode():
                 self._asked[target] = cluster.loop.now
-            case Inventory():
+            case NodeReport():
                 self._answered[sender.name] = cluster.loop.now
                 self.witnesses.note_answer(target, message)
                 self.doubts.note_message(sender.name, target, message)
-            case Announce():
+            case NodeHeartbeat():
                 self.doubts.note_message(sender.name, target, message)
             case PutFragment() if sender.name == cluster.leader():
                 self._last_put[message.fragment.save] = cluster.loop.now

@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from shardline.format.records import STORE_KEY, RecordCopy, Store, Term
 from shardline.limits import TRANSFER_SECONDS
-from shardline.protocol.coordinator_api import Announce
-from shardline.protocol.node_api import Inventory
+from shardline.protocol.coordinator_api import NodeHeartbeat
+from shardline.protocol.node_api import NodeReport
 from simulation.cluster import Cluster
 from simulation.copies import COPY
 from simulation.witnesses import durable_note, note_in
@@ -22,7 +22,7 @@ class Doubts:
         self.causes: dict[str, None] = {}
         self._cluster, self._store, self._draining = cluster, store, draining
         self._notes: dict[str, RecordCopy] = {}
-        self._answers: dict[str, Inventory] = {}
+        self._answers: dict[str, NodeReport] = {}
         """The last one of each node."""
         self._good_answers: dict[tuple[str, str], int] = {}
         self._last_ended = -TRANSFER_SECONDS
@@ -58,12 +58,12 @@ class Doubts:
                 del self.causes[cause]
                 self._last_ended = self._cluster.loop.now
 
-    def note_message(self, sender: str, leader: str, message: Inventory | Announce) -> None:
+    def note_message(self, sender: str, leader: str, message: NodeReport | NodeHeartbeat) -> None:
         """The node of a copy is outvoted only by a majority that has the store's notes.
 
         A node counts from its second good answer on, since the leader may not have got the first.
         """
-        if isinstance(message, Inventory):
+        if isinstance(message, NodeReport):
             is_own = sender in self._cluster.nodes and sender not in self._cluster.foreign_drives
             count = self._good_answers.get((leader, message.name), 2) + 1
             self._good_answers[leader, message.name] = count if is_own and STORE_KEY in message.note_versions else 0
@@ -76,7 +76,7 @@ class Doubts:
             if 2 * sum(self._good_answers.get((leader, name), 2) >= 2 for name in nodes) <= len(nodes):
                 self.causes[COPY_BELIEVED] = None
 
-    def _is_ahead(self, answer: Inventory) -> bool:
+    def _is_ahead(self, answer: NodeReport) -> bool:
         notes = self._notes
         lineage = notes[STORE_KEY].lineage if STORE_KEY in notes else ()
         is_newer = any(key not in notes or notes[key].version < each for key, each in answer.note_versions.items())

@@ -32,7 +32,16 @@ LOSSES = [
     *("host and partner", "hang", "agents stop", "flush", "close", "rot in an arena", "rot in a mirror"),
     "rot in a mirror and its source",
 ]
-MOMENTS = ["Tell", "Watched", "BeginMirror", "PutMirror", "GetShare", "PutFragment", "Survey", "KeepNotes"]
+MOMENTS = [
+    "HostStatus",
+    "Watched",
+    "BeginMirror",
+    "PutMirror",
+    "GetUploadAssignment",
+    "PutFragment",
+    "PollNode",
+    "PutRecordCopies",
+]
 """Messages that are sent in each state of a snapshot, from collecting its ranks to recording its commit."""
 _PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent killed", "disks hung", "leader lost"]
 GIVE_UP_SECONDS = 15.0
@@ -195,7 +204,7 @@ class Drill:
                 return job.note_failure()
             case "host in the rescue":
                 job.kill()
-                await self._moment(random.choice(["Watched", "GetShare", "PutFragment"]), 2)
+                await self._moment(random.choice(["Watched", "GetUploadAssignment", "PutFragment"]), 2)
                 cluster.power_off(host)
             case "agent and then its host":
                 cluster.kill(f"agent@{host}")

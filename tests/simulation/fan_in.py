@@ -2,8 +2,9 @@
 
     cd tests && python -m simulation.fan_in --hosts 192 --seeds 4
 
-Lots and caches are scaled down alike, to the proportions of 5 TB on 192 hosts: each home has 20 lots, and holds 3.2.
-A run on 192 hosts makes 737,280 requests, as the real restore does, and takes a quarter of an hour of one core.
+Partitions and caches are scaled down alike, to the proportions of 5 TB on 192 hosts: each home has 20 partitions, and
+holds 3.2. A run on 192 hosts makes 737,280 requests, as the real restore does, and takes a quarter of an hour of one
+core.
 """
 
 import asyncio
@@ -31,13 +32,13 @@ from simulation.history import History, box_of
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 
-LOTS_PER_HOME, LOTS_HELD = 20, 3.2
+PARTITIONS_PER_HOME, PARTITIONS_HELD = 20, 3.2
 PASSING_FAULTS = "paused", "cut off", "killed"
 """The agent is back after the fault, or its workers start another. All hosts must finish."""
 LASTING_FAULTS = "paused for good", "cut off for good"
 """The other hosts must finish."""
 _LOAD_FRACTION = 1 / 8
-"""Reading a lot from storage takes this much of the time that serving it does: 0.4 s of 3 s at 5 TB."""
+"""Reading a partition from storage takes this much of the time that serving it does: 0.4 s of 3 s at 5 TB."""
 
 
 class Trial(NamedTuple):
@@ -70,10 +71,10 @@ class _Matrix(Model):
 
 
 @contextlib.contextmanager
-def _lots_of_one_block() -> Iterator[None]:
+def _partitions_of_one_block() -> Iterator[None]:
     with (
-        patch.multiple(owners, LOT_BYTES=BLOCK_BYTES, WIDE_LOT_BYTES_MIN=0),
-        patch.multiple(cache, LOT_BYTES=BLOCK_BYTES, HELD_BYTES_MAX=int(LOTS_HELD * BLOCK_BYTES)),
+        patch.multiple(owners, PARTITION_BYTES=BLOCK_BYTES, WIDE_PARTITION_BYTES_MIN=0),
+        patch.multiple(cache, PARTITION_BYTES=BLOCK_BYTES, HELD_BYTES_MAX=int(PARTITIONS_HELD * BLOCK_BYTES)),
     ):
         yield
 
@@ -81,9 +82,9 @@ def _lots_of_one_block() -> Iterator[None]:
 def measure(trial: Trial) -> Cost:
     """The seed chooses the agent, and the moment of its fault. The simulator checks every byte that a rank restores.
 
-    With every fourth seed the fault comes while the hosts still plan, before the lots have been dealt.
+    With every fourth seed the fault comes while the hosts still plan, before the partitions have been dealt.
     """
-    blocks, ranks = trial.hosts * LOTS_PER_HOME, trial.hosts * trial.workers
+    blocks, ranks = trial.hosts * PARTITIONS_PER_HOME, trial.hosts * trial.workers
     model = _Matrix("main", (blocks, BLOCK_BYTES // 8))
 
     async def script(cluster: Cluster, history: History) -> Cost:
@@ -104,11 +105,11 @@ def measure(trial: Trial) -> Cost:
         assert await writers.changed.until(lambda: writers.is_over, 60) and not writers.errors
         cluster.network.latency = trial.pace_seconds / (2 * blocks / EXTENTS_AT_ONCE)
         for server in cluster.nodes.values():
-            cluster.network.delays[server] = _LOAD_FRACTION * trial.pace_seconds / LOTS_PER_HOME / 2
+            cluster.network.delays[server] = _LOAD_FRACTION * trial.pace_seconds / PARTITIONS_PER_HOME / 2
         cluster.taps.append(look)
         program = Program([Action("restore")], ranks, read_only=True, axes=(0, 1), uses_all_hosts=True)
         readers = Job(cluster, history, model, program)
-        await (next_message(cluster, "GetOutline", 60) if trial.seed % 4 == 3 else is_time.wait())
+        await (next_message(cluster, "GetManifestHeader", 60) if trial.seed % 4 == 3 else is_time.wait())
         await _inflict(trial, cluster, victim)
         due = ranks - trial.workers * (trial.fault in LASTING_FAULTS)
         assert await readers.changed.until(lambda: sum(bool(each.version) for each in history.restores) >= due, 3000)
@@ -116,7 +117,7 @@ def measure(trial: Trial) -> Cost:
         done = [each for each in history.restores if each.version]
         return Cost(blocks_read / blocks, max(each.ended for each in done) - min(each.began for each in done))
 
-    with _lots_of_one_block():
+    with _partitions_of_one_block():
         return play(script, Shape(domains=3, hosts=trial.hosts), trial.seed)
 
 

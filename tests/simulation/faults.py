@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.node_api import Fragment, KeepNotes, PutFragment
+from shardline.protocol.node_api import Fragment, PutFragment, PutRecordCopies
 from shardline.runtime.tasks import wait_for_event
 from simulation.auditor import Auditor, Copy
 from simulation.cluster import ROOT, TOKEN, Cluster
@@ -22,7 +22,16 @@ from simulation.loop import Process
 from simulation.snapshot_checks import launches_on
 
 _MOMENTS = (
-    *("PutFragment", "PutFragment", "KeepNotes", "KeepNotes", "Tell", "Told", "GetShare", "Watched"),
+    *(
+        "PutFragment",
+        "PutFragment",
+        "PutRecordCopies",
+        "PutRecordCopies",
+        "HostStatus",
+        "HostStatusReply",
+        "GetUploadAssignment",
+        "Watched",
+    ),
     *("GetRecords", "GetBlocks", "Locate", "Rebuild"),
 )
 """Messages that are sent in the middle of a save, a restore or a repair."""
@@ -339,7 +348,7 @@ class Storm:
             return True
 
         if self._random.random() < 0.6 and await self._when_a_manifest_is_stored(lambda *_: True):
-            await next_message(cluster, "Inventory", 1)
+            await next_message(cluster, "NodeReport", 1)
             self._begin("kill", leader := cluster.leader())
             cluster.kill(leader)
             cluster.start(leader)
@@ -352,7 +361,7 @@ class Storm:
         cluster, is_written = self._cluster, asyncio.Event()
 
         def look(_: Process, __: str, message: Message) -> None:
-            if isinstance(message, KeepNotes) and any(
+            if isinstance(message, PutRecordCopies) and any(
                 each.next_serial and not each.is_settled for each in message.notes
             ):
                 is_written.set()

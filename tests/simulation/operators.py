@@ -26,9 +26,9 @@ from shardline.protocol.coordinator_api import (
     Described,
     Find,
     Found,
+    GetTrace,
     ListCheckpoints,
-    Recall,
-    Recalled,
+    TraceReply,
 )
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client, LeaderClient
@@ -140,7 +140,7 @@ class Operator:
         leader, (run, step) = self._leader, self._any_step()
         await look_at(leader, run, step, lambda _, save: list_tensors(leader, save))
         await look_at(leader, run, None, lambda _, save: leader.call(Describe(save), Described))
-        await leader.call(Recall(run, "restore" if self._random.random() < 0.5 else "failed save"), Recalled)
+        await leader.call(GetTrace(run, "restore" if self._random.random() < 0.5 else "failed save"), TraceReply)
 
     async def _keep(self) -> None:
         (run, step), is_kept = self._any_step(), self._random.random() < 0.5

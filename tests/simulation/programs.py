@@ -9,7 +9,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 
 from shardline import Shard, errors
-from shardline.protocol.coordinator_api import LaunchId, Member
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier
 from shardline.worker.continuity import ProcessMemory
@@ -182,7 +182,7 @@ class Job:
     async def _run(self, rank: _Rank) -> None:
         cluster, program = self._cluster, self._program
         await asyncio.sleep(cluster.random.expovariate(20))
-        member = Member(clock.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
+        member = LaunchMember(clock.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
         member.overwrite, member.keep_every = program.overwrite, program.keep_every
         member.keep_hourly, member.save_deadline = program.keep_hourly, program.save_deadline
         member.commit_every, member.mirror = program.commit_every, program.mirror

@@ -1,8 +1,8 @@
 """Shrinks the store's units together, so that a state of a megabyte takes the paths that one of terabytes does.
 
-A segment then has several sections, which are streamed and can be sealed early. A restore has many lots, which fill the
-homes' caches. The block stays at 64 KiB, since the C code has it too. The waits before repair and before surplus
-copies are deleted shrink as well, or a storm would be over before either began.
+A segment then has several sections, which are streamed and can be sealed early. A restore has many partitions, which
+fill the homes' caches. The block stays at 64 KiB, since the C code has it too. The waits before repair and before
+surplus copies are deleted shrink as well, or a storm would be over before either began.
 """
 
 import contextlib
@@ -20,7 +20,7 @@ RESERVED_BYTES = BLOCK_BYTES
 
 def _units(section_blocks: int) -> dict[str, float]:
     """A name alone stands for that constant in every module that has it, wherever it was defined."""
-    section, lot = section_blocks * BLOCK_BYTES, 2 * BLOCK_BYTES
+    section, partition = section_blocks * BLOCK_BYTES, 2 * BLOCK_BYTES
     return {
         "SECTION_BYTES": section,
         "SECTION_BLOCKS": section_blocks,
@@ -34,10 +34,10 @@ def _units(section_blocks: int) -> dict[str, float]:
         "_BATCH_BYTES_MAX": section,
         "PIECE_BYTES_MIN": 16,
         "agent.save.mirror.PIECE_BYTES": BLOCK_BYTES // 2,
-        "LOT_BYTES": lot,
-        "LOT_BYTES_MAX": 2 * lot + 2 * BLOCK_BYTES,
-        "WIDE_LOT_BYTES_MIN": section,
-        "HELD_BYTES_MAX": int(3.2 * lot),
+        "PARTITION_BYTES": partition,
+        "PARTITION_BYTES_MAX": 2 * partition + 2 * BLOCK_BYTES,
+        "WIDE_PARTITION_BYTES_MIN": section,
+        "HELD_BYTES_MAX": int(3.2 * partition),
         "RESERVED_BYTES": RESERVED_BYTES,
         "CALM_SECONDS": CALM_SECONDS,
         "coordinator.upkeep.garbage._PAUSE_SECONDS": 1.0,

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import StateOnHost
 from shardline.format.records import Attempt, Run, Store
-from shardline.protocol.coordinator_api import Relay, Tell
+from shardline.protocol.coordinator_api import HostStatus, Relay
 from shardline.protocol.messages import Message
 from simulation.cluster import Cluster
 from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
@@ -82,11 +82,11 @@ class SnapshotChecks:
                 continue
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
-            latest, verdict = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
-            if verdict and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
-                self._history.commits.append(Commit(launch, verdict.attempt, now, latest[0].is_rescue))
-                if verdict.attempt.is_snapshot and verdict.attempt.restores < record.restores:
-                    self._violate("rollback", f"{verdict.attempt} of {launch} commits after its restore was answered")
+            latest, outcome = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
+            if outcome and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
+                self._history.commits.append(Commit(launch, outcome.attempt, now, latest[0].is_rescue))
+                if outcome.attempt.is_snapshot and outcome.attempt.restores < record.restores:
+                    self._violate("rollback", f"{outcome.attempt} of {launch} commits after its restore was answered")
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others
                     self._violate("retention", f"{run.name} keeps {len(rescued)} rescued commits")
@@ -218,13 +218,13 @@ class SnapshotChecks:
         cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
-        for launch in launches_on(self._cluster, sender.machine) if isinstance(message, Tell | Relay) else ():
+        for launch in launches_on(self._cluster, sender.machine) if isinstance(message, HostStatus | Relay) else ():
             for part in (each for each in launch.saves.parts() if each.state is not StateOnHost.STAGING):
                 for rank in part.stagings:
                     self._copies[launch.id.token, part.attempt, rank].setdefault(sender.machine, self._cluster.loop.now)
 
     def _check_memory(self, sender: Process, _: str, message: Message) -> None:
-        if not isinstance(message, Tell | Relay):
+        if not isinstance(message, HostStatus | Relay):
             return
         for launch in launches_on(self._cluster, sender.machine):
             mirrors, own = launch.saves.mirrors, launch.saves.own.values()

@@ -6,7 +6,7 @@ from typing import Literal
 
 import pytest
 
-from shardline.protocol.node_api import GetNotes, Notes
+from shardline.protocol.node_api import GetRecordCopies, RecordCopies
 from shardline.rpc.client import Client
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.copies import COPY, rehearsed
@@ -68,7 +68,7 @@ def test_a_folder_that_could_not_be_synced_is_synced_before_a_fragment_in_it_cou
 def test_a_save_with_no_node_left_fails_for_that_reason() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = start(cluster, history, Action("save"), ranks=1)
-        await next_message(cluster, "GetShare", 10)
+        await next_message(cluster, "GetUploadAssignment", 10)
         for drive in cluster.drives.values():
             drive.is_read_only = True
         assert "Fewer than two storage nodes" in (await finish(job))[0]
@@ -78,7 +78,7 @@ def test_a_save_with_no_node_left_fails_for_that_reason() -> None:
 
 def test_a_leader_that_loses_the_catalog_as_it_begins_steps_down_without_a_traceback() -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        await next_message(cluster, "Survey", 10)
+        await next_message(cluster, "PollNode", 10)
         cluster.etcd.keys.clear()
         assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
 
@@ -88,7 +88,7 @@ def test_a_leader_that_loses_the_catalog_as_it_begins_steps_down_without_a_trace
 def test_a_restart_does_not_wait_for_an_agent_that_has_only_some_of_the_staged_ranks() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         job = start(cluster, history, Action("save"))
-        await next_message(cluster, "GetShare", 10)
+        await next_message(cluster, "GetUploadAssignment", 10)
         cluster.processes["launch0/1"].pause()
         cluster.kill("agent@host0")
         await asyncio.sleep(3)
@@ -122,7 +122,7 @@ def test_a_node_that_has_started_again_does_not_wait_for_notes_that_were_sent_to
         job = start(cluster, history, Action("save", after_seconds=5))
         await job.changed.until(lambda: job.action == 0, None)
         await asyncio.sleep(2)
-        machine = (await next_message(cluster, "KeepNotes", 10))[1]
+        machine = (await next_message(cluster, "PutRecordCopies", 10))[1]
         await asyncio.sleep(10 * cluster.network.latency)  # they have arrived, and the reply waits for the disk
         cluster.power_off(machine)
         cluster.power_on(machine)
@@ -174,7 +174,7 @@ def test_a_restart_does_not_wait_for_a_dead_host_that_has_reported_but_owes_a_ne
             pass
         cluster.kill("coordinator0")
         cluster.start("coordinator0")
-        await next_message(cluster, "Told", 10)
+        await next_message(cluster, "HostStatusReply", 10)
         job.kill()
         cluster.kill("agent@host0")
         await finish(start(cluster, history, Action("restore")))
@@ -184,18 +184,20 @@ def test_a_restart_does_not_wait_for_a_dead_host_that_has_reported_but_owes_a_ne
 
 def test_one_reset_is_enough_to_give_up_all_connections_to_a_machine_that_has_rebooted() -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        async def ask() -> list[Notes | BaseException]:
+        async def ask() -> list[RecordCopies | BaseException]:
             client, address = Client(TOKEN), cluster.address_of("node0")
             await asyncio.sleep(1)
-            await asyncio.gather(*(client.call(address, GetNotes(), Notes) for _ in range(3)))
+            await asyncio.gather(*(client.call(address, GetRecordCopies(), RecordCopies) for _ in range(3)))
             cluster.power_off("server0")
             cluster.power_on("server0")
             await asyncio.sleep(1)
-            await asyncio.gather(client.call(address, GetNotes(), Notes), return_exceptions=True)
-            return list(await asyncio.gather(client.call(address, GetNotes(), Notes), return_exceptions=True))
+            await asyncio.gather(client.call(address, GetRecordCopies(), RecordCopies), return_exceptions=True)
+            return list(
+                await asyncio.gather(client.call(address, GetRecordCopies(), RecordCopies), return_exceptions=True)
+            )
 
         (second,) = await cluster.new_process("reader", "host0").spawn(ask())
-        assert isinstance(second, Notes)
+        assert isinstance(second, RecordCopies)
 
     play(script, Shape(domains=2))
 

@@ -1,4 +1,4 @@
-"""Rows become columns on six hosts, with lots and caches so small that a home holds a third of its share."""
+"""Rows become columns on six hosts, with partitions and caches so small that a home holds a third of its share."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -38,10 +38,10 @@ class Seen:
 
 
 @pytest.fixture(autouse=True)
-def small_lots(monkeypatch: pytest.MonkeyPatch) -> None:
+def small_partitions(monkeypatch: pytest.MonkeyPatch) -> None:
     for module in (owners, cache):
-        monkeypatch.setattr(module, "LOT_BYTES", 5 * BLOCK_BYTES)
-    monkeypatch.setattr(owners, "WIDE_LOT_BYTES_MIN", 0)
+        monkeypatch.setattr(module, "PARTITION_BYTES", 5 * BLOCK_BYTES)
+    monkeypatch.setattr(owners, "WIDE_PARTITION_BYTES_MIN", 0)
     monkeypatch.setattr(cache, "HELD_BYTES_MAX", HELD_BYTES_MAX)
 
 
@@ -92,7 +92,7 @@ def test_homes_that_cannot_hold_their_shares_wait_for_a_slow_reader_and_read_not
 
 @pytest.mark.parametrize("seed", [2, 3])
 @pytest.mark.parametrize("fault", fan_in.PASSING_FAULTS)
-def test_one_failing_agent_costs_little_with_the_real_proportions_of_lots(fault: str, seed: int) -> None:
+def test_one_failing_agent_costs_little_with_the_real_proportions_of_partitions(fault: str, seed: int) -> None:
     """`python -m simulation.fan_in` does this on 192 hosts. With seed 3 the fault comes while the hosts plan."""
     cost = fan_in.measure(fan_in.Trial(16, fault, seed, workers=2))
     assert cost.is_within_limits(fan_in.Cost(checkpoints_read=1, seconds=2)), cost
@@ -103,7 +103,7 @@ def test_a_host_that_is_silent_for_good_is_waited_for_once() -> None:
     assert cost.checkpoints_read < 1.25 and cost.seconds < 1.2 * SILENT_SECONDS_MAX
 
 
-def test_a_new_leader_does_not_release_lots_that_a_paused_host_still_wants() -> None:
+def test_a_new_leader_does_not_release_partitions_that_a_paused_host_still_wants() -> None:
     async def pause_and_restart_the_leader(cluster: Cluster, launch: str) -> None:
         cluster.kill("coordinator0")
         cluster.start("coordinator0")

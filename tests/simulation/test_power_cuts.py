@@ -73,7 +73,7 @@ def test_readers_do_not_wait_for_a_home_that_has_lost_power() -> None:
 
 @pytest.mark.parametrize("is_reset_lost", [False, True])
 def test_repair_goes_on_when_its_node_is_back(is_reset_lost: bool, monkeypatch: pytest.MonkeyPatch) -> None:
-    """A firewall may swallow the reset. The leader then learns from its surveys that the node has restarted."""
+    """A firewall may swallow the reset. The leader then learns from its polls that the node has restarted."""
 
     async def script(cluster: Cluster, history: History) -> None:
         if is_reset_lost:

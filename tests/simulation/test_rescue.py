@@ -82,7 +82,7 @@ def test_a_job_that_is_fenced_during_its_commit_hears_so_at_once() -> None:
             pass
         for node in cluster.nodes.values():  # the leader cannot finish that commit while this lasts
             cluster.network.delays[node] = 0.4
-        await next_message(cluster, "GetShare", 20)
+        await next_message(cluster, "GetUploadAssignment", 20)
         fenced = cluster.loop.now
         assert await old.changed.until(lambda: len(old.outcomes) == 2, 2)
         assert "is fenced" in old.outcomes[-1] and old.launch.fenced <= fenced + 2

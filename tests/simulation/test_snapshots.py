@@ -51,7 +51,7 @@ def test_a_host_and_the_leader_are_lost_in_each_state_of_a_snapshot(moment: str)
     drill(Plot("host", moment, leader_fault="power loss", commit_every=0.01, node_delay=0.05))
 
 
-@pytest.mark.parametrize("moment", ["Watched", "GetShare", "PutFragment", "Survey", "KeepNotes"])
+@pytest.mark.parametrize("moment", ["Watched", "GetUploadAssignment", "PutFragment", "PollNode", "PutRecordCopies"])
 def test_the_leader_is_lost_in_each_state_of_a_rescue(moment: str) -> None:
     drill(Plot("host", leader_fault="restart", leader_moment=moment, restart_seconds=0))
 
@@ -76,7 +76,7 @@ def test_a_slow_mirror_does_not_hold_up_a_commit() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         cluster.network.cuts.append(({"host0"}, {"host1", "host2"}))
         job = start(cluster, history, [Action("snapshot"), FOR_GOOD], commit_every=0.01)
-        await next_message(cluster, "GetShare", 10)
+        await next_message(cluster, "GetUploadAssignment", 10)
         await asyncio.sleep(1)
         assert [each.attempt.step for each in history.commits] == [1] and not job.outcomes
         assert await outcomes(job, 1) == ["staged"]
@@ -119,7 +119,7 @@ def test_a_save_is_not_skipped_when_snapshots_have_all_three_arenas() -> None:
 
 
 def test_a_damaged_mirror_of_a_lost_host_means_an_older_step() -> None:
-    drill(Plot("rot in a mirror and its source", moment="Survey", step_seconds=1, save_every=2))
+    drill(Plot("rot in a mirror and its source", moment="PollNode", step_seconds=1, save_every=2))
 
 
 def test_a_restart_does_not_give_the_snapshot_up_while_the_nodes_restart() -> None:

@@ -129,7 +129,7 @@ def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() 
         await job.changed.until(lambda: job.action == 1, None)
         await asyncio.sleep(0.9)
         cluster.network.cuts.append(({"coordinator0"}, {"host0"}))
-        await next_message(cluster, "KeepNotes", 5)
+        await next_message(cluster, "PutRecordCopies", 5)
         cluster.power_off("coordinator0")
         assert [each.split()[0] for each in await outcomes(job, 2)] == ["staged", "failed"]
         cluster.network.cuts.clear()

@@ -12,7 +12,15 @@ from shardline.errors import RefusedError
 from shardline.format.records import SaveId
 from shardline.node.disk import Disk
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.node_api import DropStrays, DropSurplus, Fragment, GetRecords, KeepNotes, Rebuild, Survey
+from shardline.protocol.node_api import (
+    DropDuplicates,
+    DropOrphans,
+    Fragment,
+    GetRecords,
+    PollNode,
+    PutRecordCopies,
+    Rebuild,
+)
 from shardline.rpc.client import Client
 from simulation import months
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
@@ -102,10 +110,10 @@ def test_a_step_that_is_retired_during_its_repair_raises_no_alarm() -> None:
 
 def test_the_nodes_hear_when_the_store_is_busy_and_when_it_is_idle_again() -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        surveys = record(cluster, Survey)
+        polls = record(cluster, PollNode)
         await finish(start(cluster, history, Action("save")), 60)
         await asyncio.sleep(2)
-        assert any(each.is_store_busy for each in surveys) and not surveys[-1].is_store_busy
+        assert any(each.is_store_busy for each in polls) and not polls[-1].is_store_busy
 
     play(script, Shape(domains=3, sync_seconds=0.3))
 
@@ -159,7 +167,7 @@ def test_what_a_dead_agent_had_uploaded_is_collected_and_what_is_unknown_stays()
 @pytest.mark.parametrize("change", ["note_version", "term_id", "save"])
 def test_a_node_drops_strays_only_on_the_word_of_its_own_record(change: str) -> None:
     def note_request(_: Process, __: str, message: Message) -> None:
-        if isinstance(message, DropStrays):
+        if isinstance(message, DropOrphans):
             requests.append(message)
 
     async def script(cluster: Cluster, history: History) -> None:
@@ -176,7 +184,7 @@ def test_a_node_drops_strays_only_on_the_word_of_its_own_record(change: str) -> 
             disk.drop_strays(msgspec.structs.replace(request, **{change: other}))
         assert set(paths) <= set(fragments_on(cluster, "node0"))
 
-    requests: list[DropStrays] = []
+    requests: list[DropOrphans] = []
     play(script, Shape(domains=3))
 
 
@@ -220,10 +228,10 @@ def test_no_request_makes_the_last_good_copy_go(trouble: str, gap: float) -> Non
 
         async def drop(node: str, twin: str, after_seconds: float) -> None:
             await asyncio.sleep(after_seconds)
-            request = DropSurplus(fragment, note.version, note.term_id, address(twin))
+            request = DropDuplicates(fragment, note.version, note.term_id, address(twin))
             await Client(TOKEN).call(address(node), request, Done)
 
-        rebuilds, notes = record(cluster, Rebuild), record(cluster, KeepNotes)
+        rebuilds, notes = record(cluster, Rebuild), record(cluster, PutRecordCopies)
         paths = await leave_surplus(cluster, history)
         await asyncio.sleep(2)
         fragment = rebuilds[0].fragment

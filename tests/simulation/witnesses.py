@@ -10,7 +10,7 @@ import msgspec
 
 from shardline.format.checksums import unseal
 from shardline.format.records import STORE_KEY, Quorum, RecordCopy, Store
-from shardline.protocol.node_api import Inventory
+from shardline.protocol.node_api import NodeReport
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import File, Folder
 
@@ -48,7 +48,7 @@ class Witnesses:
     def note_election(self, coordinator: str) -> None:
         self._heard[coordinator].clear()
 
-    def note_answer(self, coordinator: str, answer: Inventory) -> None:
+    def note_answer(self, coordinator: str, answer: NodeReport) -> None:
         heard = self._heard[coordinator]
         heard[answer.name] = heard.get(answer.name, False) or STORE_KEY in answer.note_versions
 

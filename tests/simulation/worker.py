@@ -12,10 +12,10 @@ import msgspec
 
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
-from shardline.format.records import Attempt, Verdict
+from shardline.format.records import Attempt, SaveOutcome
 from shardline.format.tables import pack_layout
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, Member
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
@@ -85,7 +85,7 @@ class Worker:
         cluster: Cluster,
         process: Process,
         launch: LaunchId,
-        member: Member,
+        member: LaunchMember,
         timeout: float,
         memory: ProcessMemory | None = None,
     ) -> None:
@@ -110,14 +110,14 @@ class Worker:
         self, save: Save, state: State, deadline_seconds: float, overruns: bool, is_snapshot: bool = False
     ) -> Attempt:
         started = clock.now()
-        if isinstance(flight := self.protocol.begin_save(save, is_snapshot), Verdict):
+        if isinstance(flight := self.protocol.begin_save(save, is_snapshot), SaveOutcome):
             return flight.attempt
         copy = self._stager.plan(state, save.step, slot=flight.slot)
         samples = copy.make(math.inf)
         assert samples is not None
         await asyncio.sleep(self._cluster.random.expovariate(100))
         if overruns:
-            self.protocol.give_up(Verdict(flight.attempt, "failed", "The copy overran.", is_invalid=True))
+            self.protocol.give_up(SaveOutcome(flight.attempt, "failed", "The copy overran.", is_invalid=True))
         else:
             copied = started, clock.now()
             self.protocol.stage(flight, copy.layout, samples, copy.arena, started + deadline_seconds, copied)
@@ -140,7 +140,7 @@ class Worker:
                 filling = RestoreTarget(state, member.rank, member.world_size, found.world_size)
                 layout = pack_layout(filling.layout)
                 read = partial(api.Read, number=number, serial=found.serial, layout=layout, timeout=self._timeout)
-                await self._ask(partial(read, copied=filling.copied), api.Filled, filling)
+                await self._ask(partial(read, copied=filling.copied), api.BlocksCopied, filling)
                 filling.finish()
             elif step is not None:
                 raise NotFoundError(f"The run has no committed step {step}.")
@@ -166,9 +166,9 @@ class Worker:
                         case api.Waiting(Failure() as failure):
                             why = failure.error()
                             continue
-                        case api.Plan() as plan if filling and memory:
+                        case api.RestorePlan() as plan if filling and memory:
                             filling.begin(plan, memory)
-                        case api.Fill() as fill if filling:
+                        case api.BlocksReady() as fill if filling:
                             filling.copy(fill)
                             if link is self._link:
                                 self._send(api.Copied(question.call), None)

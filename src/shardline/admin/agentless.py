@@ -7,7 +7,16 @@ from typing import Any, TypeVar
 
 from shardline.errors import ShardlineError
 from shardline.format.records import check_run_name
-from shardline.protocol.coordinator_api import LaunchId, Member, NodeSet, Tell, Told, View, Watch, Watched
+from shardline.protocol.coordinator_api import (
+    HostStatus,
+    HostStatusReply,
+    LaunchId,
+    LaunchMember,
+    LaunchView,
+    NodeSet,
+    Watch,
+    Watched,
+)
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import cancel_all
@@ -21,14 +30,14 @@ class AgentlessLaunch:
     """Put what is true in `news`, and keep calling `exchange`."""
 
     def __init__(self, leader: LeaderClient, run: str, read_only: bool, overwrite: bool = False) -> None:
-        self._member = Member(clock.new_id(), 0, 1, read_only, overwrite=overwrite, is_import=not read_only)
-        self.news = Tell(LaunchId(check_run_name(run), clock.new_name(8)), 0, [self._member])
+        self._member = LaunchMember(clock.new_id(), 0, 1, read_only, overwrite=overwrite, is_import=not read_only)
+        self.news = HostStatus(LaunchId(check_run_name(run), clock.new_name(8)), 0, [self._member])
         self.unknown_layouts: list[bytes] = []
         self._leader = leader
-        self._view: View | None = None
+        self._view: LaunchView | None = None
 
-    async def exchange(self) -> View:
-        told = await self._leader.call(self.news, Told)
+    async def exchange(self) -> LaunchView:
+        told = await self._leader.call(self.news, HostStatusReply)
         for refusal in told.refused.values():
             raise refusal.error()
         if told.admitted:
@@ -61,4 +70,4 @@ class AgentlessLaunch:
         finally:
             self._member.left = True
             with contextlib.suppress(ShardlineError):  # pins and open saves also expire
-                await self._leader.call(self.news, Told)
+                await self._leader.call(self.news, HostStatusReply)

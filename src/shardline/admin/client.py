@@ -19,9 +19,9 @@ from shardline.protocol.coordinator_api import (
     Described,
     Find,
     Found,
+    GetTrace,
     ListCheckpoints,
-    Recall,
-    Recalled,
+    TraceReply,
 )
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import (
@@ -103,7 +103,7 @@ class Admin:
         return unpack_timeline(packed)
 
     def last_timeline(self, run: str, kind: Literal["restore", "failed save"]) -> Timeline:
-        return unpack_timeline(self._ask(Recall(check_run_name(run), kind), Recalled).timeline)
+        return unpack_timeline(self._ask(GetTrace(check_run_name(run), kind), TraceReply).timeline)
 
     def verify(
         self, run: str, step: int | None = None, progress: Callable[[int, int], None] = _ignore

@@ -77,8 +77,8 @@ async def _check_segment(
             findings.damaged[node] += 1
         return reply.is_intact
 
-    verdicts = await asyncio.gather(*(is_intact(*holder) for holder in placement.holders))
-    intact = [holder for holder, is_so in zip(placement.holders, verdicts, strict=True) if is_so]
+    outcomes = await asyncio.gather(*(is_intact(*holder) for holder in placement.holders))
+    intact = [holder for holder, is_so in zip(placement.holders, outcomes, strict=True) if is_so]
     held = defaultdict[str, int](int)
     for index, node in intact:
         held[domains.get(node, node)] |= 1 << index

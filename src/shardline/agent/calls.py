@@ -13,7 +13,7 @@ from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, Sh
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
-from shardline.protocol.coordinator_api import ListSteps, Occasion, Recount, RestoreId, Steps
+from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
 from shardline.rpc.manifests import list_tensors
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope
@@ -142,5 +142,5 @@ class Batches:
         await HostRestore(self._context, restore, save, self._forming.pop(restore), span_recorder).run()
         for pin in pins:
             if pin.number == restore.number and pin.checkpoint:
-                occasion = Occasion(launch.id, "restore", pin.checkpoint.step, pin.number)
-                self._context.recount(Recount(occasion, span_recorder.account(self._context.host, ranks)))
+                operation = OperationId(launch.id, "restore", pin.checkpoint.step, pin.number)
+                self._context.recount(PutTrace(operation, span_recorder.account(self._context.host, ranks)))

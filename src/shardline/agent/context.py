@@ -8,7 +8,7 @@ from shardline.agent.restore.peer_server import PeerServer
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.protocol.agent_api import AgentTraffic
-from shardline.protocol.coordinator_api import LaunchId, Recount
+from shardline.protocol.coordinator_api import LaunchId, PutTrace
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import family_of, parse_address, parse_store
@@ -35,7 +35,7 @@ class AgentContext:
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
         self._background = TaskScope()
 
-    def recount(self, recount: Recount) -> None:
+    def recount(self, recount: PutTrace) -> None:
         """If this is lost, a timeline lacks a host."""
         self.send_to_leader(recount, Done)
 

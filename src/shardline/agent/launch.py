@@ -12,7 +12,15 @@ from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.agent_api import Decided, Fenced, LaunchNews, Resolve
-from shardline.protocol.coordinator_api import LaunchId, Member, Tell, Told, View, Watch, Watched
+from shardline.protocol.coordinator_api import (
+    HostStatus,
+    HostStatusReply,
+    LaunchId,
+    LaunchMember,
+    LaunchView,
+    Watch,
+    Watched,
+)
 from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
@@ -26,12 +34,12 @@ SNAPSHOT_KEPT_SECONDS = 600.0
 """The least that a dead job's snapshots wait for the store. A short `save_deadline` must not cost the job its step."""
 _ABANDON_SECONDS = 30.0
 _VIEWS_MISSED_MAX = 8
-"""A view lists only recent verdicts. A host that has missed more views than this asks for its own again."""
+"""A view lists only recent outcomes. A host that has missed more views than this asks for its own again."""
 
 
 @dataclass
 class Worker:
-    member: Member
+    member: LaunchMember
     link: WorkerChannel
     refusal: Failure | None = None
     fenced: str = ""
@@ -53,7 +61,7 @@ class HostLaunch:
         self.id = launch
         self.workers: dict[int, Worker] = {}
         """By nonce, since two may claim one rank."""
-        self.view: View | None = None
+        self.view: LaunchView | None = None
         self.trouble: ShardlineError | None = None
         """Why the coordinator did not answer last time."""
         self.absent = ""
@@ -67,7 +75,7 @@ class HostLaunch:
         self._last_commit_at = clock.now()
         self._refusals_told = 0
         self._must_repeat_refusals = False
-        self._told = Told(session=0, epoch=0)
+        self._told = HostStatusReply(session=0, epoch=0)
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
         self._is_telling = False
@@ -96,7 +104,7 @@ class HostLaunch:
         await self._background.close()
         await self.saves.close()
 
-    def add(self, member: Member, link: WorkerChannel) -> Worker:
+    def add(self, member: LaunchMember, link: WorkerChannel) -> Worker:
         self.workers[member.nonce] = worker = Worker(member, link)
         self.tell(urgently=len(self.workers) == member.world_size)
         return worker
@@ -151,7 +159,7 @@ class HostLaunch:
         self.act()
         tell, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
-        before, told = self._told, await self._context.leader.call(tell, Told)
+        before, told = self._told, await self._context.leader.call(tell, HostStatusReply)
         self._told, self.trouble, self.absent = told, None, told.absent or self.absent
         self.run_has_checkpoints = told.run_has_checkpoints
         # A new session has heard none of the earlier refusals.
@@ -170,12 +178,12 @@ class HostLaunch:
         if isinstance(trouble, InternalError):
             self.saves.give_up_unreported(lambda attempt: f"Step {attempt.step} was given up. {trouble}")
 
-    def _describe(self) -> Tell:
+    def _describe(self) -> HostStatus:
         members = [worker.member for worker in self.workers.values() if not worker.refusal]
         layouts = [part.layout for part in self.saves.parts() if part.layout is not None]
         restores = {each.restore.number: each.restore for each in self.workers.values() if each.restore}
         old_refusals = self._refusals_told if self._must_repeat_refusals else 0
-        return Tell(
+        return HostStatus(
             self.id,
             max([self._told.epoch, *(member.epoch for member in members)]),
             members,
@@ -192,7 +200,7 @@ class HostLaunch:
             seconds_since_commit=clock.now() - self._last_commit_at,
         )
 
-    def _admitted(self) -> list[Member]:
+    def _admitted(self) -> list[LaunchMember]:
         return [worker.member for worker in self.workers.values() if worker.member.epoch]
 
     async def _keep_watching(self) -> None:
@@ -219,7 +227,7 @@ class HostLaunch:
         """Large jobs hold longer, so that the coordinator's idle load stays the same."""
         return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
 
-    def _must_tell_again(self, old: View | None) -> bool:
+    def _must_tell_again(self, old: LaunchView | None) -> bool:
         if (view := self.view) is None:
             return False
         is_joining = any(not worker.member.epoch and not worker.refusal for worker in self.present())
@@ -227,18 +235,18 @@ class HostLaunch:
         has_missed_views = old is not None and view.version > old.version + _VIEWS_MISSED_MAX
         return is_new or (view.joining_is_over and is_joining) or (has_missed_views and bool(self.saves.parts()))
 
-    def _take_news(self, old: View | None, view: View) -> None:
-        for verdict in (*view.verdicts, view.snapshot_commit):
-            if verdict is None or (old and (verdict in old.verdicts or verdict == old.snapshot_commit)):
+    def _take_news(self, old: LaunchView | None, view: LaunchView) -> None:
+        for outcome in (*view.outcomes, view.snapshot_commit):
+            if outcome is None or (old and (outcome in old.outcomes or outcome == old.snapshot_commit)):
                 continue
-            if verdict.point:
+            if outcome.point:
                 self._last_commit_at = clock.now()
-                self._context.keeper.settle(SaveId(self.id.run, verdict.point.serial), verdict, bool(view.successor))
-            elif verdict.overdue:  # the ranks that missed this attempt must not use its number
-                part = self.saves.own.get(verdict.attempt)
+                self._context.keeper.settle(SaveId(self.id.run, outcome.point.serial), outcome, bool(view.successor))
+            elif outcome.overdue:  # the ranks that missed this attempt must not use its number
+                part = self.saves.own.get(outcome.attempt)
                 for worker in self.present():
                     if part is None or worker.member.rank not in part.stagings:
-                        worker.link.send(Decided(verdict))
+                        worker.link.send(Decided(outcome))
 
     def act(self) -> None:
         """Do what the leader's last view asks of this host, as far as that is not done yet."""

@@ -162,8 +162,8 @@ class Agent:
         elif isinstance(hello, api.Hello):
             await self._converse(link, hello, messages)
         elif isinstance(hello, api.Adopt) and attached:
-            for verdict in hello.refusals:
-                self._launch(hello.hello.launch).saves.refuse(verdict)
+            for outcome in hello.refusals:
+                self._launch(hello.hello.launch).saves.refuse(outcome)
             link.close()  # the other agent has hung up, and a socket at its end is always readable
             with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(WorkerChannel(sock)) as adopted:
                 await self._converse(adopted, hello.hello, adopted.messages())
@@ -215,8 +215,8 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.link, message, arena), trouble)
-            case api.Refused(verdict):
-                launch.saves.refuse(verdict)
+            case api.Refused(outcome):
+                launch.saves.refuse(outcome)
             case api.Closing():
                 worker.member.is_closing = True
                 launch.tell(urgently=True)
@@ -253,7 +253,7 @@ class Conversation:
                     await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():
                     await calls.list_contents(self._context, SaveId(launch.id.run, ask.serial), ask.prefix, call)
-                case api.LetGo():
+                case api.EvictWarmCache():
                     self._context.keeper.forget_orphans()
                     call.answer(Done())
         except Exception as error:

@@ -29,9 +29,9 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-_OfLaunch = api.Tell | api.Watch | api.GetShare | api.Want | api.Progress | api.Recount
-_OfManifest = api.GetOutline | api.GetPages | api.GetListings | api.Locate | api.Describe
-_Listing = api.ListSteps | api.Find | api.Recall | api.ListCheckpoints | operator_api.AwaitRescue
+_OfLaunch = api.HostStatus | api.Watch | api.GetUploadAssignment | api.Demand | api.Progress | api.PutTrace
+_OfManifest = api.GetManifestHeader | api.GetPages | api.GetListings | api.Locate | api.Describe
+_Listing = api.ListSteps | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
 _OfOperator = (
     operator_api.GetStatus
     | operator_api.LocateAll
@@ -76,30 +76,30 @@ class Handlers:
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:
-            case api.Tell(launch, epoch):
+            case api.HostStatus(launch, epoch):
                 if epoch and not rules.find_launch(self._records.run(launch.run), launch.token):
                     await self._context.leadership.confirm()  # fenced as forgotten, unless it began under a successor
                 return await self._launch_state(launch).tell(request)
             case api.Watch():
                 return await self._launch_state(request.launch).watch(request)
-            case api.GetShare():
+            case api.GetUploadAssignment():
                 return self._launch_state(request.launch).saves.share(request)
-            case api.Want(restore):
+            case api.Demand(restore):
                 return await self._launch_state(restore.launch).want(request)
             case api.Progress(restore):
                 return await self._launch_state(restore.launch).progress(request)
-            case api.Recount(occasion):
-                record = rules.find_launch(self._records.run(occasion.launch.run), occasion.launch.token)
-                self._context.recent_traces.hear(request, record, self._save_in_flight(occasion), clock.now())
+            case api.PutTrace(operation):
+                record = rules.find_launch(self._records.run(operation.launch.run), operation.launch.token)
+                self._context.recent_traces.hear(request, record, self._save_in_flight(operation), clock.now())
                 return Done()
 
     async def _read_manifest(self, request: _OfManifest) -> Message:
         save, keepers = request.save, self._context.keepers
         manifest = await self._manifest_store.manifest(save)
         match request:
-            case api.GetOutline():
+            case api.GetManifestHeader():
                 keepers.begin_asking(save, manifest.keepers)
-                return api.Outlined(manifest.index.root.outline())
+                return api.ManifestHeaderReply(manifest.index.root.outline())
             case api.GetPages(numbers=numbers):
                 return api.Pages(_pick(manifest.index.pages, numbers))
             case api.GetListings(keys=keys):
@@ -123,9 +123,9 @@ class Handlers:
                 return await await_rescue(launches, step)
             case api.ListSteps(run):
                 return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
-            case api.Recall(run, kind):
+            case api.GetTrace(run, kind):
                 trace_builder = self._context.recent_traces.last(run, kind)
-                return api.Recalled(pack_timeline(trace_builder.timeline(self._records.store.nodes)))
+                return api.TraceReply(pack_timeline(trace_builder.timeline(self._records.store.nodes)))
             case api.Find(run, step):
                 return api.Found(rules.require_step(self._records.run(run), step))
             case api.ListCheckpoints():
@@ -159,9 +159,9 @@ class Handlers:
                 await self._records.update_store(lambda store: set_draining(store, node, is_draining))
         return Done()
 
-    def _save_in_flight(self, occasion: api.Occasion) -> TraceBuilder | None:
-        launch_state = self._sessions.get(occasion.launch)
-        attempt = Attempt(occasion.step, occasion.number, occasion.restores)
+    def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
+        launch_state = self._sessions.get(operation.launch)
+        attempt = Attempt(operation.step, operation.number, operation.restores)
         save = launch_state.saves.live.get(attempt) if launch_state else None
         return save.barrier.trace_builder if save else None
 

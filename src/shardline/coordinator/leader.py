@@ -21,7 +21,7 @@ from shardline.errors import CatalogLostError, ShardlineError, UnavailableError
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.node_api import GetNotes, Notes
+from shardline.protocol.node_api import GetRecordCopies, RecordCopies
 from shardline.rpc.client import Client
 from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
@@ -29,10 +29,10 @@ from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
-Request = handlers.Request | api.Announce | api.IsLeading | operator_api.Recover
+Request = handlers.Request | api.NodeHeartbeat | api.IsLeading | operator_api.Recover
 
 _CUT_OFF_SECONDS = 5.0
-_FIRST_SURVEYS_SECONDS = 1.0
+_FIRST_POLLS_SECONDS = 1.0
 _ONE_DOMAIN_SECONDS = 3.0
 """How long a blank catalog waits for a second failure domain, before it serves only to say that it has one."""
 _LOOK_SECONDS = 0.1
@@ -89,10 +89,10 @@ class Leader:
         if self._ended.is_set() or not self._is_loaded:
             raise UnavailableError("this coordinator is not leading yet")
         match request:
-            case api.Announce(name):
+            case api.NodeHeartbeat(name):
                 await self._registry.hear(request)
                 is_drained = name in self._records.store.drained if self._is_serving else None
-                return api.Announced(is_drained, len(self._registry.nodes))
+                return api.NodeHeartbeatReply(is_drained, len(self._registry.nodes))
             case api.IsLeading(standby):
                 if standby and self.leadership_transfer.gives_way_to_caller(standby):
                     raise UnavailableError("the leader gives way to this standby")
@@ -155,7 +155,7 @@ class Leader:
         records, registry = self._records, self._registry
         await records.load()
         self._is_loaded = True
-        await registry.changed.until(lambda: len(registry.up()) == len(registry.nodes), _FIRST_SURVEYS_SECONDS)
+        await registry.changed.until(lambda: len(registry.up()) == len(registry.nodes), _FIRST_POLLS_SECONDS)
         while not self._is_serving:
             await registry.changed.until(self._has_news_for_the_start, None)
             async with self._starting:
@@ -182,7 +182,7 @@ class Leader:
         log.info("Leading, with %d of %d nodes up", len(self._registry.up()), len(self._registry.nodes))
 
     async def _recover(self, request: operator_api.Recover) -> operator_api.Recovered:
-        await asyncio.sleep(self._began + 2 * _FIRST_SURVEYS_SECONDS - clock.now())  # for all nodes to announce
+        await asyncio.sleep(self._began + 2 * _FIRST_POLLS_SECONDS - clock.now())  # for all nodes to announce
         async with self._starting:
             await self._leadership.confirm()
             if self._is_serving:
@@ -206,7 +206,7 @@ class Leader:
         """Refused nodes are asked too: with no catalog to go by, a stray node may have taken a real one's name."""
 
         async def ask(name: str, address: str) -> recovery.RecordHolder:
-            reply = await self._client.call(address, GetNotes(), Notes)
+            reply = await self._client.call(address, GetRecordCopies(), RecordCopies)
             return recovery.RecordHolder(name, address, {note.key: note for note in reply.notes})
 
         holders = []

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from shardline.format.records import SaveId
 from shardline.node.filesystem import FileSystem
-from shardline.protocol.node_api import Cursor, Page, Shelf
+from shardline.protocol.node_api import Cursor, Page, SaveListing
 from shardline.runtime import clock
 
 PAGE_SAVES = 64
@@ -57,7 +57,7 @@ class SaveIndex:
         self._stale.add(save)
 
     def page(self, cursor: Cursor | None, uploading: Collection[SaveId], wanted: Collection[SaveId]) -> Page:
-        """Return the changes after the cursor. `Survey` says what the arguments mean."""
+        """Return the changes after the cursor. `PollNode` says what the arguments mean."""
         with self._lock:
             self._find_changes(wanted)
             is_listed = self._list_changed(uploading, wanted)
@@ -71,7 +71,7 @@ class SaveIndex:
                 if room > 0:
                     holdings[save], heard, room = change.holding, change.number, room - len(change.holding or b"")
             return Page(
-                [Shelf(*each) for each in holdings.items()],
+                [SaveListing(*each) for each in holdings.items()],
                 Cursor(self._id, cursor.began, heard),
                 is_first=cursor.heard == 0,
                 is_last=is_listed and (not news or heard == news[0][1].number),

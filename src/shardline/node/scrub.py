@@ -44,7 +44,7 @@ class Scrub:
         self._bookmark = await in_thread(self._disk.read_bookmark)
         while True:
             await asyncio.sleep(_PAUSE_SECONDS)
-            with contextlib.suppress(OSError, UnavailableError):  # the leader's surveys report an unreadable disk
+            with contextlib.suppress(OSError, UnavailableError):  # the leader's polls report an unreadable disk
                 await self._finish_pass()
 
     async def _finish_pass(self) -> None:

@@ -19,7 +19,7 @@ from shardline.node.filesystem import FileSystem
 from shardline.node.index import PAGE_SAVES
 from shardline.node.scrub import Scrub
 from shardline.protocol import node_api as api
-from shardline.protocol.coordinator_api import Announce, Announced, Placement
+from shardline.protocol.coordinator_api import NodeHeartbeat, NodeHeartbeatReply, Placement
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_store
@@ -33,8 +33,8 @@ from shardline.runtime.tasks import in_thread, wait_for_event
 log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect
-_OfNotes = api.KeepNotes | api.DropNotes | api.GetNotes
-Request = JobRequest | _OfNotes | api.Rebuild | api.DropStrays | api.DropSurplus | api.Survey | api.Ping
+_OfNotes = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies
+Request = JobRequest | _OfNotes | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode | api.Ping
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
@@ -111,22 +111,22 @@ class Node:
                 async with reassuring(connection):
                     with self._drafting(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders))
-            case api.KeepNotes(notes):
+            case api.PutRecordCopies(notes):
                 for note in notes:
                     await self._monitor.call("write", self._disk.keep, note, notes)
                 self._has_trash.set()
-            case api.DropNotes(terms):
+            case api.DropRecordCopies(terms):
                 await self._monitor.call("write", self._disk.drop_notes, terms)
-            case api.DropStrays():
+            case api.DropOrphans():
                 await self._monitor.call("write", self._disk.drop_strays, request)
-            case api.DropSurplus():
+            case api.DropDuplicates():
                 async with reassuring(connection):
                     await self._drop_surplus(request)
-            case api.GetNotes():
-                return api.Notes(list(self._disk.notes.values()))
-            case api.Survey():
+            case api.GetRecordCopies():
+                return api.RecordCopies(list(self._disk.notes.values()))
+            case api.PollNode():
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
-                return await self._survey(request)
+                return await self._poll(request)
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
@@ -183,7 +183,7 @@ class Node:
                     return False
         return True
 
-    async def _drop_surplus(self, request: api.DropSurplus) -> None:
+    async def _drop_surplus(self, request: api.DropDuplicates) -> None:
         """This is safe however late the request comes, and whatever another leader asks of the twin meanwhile.
 
         A node marks its copy before it asks the twin, and vouches for no copy that it has marked. So of two nodes that
@@ -217,22 +217,22 @@ class Node:
             with contextlib.suppress(ShardlineError):
                 await self._monitor.probe(self._disk.probe)
 
-    async def _survey(self, survey: api.Survey) -> api.Inventory:
+    async def _poll(self, poll: api.PollNode) -> api.NodeReport:
         """Raise `DiskError` if the disk is unreadable, so that the leader counts on none of its fragments."""
         if (fault := self._monitor.fault()) and fault.kind == "unreadable":
             raise DiskError(fault.detail)
         try:
-            inventory = await self._monitor.call("listing", self._inventory, survey)
+            node_report = await self._monitor.call("listing", self._node_report, poll)
         except OSError as error:
             raise DiskError(f"cannot be listed ({error.strerror})") from error
-        inventory.disk_fault = self._monitor.fault()
-        return inventory
+        node_report.disk_fault = self._monitor.fault()
+        return node_report
 
-    def _inventory(self, survey: api.Survey) -> api.Inventory:
+    def _node_report(self, poll: api.PollNode) -> api.NodeReport:
         disk = self._disk
-        versions, page = disk.note_versions(), disk.page(survey.cursor, survey.uploading, survey.wanted)
+        versions, page = disk.note_versions(), disk.page(poll.cursor, poll.uploading, poll.wanted)
         self._usage = usage = disk.usage()
-        return api.Inventory(
+        return api.NodeReport(
             self._name,
             disk.origin(),
             versions,
@@ -252,8 +252,8 @@ class Node:
             pause = _ANNOUNCE_SECONDS
             try:
                 origin = self._disk.origin()
-                request = Announce(self._name, address, origin, coordinators, self._domain, self._process_id)
-                reply = await self._client.call(coordinator, request, Announced)
+                request = NodeHeartbeat(self._name, address, origin, coordinators, self._domain, self._process_id)
+                reply = await self._client.call(coordinator, request, NodeHeartbeatReply)
             except ShardlineError as error:  # a standby is unavailable too, and that is no trouble
                 level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)
             else:

@@ -2,15 +2,15 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Natural, Pin, ResumePoint, Verdict
+from shardline.format.records import Attempt, Natural, Pin, ResumePoint, SaveOutcome
 from shardline.plan.boxes import Tensor
-from shardline.protocol.coordinator_api import CommitFailure, LaunchId, Member, SnapshotStatus, Steps, Successor
+from shardline.protocol.coordinator_api import CommitFailure, LaunchId, LaunchMember, SnapshotStatus, Steps, Successor
 from shardline.protocol.messages import Done, Failure, Message
 
 
 class Hello(Message):
     launch: LaunchId
-    member: Member
+    member: LaunchMember
 
 
 class Greeting(Message):
@@ -23,7 +23,7 @@ class Adopt(Message):
     """From an agent to the host's service agent, in place of `Hello`. Comes with a worker's socket."""
 
     hello: Hello
-    refusals: list[Verdict]
+    refusals: list[SaveOutcome]
 
 
 class Staged(Message):
@@ -53,7 +53,7 @@ class Staged(Message):
 class Refused(Message):
     """This rank will never stage the attempt."""
 
-    verdict: Verdict
+    outcome: SaveOutcome
 
 
 class Closing(Message):
@@ -81,7 +81,9 @@ class Resolve(Ask):
 
 
 class Read(Ask):
-    """Answered by any number of `Plan`s, each followed by the `Fill`s that it is for, and then by `Filled`."""
+    """Answered by any number of `RestorePlan`s, each followed by the `BlocksReady`s that it is for, and then by
+    `BlocksCopied`.
+    """
 
     number: int
     serial: int
@@ -100,12 +102,12 @@ class AskContents(Ask):
     prefix: str
 
 
-class LetGo(Ask):
+class EvictWarmCache(Ask):
     """The worker is short of memory, so the agent should not keep saves whose workers have gone."""
 
 
 class Copied(Message):
-    """The worker is done with the oldest `Fill` that it had not confirmed."""
+    """The worker is done with the oldest `BlocksReady` that it had not confirmed."""
 
     call: int
 
@@ -122,7 +124,7 @@ class Admitted(Message):
 class Decided(Message):
     """The save or snapshot is over, and its arena is the worker's again."""
 
-    verdict: Verdict
+    outcome: SaveOutcome
 
 
 class Whole(Message):
@@ -134,7 +136,7 @@ class Whole(Message):
 class LaunchNews(Message):
     """What the leader does in the background. The agent sends it again whenever any of it changes."""
 
-    snapshot_commit: Verdict | None = None
+    snapshot_commit: SaveOutcome | None = None
     commit_failure: CommitFailure | None = None
     successor: Successor | None = None
 
@@ -153,7 +155,7 @@ class Contents(Message):
     tensors: list[Tensor]
 
 
-class Plan(Message):
+class RestorePlan(Message):
     """Comes with the window's descriptor."""
 
     dimensions: int
@@ -169,13 +171,13 @@ class Placed(msgspec.Struct, array_like=True):
     offset: int
 
 
-class Fill(Message):
+class BlocksReady(Message):
     ranges: list[Placed]
     runs: list[tuple[int, int]] = []
     """The addresses in the save that these come from. They hold all that the worker wants of those addresses."""
 
 
-class Filled(Message):
+class BlocksCopied(Message):
     pass
 
 
@@ -185,7 +187,7 @@ class Waiting(Message):
     why: Failure | None = None
 
 
-Content = Admitted | Resolved | Contents | Plan | Fill | Filled | Steps | Done | Waiting | Failure
+Content = Admitted | Resolved | Contents | RestorePlan | BlocksReady | BlocksCopied | Steps | Done | Waiting | Failure
 
 
 class Answer(Message):
@@ -206,7 +208,7 @@ class AgentTraffic(Message):
     """By run. Read from a save kept in memory, for peers or for this host."""
 
 
-Question = Join | Resolve | Read | AskSteps | AskContents | LetGo
+Question = Join | Resolve | Read | AskSteps | AskContents | EvictWarmCache
 FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
 News = Decided | Whole | LaunchNews | Fenced
 FromAgent = Greeting | Answer | News

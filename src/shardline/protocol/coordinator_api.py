@@ -1,6 +1,6 @@
 """What the coordinator can be asked.
 
-For each launch, an agent `Tell`s all that is true on its host, and `Watch`es all that has been decided.
+For each launch, an agent `HostStatus`s all that is true on its host, and `Watch`es all that has been decided.
 Neither is a stream of events, so a lost message or a new leader needs no care: the agent tells it again.
 """
 
@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from shardline.format.manifest import ManifestHeader
-from shardline.format.records import Attempt, Checkpoint, Natural, Pin, ResumePoint, SaveId, Step, Verdict
+from shardline.format.records import Attempt, Checkpoint, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
@@ -29,7 +29,7 @@ class LaunchId(msgspec.Struct, frozen=True, array_like=True):
     token: Annotated[str, msgspec.Meta(min_length=1, max_length=LAUNCH_CHARACTERS_MAX)]
 
 
-class Member(msgspec.Struct, omit_defaults=True):
+class LaunchMember(msgspec.Struct, omit_defaults=True):
     nonce: int
     """Tells this worker from another that claims its rank."""
     rank: Rank
@@ -56,7 +56,7 @@ class Member(msgspec.Struct, omit_defaults=True):
     """As far as its agent has seen. A restore that raised before it asked anything shows only in `restores_done`."""
 
 
-class Upload(msgspec.Struct, frozen=True):
+class UploadGrant(msgspec.Struct, frozen=True):
     """Every rank has staged this attempt and the layouts fit together: hosts may upload."""
 
     attempt: Attempt
@@ -64,10 +64,10 @@ class Upload(msgspec.Struct, frozen=True):
     plan_digest: bytes
 
 
-class Report(msgspec.Struct):
+class UploadResult(msgspec.Struct):
     """A host's uploads are durable."""
 
-    upload: Upload
+    upload: UploadGrant
     segments: list[Segment]
     samples: bytes
     keeper: PeerAddress
@@ -89,7 +89,7 @@ class SnapshotStatus(msgspec.Struct, frozen=True, array_like=True):
 class PartFailure(msgspec.Struct, frozen=True):
     """A host cannot do its part, but only the leader can know whether that fails the save."""
 
-    verdict: Verdict
+    outcome: SaveOutcome
     serial: int | None = None
     """The upload that has failed, or None if the host's copy is of no more use at all."""
 
@@ -105,7 +105,7 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """What each of them has resumed from, without repeats."""
     layout_digest: bytes | None = None
     """Given once every worker on the host has staged."""
-    report: Report | None = None
+    report: UploadResult | None = None
     account: HostTrace | None = None
     renews: bool = False
     """Whether `seconds_left` may also put the deadline off."""
@@ -131,12 +131,12 @@ class SlowHost(msgspec.Struct):
     seconds: float
 
 
-class Tell(Message):
+class HostStatus(Message):
     launch: LaunchId
     epoch: int
-    members: list[Member]
+    members: list[LaunchMember]
     saves: list[HostSave] = []
-    refusals: list[Verdict] = []
+    refusals: list[SaveOutcome] = []
     restores: dict[Natural, Step | None] = {}
     """The step asked for, by the restore's number."""
     layouts: dict[bytes, bytes] = {}
@@ -155,12 +155,12 @@ class Tell(Message):
     """Or since the launch began here. A new leader goes on from that to the next commit by the clock."""
 
     def __post_init__(self) -> None:
-        verdicts = [*self.refusals, *(save.failure.verdict for save in self.saves if save.failure)]
-        if any(each.status not in ("skipped", "failed") or each.warnings for each in verdicts):
+        outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]
+        if any(each.status not in ("skipped", "failed") or each.warnings for each in outcomes):
             raise ValueError("Only the coordinator speaks of a commit")
 
 
-class Told(Message):
+class HostStatusReply(Message):
     session: int
     epoch: int
     admitted: list[int] = []
@@ -231,7 +231,7 @@ class CommitFailure(msgspec.Struct, frozen=True):
 
     id: int
     """Random, since one snapshot can fail twice."""
-    verdict: Verdict
+    outcome: SaveOutcome
 
 
 class Successor(msgspec.Struct, frozen=True):
@@ -241,46 +241,46 @@ class Successor(msgspec.Struct, frozen=True):
     """Those that it is reading now."""
 
 
-class View(msgspec.Struct):
+class LaunchView(msgspec.Struct):
     session: int
     """Changes when the coordinator has forgotten what it was told."""
     version: int
     joining_is_over: bool
     fenced: str
     """Why this launch can commit nothing more, if so."""
-    upload: Upload | None
+    upload: UploadGrant | None
     nodes: NodeSet
-    verdicts: list[Verdict]
+    outcomes: list[SaveOutcome]
     restores: int
     unasked: list[int]
     pins: list[Pin]
     awaits_upload: bool
     """The launch's next restore is waiting for another launch's save, which is making progress."""
     snapshots: list[SnapshotStatus] = []
-    """Those that the hosts must keep. When one is no longer needed, its outcome moves to `verdicts`."""
+    """Those that the hosts must keep. When one is no longer needed, its outcome moves to `outcomes`."""
     mirroring: Attempt | None = None
     fallbacks: list[bytes] = []
     """The layouts' digests of the parts of `upload` that a partner must upload, since their own host does not."""
-    snapshot_commit: Verdict | None = None
+    snapshot_commit: SaveOutcome | None = None
     """The launch's last commit, if that was of a snapshot."""
     commit_failure: CommitFailure | None = None
     successor: Successor | None = None
 
 
 class Watched(Message):
-    view: View | None
+    view: LaunchView | None
     """None if nothing has changed."""
     partner: str = ""
     """Where this host must send its part of the snapshot that the view has `mirroring`."""
 
 
-class GetShare(Message):
+class GetUploadAssignment(Message):
     launch: LaunchId
     plan_digest: bytes
     layout_digest: bytes
 
 
-class HostShare(Message):
+class UploadAssignmentReply(Message):
     uploads: bytes
     """A bit for each box of the host's layout."""
     hashes: bytes
@@ -288,13 +288,13 @@ class HostShare(Message):
     first_segment: int
 
 
-class GetOutline(Message):
+class GetManifestHeader(Message):
     """Of a manifest."""
 
     save: SaveId
 
 
-class Outlined(Message):
+class ManifestHeaderReply(Message):
     outline: ManifestHeader
 
 
@@ -345,7 +345,7 @@ class RestoreId(msgspec.Struct, frozen=True, array_like=True):
     world_size: WorldSize
 
 
-class Want(Message):
+class Demand(Message):
     """What a host is about to read. Answered by `Homes`, and sent again until that is ready."""
 
     restore: RestoreId
@@ -359,19 +359,21 @@ class Want(Message):
 
 
 class Homes(Message):
-    """For the lots that the host wants some of, or is the home of. It reads everything else from storage itself."""
+    """For the partitions that the host wants some of, or is the home of. It reads everything else from storage
+    itself.
+    """
 
     is_ready: bool
-    lots: bytes = b""
+    partitions: bytes = b""
     candidates: bytes = b""
-    """For each row of the lots, its home and then its stand-ins, as positions in `addresses`."""
+    """For each row of the partitions, its home and then its stand-ins, as positions in `addresses`."""
     addresses: list[str] = []
     is_resumed: bool = False
-    """These ranks were given the same lots before, and the homes may already have counted them as readers."""
+    """These ranks were given the same partitions before, and the homes may already have counted them as readers."""
 
 
 class Progress(Message):
-    """These ranks have fetched all their lots that are due until `position`. Answered by `Watermark`.
+    """These ranks have fetched all their partitions that are due until `position`. Answered by `Watermark`.
 
     The leader holds its answer until every rank has got that far. A home that only wants to know names no ranks.
     """
@@ -384,7 +386,7 @@ class Progress(Message):
 
 class Watermark(Message):
     position: int
-    """That of the slowest rank which is still heard from. Nobody will ask for a lot that is due until then."""
+    """That of the slowest rank which is still heard from. Nobody will ask for a partition that is due until then."""
 
 
 class ListSteps(Message):
@@ -406,7 +408,7 @@ class Found(Message):
     checkpoint: Checkpoint
 
 
-class Occasion(msgspec.Struct, frozen=True, array_like=True):
+class OperationId(msgspec.Struct, frozen=True, array_like=True):
     """A save or a restore."""
 
     launch: LaunchId
@@ -418,21 +420,21 @@ class Occasion(msgspec.Struct, frozen=True, array_like=True):
     """Of the attempt."""
 
 
-class Recount(Message):
+class PutTrace(Message):
     """A host's part in a restore or a failed save. Answered by `Done`, and never sent again."""
 
-    occasion: Occasion
+    operation: OperationId
     account: HostTrace
 
 
-class Recall(Message):
-    """The last restore or failed save of a run. Answered by `Recalled`."""
+class GetTrace(Message):
+    """The last restore or failed save of a run. Answered by `TraceReply`."""
 
     run: str
     kind: Kind
 
 
-class Recalled(Message):
+class TraceReply(Message):
     timeline: bytes
 
 
@@ -446,7 +448,7 @@ class Described(Message):
     timeline: bytes
 
 
-class Announce(Message):
+class NodeHeartbeat(Message):
     """From a storage node."""
 
     name: str
@@ -458,7 +460,7 @@ class Announce(Message):
     process_id: int
 
 
-class Announced(Message):
+class NodeHeartbeatReply(Message):
     is_drained: bool | None
     """None while the leader cannot know."""
     nodes: int = 0
@@ -490,7 +492,7 @@ class Relayed(Message):
     reply: bytes
 
 
-class Candidacy(msgspec.Struct):
+class CandidateInfo(msgspec.Struct):
     """How well a standby is connected."""
 
     address: str
@@ -502,7 +504,7 @@ class Candidacy(msgspec.Struct):
 class IsLeading(Message):
     """From a standby. Answered by `Done`, unless the leader gives way to it."""
 
-    standby: Candidacy | None = None
+    standby: CandidateInfo | None = None
 
 
 class WhichStore(Message):

@@ -55,19 +55,19 @@ class Rebuild(Message):
     holders: list[tuple[int, str]]
 
 
-class KeepNotes(Message):
+class PutRecordCopies(Message):
     """Keep these durably, in order, and delete the saves that they declare dead."""
 
     notes: list[RecordCopy]
 
 
-class DropNotes(Message):
+class DropRecordCopies(Message):
     """Delete the notes that these terms wrote, and count as emptied until the leader has sent its own."""
 
     terms: list[Term]
 
 
-class DropStrays(Message):
+class DropOrphans(Message):
     """Delete these segments of a committed save, which its manifest does not name.
 
     The node refuses unless it has the same note of the run as the leader, and that note has the save as committed.
@@ -79,10 +79,10 @@ class DropStrays(Message):
     segment_ids: list[int]
 
 
-class DropSurplus(Message):
+class DropDuplicates(Message):
     """Delete this fragment, if the node at `twin` finds its own copy intact, and is keeping it.
 
-    The note is as in `DropStrays`.
+    The note is as in `DropOrphans`.
     """
 
     fragment: Fragment
@@ -91,11 +91,11 @@ class DropSurplus(Message):
     twin: str
 
 
-class GetNotes(Message):
+class GetRecordCopies(Message):
     pass
 
 
-class Notes(Message):
+class RecordCopies(Message):
     notes: list[RecordCopy]
 
 
@@ -112,8 +112,8 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True):
     heard: int
 
 
-class Survey(Message):
-    """Answered by `Inventory`."""
+class PollNode(Message):
+    """Answered by `NodeReport`."""
 
     cursor: Cursor | None = None
     """From the last page that the caller has taken in."""
@@ -125,7 +125,7 @@ class Survey(Message):
     """Some save or restore is under way, so rebuilds must make way, also those that have begun."""
 
 
-class Shelf(msgspec.Struct, array_like=True, gc=False):
+class SaveListing(msgspec.Struct, array_like=True, gc=False):
     """What a node holds of one save."""
 
     save: SaveId
@@ -136,7 +136,7 @@ class Shelf(msgspec.Struct, array_like=True, gc=False):
 class Page(msgspec.Struct):
     """Some of the changes to a node's saves."""
 
-    shelves: list[Shelf] = []
+    save_listings: list[SaveListing] = []
     cursor: Cursor | None = None
     is_first: bool = True
     """The caller must forget what it has heard before."""
@@ -173,7 +173,7 @@ class DiskFault(msgspec.Struct, frozen=True):
         return f"The disk of {node} {self.detail}"
 
 
-class Inventory(Message):
+class NodeReport(Message):
     name: str
     origin: Origin
     note_versions: dict[str, int]

@@ -17,18 +17,18 @@ from shardline.protocol.messages import Message
 RunList = Annotated[tuple[Run, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
 
 
-class Lot(msgspec.Struct, frozen=True, array_like=True):
+class Partition(msgspec.Struct, frozen=True, array_like=True):
     """Blocks that a home reads once, and holds until all their readers have been served."""
 
     runs: RunList
     readers: int
     due: int = 0
-    """Readers ask for a home's lots in the order of this."""
+    """Readers ask for a home's partitions in the order of this."""
     patience: Seconds = 0.0
-    """How long a home that is out of room waits for the lot's next reader."""
+    """How long a home that is out of room waits for the partition's next reader."""
     due_until: Natural = 0
     restore: RestoreId | None = None
-    """Once the `Watermark` of this restore has reached `due_until`, the lot has no more readers."""
+    """Once the `Watermark` of this restore has reached `due_until`, the partition has no more readers."""
 
 
 class Segments(msgspec.Struct, array_like=True):
@@ -65,11 +65,11 @@ class GetBlocks(Message):
     save: SaveId
     segments: Segments
     """At least those with wanted blocks."""
-    lot: Lot
+    partition: Partition
     wanted: RunList
-    """Of the lot. They are in one section, unless there are `strips`."""
+    """Of the partition. They are in one section, unless there are `strips`."""
     portion: float
-    """This request's part in all that its reader asks of the lot. A reader's portions add up to 1."""
+    """This request's part in all that its reader asks of the partition. A reader's portions add up to 1."""
     strips: bytes | None = None
     """If given, only their bytes in the wanted runs are sent, end to end."""
 

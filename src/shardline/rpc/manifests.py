@@ -8,7 +8,15 @@ from shardline.errors import PinExpiredError, UnavailableError
 from shardline.format.manifest import ManifestHeader, read_tensor_pages
 from shardline.format.records import Checkpoint, SaveId
 from shardline.plan.boxes import Ints, Tensor
-from shardline.protocol.coordinator_api import Find, Found, GetListings, GetOutline, GetPages, Outlined, Pages
+from shardline.protocol.coordinator_api import (
+    Find,
+    Found,
+    GetListings,
+    GetManifestHeader,
+    GetPages,
+    ManifestHeaderReply,
+    Pages,
+)
 from shardline.rpc.client import LeaderClient
 
 T = TypeVar("T")
@@ -30,7 +38,7 @@ async def look_at(
 
 
 async def get_outline(leader: LeaderClient, save: SaveId) -> ManifestHeader:
-    return (await leader.call(GetOutline(save), Outlined)).outline
+    return (await leader.call(GetManifestHeader(save), ManifestHeaderReply)).outline
 
 
 async def get_pages(leader: LeaderClient, save: SaveId, numbers: list[int]) -> dict[int, bytes]:

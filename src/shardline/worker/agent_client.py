@@ -1,6 +1,6 @@
 """The worker's end of the channel to its agent.
 
-One thread sleeps on the socket. It moves no data: it takes verdicts, and replaces an agent that has died.
+One thread sleeps on the socket. It moves no data: it takes outcomes, and replaces an agent that has died.
 """
 
 import contextlib
@@ -20,7 +20,7 @@ import msgspec
 from shardline.errors import ShardlineError, UnavailableError
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, Member
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.host_channel import Channel, SharedMemory
 from shardline.worker.continuity import memory_of
@@ -45,7 +45,9 @@ class _Received(NamedTuple):
 
 
 class AgentClient:
-    def __init__(self, store: str, host: str, token: str, launch: LaunchId, member: Member, arenas: Arenas) -> None:
+    def __init__(
+        self, store: str, host: str, token: str, launch: LaunchId, member: LaunchMember, arenas: Arenas
+    ) -> None:
         self.protocol = WorkerProtocol(launch, member, self.send, arenas, memory_of(store, launch.run))
         self.lock = threading.RLock()
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
@@ -108,7 +110,7 @@ class AgentClient:
                     case content:
                         if not isinstance(content, api.Waiting):
                             yield content, memory
-                        if isinstance(content, api.Fill):  # the caller is back for more, so it has copied this
+                        if isinstance(content, api.BlocksReady):  # the caller is back for more, so it has copied this
                             self._confirm_copy(ask.call, channel)
                         why, deadline = silence, time.monotonic() + timeout
         finally:
@@ -168,9 +170,9 @@ class AgentClient:
                 content = failure if self._finder.is_hopeless else api.Waiting(failure)
                 self._answers.put(_Received(api.Answer(self._ask.call, content), None, None))
             self.protocol.no_agent = self._finder.trouble if self._finder.is_hopeless else ""
-            verdicts = self.protocol.fail_if_unsent()
-        for verdict in verdicts:
-            log_trouble(verdict)
+            outcomes = self.protocol.fail_if_unsent()
+        for outcome in outcomes:
+            log_trouble(outcome)
 
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
         with self.lock:
@@ -194,11 +196,11 @@ class AgentClient:
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
         if isinstance(message, api.Answer):
             return self._answers.put(_Received(message, memory, self._channel))
-        if isinstance(message, api.Decided) and self.protocol.awaits(message.verdict):
-            log_trouble(message.verdict)
+        if isinstance(message, api.Decided) and self.protocol.awaits(message.outcome):
+            log_trouble(message.outcome)
         elif isinstance(message, api.LaunchNews):
-            for verdict in self.protocol.unheard_commits(message):
-                log_trouble(verdict, "background commit")
+            for outcome in self.protocol.unheard_commits(message):
+                log_trouble(outcome, "background commit")
         with self.lock:
             if isinstance(message, api.Greeting):
                 self.protocol.no_agent = ""

@@ -22,10 +22,10 @@ from shardline.errors import (
     StagingError,
     UnavailableError,
 )
-from shardline.format.records import Verdict, check_run_name
+from shardline.format.records import SaveOutcome, check_run_name
 from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, Member, Steps
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
 from shardline.protocol.messages import Done
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
@@ -44,7 +44,7 @@ from shardline.worker.state import State
 
 log = logging.getLogger("shardline")
 
-_VERDICT_SECONDS = 2.0
+_OUTCOME_SECONDS = 2.0
 """How long after a save's deadline `commit` and `close` still wait to hear of it."""
 _STEPS_SECONDS_MAX = 30.0
 _INT64 = range(-(1 << 63), 1 << 63)
@@ -130,7 +130,9 @@ class Checkpointer:
         self._save_deadline = _seconds("save_deadline", save_deadline)
         self._timeout = timeout = _seconds("timeout", timeout)
 
-        member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), overwrite=bool(overwrite))
+        member = LaunchMember(
+            secrets.randbits(63), self.rank, self.world_size, bool(read_only), overwrite=bool(overwrite)
+        )
         member.keep_last = _if_named("keep_last", keep_last, range(1, _INT64.stop))
         member.keep_every = _if_named("keep_every", keep_every, range(_INT64.stop))
         member.keep_hourly = _if_named("keep_hourly", keep_hourly, _PERIODS)
@@ -338,7 +340,7 @@ class Checkpointer:
                 self._stager.prepare(state)
             except StagingError:
                 with contextlib.suppress(UnavailableError):
-                    self._link.ask_for(api.LetGo, Done, CONTROL_SECONDS)
+                    self._link.ask_for(api.EvictWarmCache, Done, CONTROL_SECONDS)
                 self._stager.prepare(state)
 
     def _may_touch_arena(self) -> bool:
@@ -351,7 +353,7 @@ class Checkpointer:
         copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
         try:
             earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot))
-            if isinstance(flight, Verdict):
+            if isinstance(flight, SaveOutcome):
                 log_trouble(flight)
                 save._copy_is_over.set()
                 if running := [each for each in earlier if each.has_returned]:  # the state may not be changed before
@@ -368,7 +370,7 @@ class Checkpointer:
             raise
         return save
 
-    def _begin_save(self, copying: _Copying, is_snapshot: bool) -> tuple[list[_Copying], Flight | Verdict]:
+    def _begin_save(self, copying: _Copying, is_snapshot: bool) -> tuple[list[_Copying], Flight | SaveOutcome]:
         earlier = self._copyings_in_flight()
         self._copyings = [*earlier, copying]
         return earlier, self._protocol.begin_save(copying.save, is_snapshot)
@@ -398,9 +400,9 @@ class Checkpointer:
             flight.stall_seconds = flight.stall_seconds or copied[1] - self._called_at
             with self._link.lock:
                 self._protocol.stage(flight, copy.layout, samples, copy.arena, deadline, copied)
-                verdicts = self._protocol.fail_if_unsent()
-            for verdict in verdicts:
-                log_trouble(verdict)
+                outcomes = self._protocol.fail_if_unsent()
+            for outcome in outcomes:
+                log_trouble(outcome)
         except Exception as error:
             # The store has no part in the copy, so a job whose copies keep failing or overrunning must be told.
             reason = f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}."
@@ -411,7 +413,7 @@ class Checkpointer:
     def _abandon(self, copying: _Copying, error: BaseException) -> None:
         """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
         if isinstance(error, StagingError):
-            self._link.locked(partial(self._link.send, api.LetGo(call=0)))
+            self._link.locked(partial(self._link.send, api.EvictWarmCache(call=0)))
         copying.save._note_raising(error)
         for flight in self._link.locked(self._protocol.flights.undecided):  # it waits for a `_begin_save` under way
             if flight.save is copying.save:
@@ -427,14 +429,14 @@ class Checkpointer:
             flight = next((each for each in self._protocol.flights.undecided() if each.save is copying.save), None)
             if flight and not (flight.attempt.is_snapshot or copying.has_returned) and copying.copier.acquire(False):
                 copying.save._copy_is_over.set()
-                verdict = Verdict(flight.attempt, "skipped", f"On rank {self.rank}, a commit took its place.")
-                self._link.locked(partial(self._protocol.give_up, verdict))
+                outcome = SaveOutcome(flight.attempt, "skipped", f"On rank {self.rank}, a commit took its place.")
+                self._link.locked(partial(self._protocol.give_up, outcome))
 
     def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
         """Once it is staged, a save is no longer this rank's to fail."""
         if flight.is_copying:
-            log_trouble(verdict := Verdict(flight.attempt, "failed", reason, is_invalid=is_invalid))
-            self._link.locked(partial(self._protocol.give_up, verdict))
+            log_trouble(outcome := SaveOutcome(flight.attempt, "failed", reason, is_invalid=is_invalid))
+            self._link.locked(partial(self._protocol.give_up, outcome))
 
     def _wait_within_deadline(self, snapshots: bool) -> None:
         """Wait for the save in flight, and for snapshots if asked. Their outcomes may still be unknown afterwards."""
@@ -442,12 +444,12 @@ class Checkpointer:
         for copying in self._copyings_in_flight():
             if copying.save in saves and copying.can_be_waited_for:
                 copying.save.wait_staged()
-                copying.save._until_over(copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic())
+                copying.save._until_over(copying.started + self._save_deadline + _OUTCOME_SECONDS - time.monotonic())
 
     def _finish_saves(self) -> None:
         self._wait_within_deadline(snapshots=True)
         if closing := self._link.locked(self._protocol.begin_closing):
-            closing._until_over(self._save_deadline + _VERDICT_SECONDS)
+            closing._until_over(self._save_deadline + _OUTCOME_SECONDS)
 
     def _finish(self, leaving: BaseException | None) -> None:
         if is_crash(leaving, self._last_save_began):

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotSavedError
-from shardline.format.records import ResumePoint, Verdict
+from shardline.format.records import ResumePoint, SaveOutcome
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
 from shardline.rpc.config import parse_store
 
@@ -91,13 +91,13 @@ class Continuity:
     def note_save(self) -> None:
         self._may_be_accepted = True
 
-    def note_verdict(self, verdict: Verdict, points: tuple[ResumePoint, ...]) -> None:
+    def note_outcome(self, outcome: SaveOutcome, points: tuple[ResumePoint, ...]) -> None:
         """The points are those that the save was staged with."""
-        if verdict.is_refused:
-            self._may_be_accepted, self._refusal = False, (points, verdict.reason)
-        elif verdict.point:
-            self._own = {verdict.point.serial: verdict.point}
-            self._memory.remember(verdict.point)
+        if outcome.is_refused:
+            self._may_be_accepted, self._refusal = False, (points, outcome.reason)
+        elif outcome.point:
+            self._own = {outcome.point.serial: outcome.point}
+            self._memory.remember(outcome.point)
 
 
 _memories: dict[tuple[frozenset[str], str], ProcessMemory] = {}

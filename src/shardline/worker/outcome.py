@@ -6,7 +6,7 @@ import threading
 from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
-from shardline.format.records import Status, Verdict
+from shardline.format.records import SaveOutcome, Status
 from shardline.worker.copy_thread import Latch
 
 log = logging.getLogger("shardline")
@@ -94,10 +94,10 @@ class Save:
             self._is_over.wait(timeout and min(timeout, threading.TIMEOUT_MAX))
         return self._outcome is not None
 
-    def _settle(self, verdict: Verdict | None) -> None:
+    def _settle(self, outcome: SaveOutcome | None) -> None:
         """None means that this worker has closed, and will never know."""
-        if verdict:
-            self._outcome = Outcome(verdict.status, verdict.reason, verdict.warnings, step=self.step)
+        if outcome:
+            self._outcome = Outcome(outcome.status, outcome.reason, outcome.warnings, step=self.step)
         self._is_over.set()
 
 
@@ -107,11 +107,11 @@ def require_process(pid: int) -> None:
         raise InvalidInputError(f"This Checkpointer belongs to process {pid}, and a forked child cannot use it.")
 
 
-def log_trouble(verdict: Verdict, kind: str = "") -> None:
+def log_trouble(outcome: SaveOutcome, kind: str = "") -> None:
     """A training loop seldom waits for its saves, so this is how it hears."""
-    step = verdict.attempt.step
-    if verdict.status in _PAST:
-        kind = kind or ("snapshot" if verdict.attempt.is_snapshot else "save")
-        log.warning("The %s of step %d %s: %s", kind, step, _PAST[verdict.status], verdict.reason)
-    for warning in verdict.warnings:
+    step = outcome.attempt.step
+    if outcome.status in _PAST:
+        kind = kind or ("snapshot" if outcome.attempt.is_snapshot else "save")
+        log.warning("The %s of step %d %s: %s", kind, step, _PAST[outcome.status], outcome.reason)
+    for warning in outcome.warnings:
         log.warning("In the save of step %d, %s", step, warning)

@@ -44,10 +44,10 @@ class Pinned:
         read = partial(api.Read, number=self._number, serial=serial, layout=layout, timeout=self._timeout)
         for content, window in self._link.ask(partial(read, copied=filling.copied), self._timeout):
             match content:
-                case api.Plan() if window:
+                case api.RestorePlan() if window:
                     filling.begin(content, window)
-                case api.Fill():
+                case api.BlocksReady():
                     filling.copy(content)
-                case api.Filled():
+                case api.BlocksCopied():
                     break
         filling.finish()

@@ -10,9 +10,9 @@ from collections.abc import Callable
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
-from shardline.format.records import ResumePoint, Verdict
+from shardline.format.records import ResumePoint, SaveOutcome
 from shardline.protocol import agent_api as api
-from shardline.protocol.coordinator_api import LaunchId, Member, SnapshotStatus
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.protocol.messages import Message
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.attempts import Attempts
@@ -34,7 +34,7 @@ _COMMITS_REMEMBERED = 10_000
 
 class WorkerProtocol:
     def __init__(
-        self, launch: LaunchId, member: Member, send: Send, arenas: Arenas, memory: ProcessMemory | None = None
+        self, launch: LaunchId, member: LaunchMember, send: Send, arenas: Arenas, memory: ProcessMemory | None = None
     ) -> None:
         self.member = member
         self.fenced = ""
@@ -81,8 +81,8 @@ class WorkerProtocol:
         self.member.epoch = admitted.epoch
         self.continuity.note_joined(admitted.epoch, not self.member.read_only, admitted.run_has_checkpoints)
 
-    def begin_save(self, save: Save, is_snapshot: bool = False) -> Flight | Verdict:
-        """Put the save in flight, or skip it and return that verdict. Raise if the program must be stopped."""
+    def begin_save(self, save: Save, is_snapshot: bool = False) -> Flight | SaveOutcome:
+        """Put the save in flight, or skip it and return that outcome. Raise if the program must be stopped."""
         if error := self._why_not_to_save(save.step):
             self.forget_failures()
             # The other ranks have had their own word of the cause, and must not raise for it a second time.
@@ -91,7 +91,7 @@ class WorkerProtocol:
         flight = self._new_flight(save, is_snapshot)
         if reason := self.flights.add(flight):
             return self._end_unflown(
-                flight, Verdict(flight.attempt, "skipped", f"On rank {self.member.rank}, {reason}")
+                flight, SaveOutcome(flight.attempt, "skipped", f"On rank {self.member.rank}, {reason}")
             )
         self.continuity.note_save()
         return flight
@@ -100,7 +100,7 @@ class WorkerProtocol:
         """The call to `save` raises before it is in flight. The other ranks must not wait for this one."""
         flight = self._new_flight(save, is_snapshot)
         save._note_raising(error)
-        self._end_unflown(flight, Verdict(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
+        self._end_unflown(flight, SaveOutcome(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
         if not self.flights.undecided():
             self._last_not_skipped = flight
 
@@ -117,27 +117,27 @@ class WorkerProtocol:
             self.flights.move(flight, StateOnWorker.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
 
-    def fail_if_unsent(self) -> list[Verdict]:
+    def fail_if_unsent(self) -> list[SaveOutcome]:
         """A staged save that no agent has been sent cannot commit, so this rank may fail it by itself."""
         unsent = [each for each in self.flights.undecided() if each.staged and not each.is_sent and self.no_agent]
-        verdicts = [Verdict(flight.attempt, "failed", self.no_agent) for flight in unsent]
-        for verdict in verdicts:
-            self.give_up(verdict)
-        return verdicts
+        outcomes = [SaveOutcome(flight.attempt, "failed", self.no_agent) for flight in unsent]
+        for outcome in outcomes:
+            self.give_up(outcome)
+        return outcomes
 
-    def give_up(self, verdict: Verdict) -> None:
-        self._conclude(self._refuse(verdict))
+    def give_up(self, outcome: SaveOutcome) -> None:
+        self._conclude(self._refuse(outcome))
 
-    def awaits(self, verdict: Verdict) -> bool:
-        """A save that is still being copied does not: it hears its verdict again once it is staged."""
-        flight = self.flights.find(verdict.attempt)
+    def awaits(self, outcome: SaveOutcome) -> bool:
+        """A save that is still being copied does not: it hears its outcome again once it is staged."""
+        flight = self.flights.find(outcome.attempt)
         return flight is not None and flight.staged is not None
 
-    def unheard_commits(self, news: api.LaunchNews) -> list[Verdict]:
+    def unheard_commits(self, news: api.LaunchNews) -> list[SaveOutcome]:
         """What the news says of commits in the background, as far as this rank has not heard it from any agent."""
         commit, failure = news.snapshot_commit, news.commit_failure
         unheard = [commit] if commit and commit != self._news.snapshot_commit else []
-        return unheard + ([failure.verdict] if failure and failure != self._news.commit_failure else [])
+        return unheard + ([failure.outcome] if failure and failure != self._news.commit_failure else [])
 
     def hear(self, news: api.News, wall_time: float) -> None:
         match news:
@@ -146,16 +146,16 @@ class WorkerProtocol:
             case api.Whole(status):
                 self._hear_status(status)
             case api.LaunchNews():
-                for verdict in self.unheard_commits(news):
-                    self._hear_background_commit(verdict, wall_time)
+                for outcome in self.unheard_commits(news):
+                    self._hear_background_commit(outcome, wall_time)
                 self._news = news
                 self.flights.expect_successor(news.successor)
-            case api.Decided(verdict) if self.awaits(verdict):
-                if verdict.status == "committed":
-                    self._note_commit(verdict, wall_time)
-                self._conclude(verdict)
-            case api.Decided(verdict):
-                self._attempts.learn(verdict.attempt)
+            case api.Decided(outcome) if self.awaits(outcome):
+                if outcome.status == "committed":
+                    self._note_commit(outcome, wall_time)
+                self._conclude(outcome)
+            case api.Decided(outcome):
+                self._attempts.learn(outcome.attempt)
 
     def forget_failures(self) -> None:
         """The next `save` will not raise for any save before it."""
@@ -245,81 +245,81 @@ class WorkerProtocol:
             self._last_save = flight
         return flight
 
-    def _end_unflown(self, flight: Flight, verdict: Verdict) -> Verdict:
-        flight.save._settle(self._refuse(verdict))
-        return verdict
+    def _end_unflown(self, flight: Flight, outcome: SaveOutcome) -> SaveOutcome:
+        flight.save._settle(self._refuse(outcome))
+        return outcome
 
-    def _refuse(self, verdict: Verdict) -> Verdict:
-        self._refusals.append(api.Refused(verdict))
+    def _refuse(self, outcome: SaveOutcome) -> SaveOutcome:
+        self._refusals.append(api.Refused(outcome))
         self._send(self._refusals[-1], None)
-        return verdict
+        return outcome
 
     def _hear_status(self, status: SnapshotStatus) -> None:
         if (flight := self.flights.find(status.attempt)) and flight.state is StateOnWorker.STAGED:
             flight.status = status
             self.flights.reserve_all()  # the agent has found room for them on the host
             if status.outcome:
-                self._decide(flight, Verdict(status.attempt, status.outcome), StateOnWorker.KEPT)
+                self._decide(flight, SaveOutcome(status.attempt, status.outcome), StateOnWorker.KEPT)
 
-    def _hear_background_commit(self, verdict: Verdict, wall_time: float) -> None:
-        if verdict.status == "committed":
-            self._note_commit(verdict, wall_time)
-            self.continuity.note_verdict(verdict, ())
+    def _hear_background_commit(self, outcome: SaveOutcome, wall_time: float) -> None:
+        if outcome.status == "committed":
+            self._note_commit(outcome, wall_time)
+            self.continuity.note_outcome(outcome, ())
         else:  # it counts as a save that nobody has looked at
-            (save := Save(verdict.attempt.step))._settle(verdict)
-            self._count(Flight(save, verdict.attempt, False, 0), verdict)
-        self._settle_closing(verdict)
+            (save := Save(outcome.attempt.step))._settle(outcome)
+            self._count(Flight(save, outcome.attempt, False, 0), outcome)
+        self._settle_closing(outcome)
 
-    def _note_commit(self, verdict: Verdict, wall_time: float) -> None:
-        self.last_commit = Commit(verdict.attempt.step, wall_time)
-        if flight := self.flights.find(verdict.attempt):
+    def _note_commit(self, outcome: SaveOutcome, wall_time: float) -> None:
+        self.last_commit = Commit(outcome.attempt.step, wall_time)
+        if flight := self.flights.find(outcome.attempt):
             self._committed_sequence = max(self._committed_sequence, flight.sequence)
             self.flights.note_commit(flight)
-        if verdict.attempt.restores == self.member.restores_done:
+        if outcome.attempt.restores == self.member.restores_done:
             self.forget_failures()
-            self._committed_steps.append(verdict.attempt.step)
+            self._committed_steps.append(outcome.attempt.step)
 
-    def _conclude(self, verdict: Verdict) -> None:
-        if flight := self.flights.find(verdict.attempt):
+    def _conclude(self, outcome: SaveOutcome) -> None:
+        if flight := self.flights.find(outcome.attempt):
             if flight.state is StateOnWorker.KEPT:
                 self.flights.move(flight, StateOnWorker.ENDED)
             else:
-                self._decide(flight, verdict, StateOnWorker.ENDED)
+                self._decide(flight, outcome, StateOnWorker.ENDED)
             self._settle_closing()
 
-    def _decide(self, flight: Flight, verdict: Verdict, state: StateOnWorker) -> None:
+    def _decide(self, flight: Flight, outcome: SaveOutcome, state: StateOnWorker) -> None:
         """In one step, so that a save is skipped exactly while the one before has no outcome."""
         if flight.staged:
-            self.continuity.note_verdict(verdict, flight.staged[0].resumed)
-        if verdict.status != "skipped" and flight.is_after(self._last_not_skipped):
+            self.continuity.note_outcome(outcome, flight.staged[0].resumed)
+        if outcome.status != "skipped" and flight.is_after(self._last_not_skipped):
             self._last_not_skipped = flight
-        self._count(flight, verdict)
-        flight.lacks_stopped_ranks = verdict.lacks_stopped_ranks
+        self._count(flight, outcome)
+        flight.lacks_stopped_ranks = outcome.lacks_stopped_ranks
         self.flights.move(flight, state)
-        flight.save._settle(verdict)
+        flight.save._settle(outcome)
 
-    def _count(self, flight: Flight, verdict: Verdict) -> None:
+    def _count(self, flight: Flight, outcome: SaveOutcome) -> None:
         """A skip, or trouble in the store, neither counts against the program nor shows that its state is sound."""
-        if verdict.attempt.restores != self.member.restores_done:  # a restore has replaced that state
+        if outcome.attempt.restores != self.member.restores_done:  # a restore has replaced that state
             return
-        if verdict.status in ("held", "staged"):
+        if outcome.status in ("held", "staged"):
             self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
             # It makes up for snapshots that failed, but says nothing of faults that only a commit finds.
             others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
             self._faults = deque(others, _FAULTS_MAX)
-        elif verdict.has_unequal_restores:
-            self._unequal_restores = verdict.reason
-        elif verdict.is_invalid:
+        elif outcome.has_unequal_restores:
+            self._unequal_restores = outcome.reason
+        elif outcome.is_invalid:
             self._faults.append(flight)
 
-    def _settle_closing(self, news: Verdict | None = None) -> None:
+    def _settle_closing(self, news: SaveOutcome | None = None) -> None:
         if (closing := self._closing) is None or closing._outcome or (newest := self._last_whole) is None:
             return
         if newest.sequence <= self._committed_sequence:
-            closing._settle(Verdict(newest.attempt, "committed"))
+            closing._settle(SaveOutcome(newest.attempt, "committed"))
         elif news and news.attempt == newest.attempt:
             closing._settle(news)
         elif newest.state is StateOnWorker.ENDED:
             failure = self._news.commit_failure
-            reason = failure.verdict.reason if failure and failure.verdict.attempt == newest.attempt else self.fenced
-            closing._settle(Verdict(newest.attempt, "failed", reason or "A part of it has been lost."))
+            reason = failure.outcome.reason if failure and failure.outcome.attempt == newest.attempt else self.fenced
+            closing._settle(SaveOutcome(newest.attempt, "failed", reason or "A part of it has been lost."))

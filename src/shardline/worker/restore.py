@@ -11,7 +11,7 @@ from shardline.format.values import unpack_value
 from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, dot
 from shardline.plan.restore.pieces import PieceFinder, Pieces, boxes_within
-from shardline.protocol.agent_api import Fill, Plan
+from shardline.protocol.agent_api import BlocksReady, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.aliases import Aliases, one_object_error
 from shardline.worker.devices import DeviceArray
@@ -41,7 +41,7 @@ class RestoreTarget:
         self.copied: list[tuple[int, int]] = []
         """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
 
-    def begin(self, plan: Plan, window: SharedMemory) -> None:
+    def begin(self, plan: RestorePlan, window: SharedMemory) -> None:
         """A large restore has many plans, one after the other."""
         pieces = load_columns(Pieces, plan.pieces, plan.dimensions)
         boxes = np.array(self._box_of_row, np.int64)[pieces.box]
@@ -69,7 +69,7 @@ class RestoreTarget:
         self._copies = Copies.of(pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides)
         self._finder = PieceFinder(pieces)
 
-    def copy(self, fill: Fill) -> None:
+    def copy(self, fill: BlocksReady) -> None:
         for placed in fill.ranges:
             rows = self._finder.within(placed.start, placed.stop)
             if rows.stop > rows.start:

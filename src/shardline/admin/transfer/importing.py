@@ -9,13 +9,13 @@ import numpy as np
 
 from shardline.admin.agentless import AgentlessLaunch
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError
-from shardline.format.records import Attempt, SaveId, Verdict
+from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Segment, spans_of
 from shardline.format.tables import pack_layout
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import VALUE
 from shardline.plan.layout import sizes_of
-from shardline.protocol.coordinator_api import HostSave, ListSteps, Report, Steps, View
+from shardline.protocol.coordinator_api import HostSave, LaunchView, ListSteps, Steps, UploadResult
 from shardline.rpc.client import LeaderClient
 from shardline.runtime.tasks import in_thread, run_all
 from shardline.storage.writer import SegmentWriter, coding_buffers
@@ -61,13 +61,13 @@ class Importer:
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
         save = HostSave(attempt, [0], _SILENCE_SECONDS, latecomers=0, resumed=[()], layout_digest=digest, renews=True)
 
-        async def until(condition: Callable[[View], object]) -> View:
+        async def until(condition: Callable[[LaunchView], object]) -> LaunchView:
             while True:
                 agentless.news.layouts = dict.fromkeys(agentless.unknown_layouts, self._layout)
                 view = await agentless.exchange()
-                if any(each.status == "committed" for each in view.verdicts):
+                if any(each.status == "committed" for each in view.outcomes):
                     return view  # even if it has been fenced since
-                for reason in [view.fenced, *(each.reason for each in view.verdicts)]:
+                for reason in [view.fenced, *(each.reason for each in view.outcomes)]:
                     if reason:
                         raise NotSavedError(reason)
                 if condition(view):
@@ -80,10 +80,10 @@ class Importer:
                 assert upload is not None
                 writer = SegmentWriter(leader.client, coding_buffers(), SaveId(run, upload.serial), agentless.nodes)
                 segments = await agentless.during(self._upload(writer, advance))
-                save.report = Report(upload, segments, samples=bytes(8 * len(self._parts)), keeper="")
-                await until(lambda view: view.verdicts)
+                save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), keeper="")
+                await until(lambda view: view.outcomes)
             except BaseException:
-                agentless.news.refusals = [Verdict(attempt, "failed", "The import was given up.")]
+                agentless.news.refusals = [SaveOutcome(attempt, "failed", "The import was given up.")]
                 raise
 
     async def _upload(self, writer: SegmentWriter, advance: Callable[[int], object]) -> list[Segment]:

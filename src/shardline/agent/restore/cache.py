@@ -1,4 +1,4 @@
-"""The lots that a home has in memory, and which of them must make room for another."""
+"""The partitions that a home has in memory, and which of them must make room for another."""
 
 import asyncio
 import contextlib
@@ -12,17 +12,19 @@ import numpy as np
 from shardline.format.records import SaveId
 from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
 from shardline.plan.restore.fetches import Run, by_section, size_of
-from shardline.plan.restore.owners import ADDRESS_MAX, LOT_BYTES
+from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES
 from shardline.protocol.coordinator_api import RestoreId
-from shardline.protocol.peer_api import Lot
+from shardline.protocol.peer_api import Partition
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier
 
 HELD_BYTES_MAX = 4096 * MIB
-"""Three lots of a large restore: one is being served, the next is being read, and one is for a home that is lost."""
+"""Three partitions of a large restore: one is being served, the next is being read, and one is for a home that is
+lost.
+"""
 KEEP_SECONDS = 30.0
-_AHEAD_BYTES_MIN, _AHEAD_LOTS = 256 * MIB, 3
-"""Enough to keep storage busy. Reading further ahead would take fresh memory, where a dropped lot's will do."""
+_AHEAD_BYTES_MIN, _AHEAD_PARTITIONS = 256 * MIB, 3
+"""Enough to keep storage busy. Reading further ahead would take fresh memory, where a dropped partition's will do."""
 _NOBODY = 1e-6
 """Readers are counted in fractions, whose sum is rounded."""
 
@@ -30,17 +32,19 @@ _Key = tuple[SaveId, tuple[Run, ...]]
 
 
 class CachedPartition:
-    """A lot's runs, end to end. Each section's part of them is an extent, which is read when it is first needed."""
+    """A partition's runs, end to end. Each section's part of them is an extent, which is read when it is first
+    needed.
+    """
 
-    def __init__(self, save: SaveId, lot: Lot, unserved: float, memory: mmap.mmap) -> None:
-        self.save, self.lot, self.unserved, self.memory = save, lot, unserved, memory
-        self.extents = {runs[0][0] // SECTION_BYTES: runs for runs in by_section(lot.runs)}
+    def __init__(self, save: SaveId, partition: Partition, unserved: float, memory: mmap.mmap) -> None:
+        self.save, self.partition, self.unserved, self.memory = save, partition, unserved, memory
+        self.extents = {runs[0][0] // SECTION_BYTES: runs for runs in by_section(partition.runs)}
         self.loads: dict[int, asyncio.Task[None]] = {}
         self.data = memoryview(memory)
         self.checksums = np.zeros(len(self.data) // BLOCK_BYTES, np.uint64)
         self.users = 0
         self.last_used = self.last_needed = self.last_load_began = clock.now()
-        self._places = [0, *accumulate(stop - start for start, stop in lot.runs)]
+        self._places = [0, *accumulate(stop - start for start, stop in partition.runs)]
 
     @property
     def is_busy(self) -> bool:
@@ -48,11 +52,11 @@ class CachedPartition:
 
     @property
     def is_awaited(self) -> bool:
-        return self.unserved > _NOBODY and clock.now() - self.last_used < self.lot.patience
+        return self.unserved > _NOBODY and clock.now() - self.last_used < self.partition.patience
 
     def place_of(self, address: int) -> int:
-        run = bisect_right(self.lot.runs, (address, ADDRESS_MAX)) - 1
-        return self._places[run] + address - self.lot.runs[run][0]
+        run = bisect_right(self.partition.runs, (address, ADDRESS_MAX)) - 1
+        return self._places[run] + address - self.partition.runs[run][0]
 
     def parts(self, runs: Sequence[Run]) -> Iterator[tuple[int, memoryview]]:
         for start, stop in runs:
@@ -66,12 +70,12 @@ class CachedPartition:
 class PartitionCache:
     """Holds at most `HELD_BYTES_MAX`. When it is full, readers that are ahead wait for those that are behind.
 
-    That costs a restore nothing, since it ends with its slowest host, while dropping a lot too soon costs reading it
-    again. Only lots that are due earlier are waited for, so readers cannot wait for each other in a circle.
+    That costs a restore nothing, since it ends with its slowest host, while dropping a partition too soon costs reading
+    it again. Only partitions that are due earlier are waited for, so readers cannot wait for each other in a circle.
 
-    A lot is dropped when all its readers have been served. Some never come, because they have died or have asked a
-    stand-in, and a count cannot tell those from slow ones. Such a lot is dropped when the leader's watermark shows that
-    every host is past it. If the leader is silent too, the lot's patience ends the wait.
+    A partition is dropped when all its readers have been served. Some never come, because they have died or have asked
+    a stand-in, and a count cannot tell those from slow ones. Such a partition is dropped when the leader's watermark
+    shows that every host is past it. If the leader is silent too, the partition's patience ends the wait.
     """
 
     def __init__(self) -> None:
@@ -80,45 +84,47 @@ class PartitionCache:
         self._held: dict[_Key, CachedPartition] = {}
         self._unused: list[mmap.mmap] = []
         self._dropped: dict[_Key, tuple[float, float]] = {}
-        """When each lot was dropped, and how many readers it still had."""
+        """When each partition was dropped, and how many readers it still had."""
 
-    def take(self, save: SaveId, lot: Lot) -> CachedPartition | None:
-        """Return the lot, empty if it is new, or None if there is no room for it yet."""
-        key = save, lot.runs
+    def take(self, save: SaveId, partition: Partition) -> CachedPartition | None:
+        """Return the partition, empty if it is new, or None if there is no room for it yet."""
+        key = save, partition.runs
         if key not in self._held:
-            if not self._make_room(save, lot):
+            if not self._make_room(save, partition):
                 return None
             _, left = self._dropped.pop(key, (0, 0))
             self._held[key] = CachedPartition(
-                save, lot, left if left > _NOBODY else lot.readers, self._allocate(size_of(lot.runs))
+                save, partition, left if left > _NOBODY else partition.readers, self._allocate(size_of(partition.runs))
             )
             self.size += len(self._held[key].data)
         return self._held[key]
 
-    def watermark_needed(self, lot: Lot) -> int | None:
-        """The lowest watermark that would release a lot for which this one waits, if there is any."""
-        awaited = (held.lot for held in self._held.values() if held.unserved > _NOBODY)
-        earlier = (each.due_until for each in awaited if each.restore == lot.restore and each.due_until <= lot.due)
+    def watermark_needed(self, partition: Partition) -> int | None:
+        """The lowest watermark that would release a partition for which this one waits, if there is any."""
+        awaited = (held.partition for held in self._held.values() if held.unserved > _NOBODY)
+        earlier = (
+            each.due_until for each in awaited if each.restore == partition.restore and each.due_until <= partition.due
+        )
         return min(earlier, default=None)
 
     def release(self, restore: RestoreId, watermark: int) -> None:
         for held in list(self._held.values()):
-            if held.lot.restore == restore and held.lot.due_until <= watermark:
+            if held.partition.restore == restore and held.partition.due_until <= watermark:
                 held.unserved = 0
                 self.settle(held)
 
-    def has_dropped(self, save: SaveId, lot: Lot, since: float) -> bool:
-        return (dropped := self._dropped.get((save, lot.runs))) is not None and dropped[0] >= since
+    def has_dropped(self, save: SaveId, partition: Partition, since: float) -> bool:
+        return (dropped := self._dropped.get((save, partition.runs))) is not None and dropped[0] >= since
 
-    def has_spare_room(self, save: SaveId, lot: Lot) -> bool:
-        """For reading a lot before anybody has asked for it."""
-        size = size_of(lot.runs)
-        room = min(max(_AHEAD_BYTES_MIN, _AHEAD_LOTS * size), HELD_BYTES_MAX - LOT_BYTES)
-        return (save, lot.runs) in self._held or not self.size or self.size + size <= room
+    def has_spare_room(self, save: SaveId, partition: Partition) -> bool:
+        """For reading a partition before anybody has asked for it."""
+        size = size_of(partition.runs)
+        room = min(max(_AHEAD_BYTES_MIN, _AHEAD_PARTITIONS * size), HELD_BYTES_MAX - PARTITION_BYTES)
+        return (save, partition.runs) in self._held or not self.size or self.size + size <= room
 
     def settle(self, held: CachedPartition) -> None:
-        """Call this whenever a use of the lot has ended."""
-        if self._held.get((held.save, held.lot.runs)) is held and not held.is_busy:
+        """Call this whenever a use of the partition has ended."""
+        if self._held.get((held.save, held.partition.runs)) is held and not held.is_busy:
             held.last_used = held.last_needed = clock.now()
             if held.unserved <= _NOBODY:
                 self._drop(held)
@@ -137,15 +143,19 @@ class PartitionCache:
         }
         self.changed.fire()
 
-    def _make_room(self, save: SaveId, lot: Lot) -> bool:
+    def _make_room(self, save: SaveId, partition: Partition) -> bool:
         def is_earlier(held: CachedPartition) -> bool:
-            return held.save == save and held.lot.due_until <= lot.due
+            return held.save == save and held.partition.due_until <= partition.due
 
         def order(held: CachedPartition) -> tuple[bool, bool, int]:
-            """Lots that are not due earlier go last, and of those the one that is needed last goes first."""
-            return held.save == save, not is_earlier(held), held.lot.due if is_earlier(held) else -held.lot.due
+            """Partitions that are not due earlier go last, and of those the one that is needed last goes first."""
+            return (
+                held.save == save,
+                not is_earlier(held),
+                held.partition.due if is_earlier(held) else -held.partition.due,
+            )
 
-        most = HELD_BYTES_MAX - size_of(lot.runs)
+        most = HELD_BYTES_MAX - size_of(partition.runs)
         for held in sorted(self._held.values(), key=order):
             if self.size <= most or (held.save == save and held.is_busy) or (is_earlier(held) and held.is_awaited):
                 break
@@ -154,7 +164,7 @@ class PartitionCache:
         return self.size <= most
 
     def _allocate(self, size: int) -> mmap.mmap:
-        """Take a dropped lot's memory if there is some. Fresh pages cost more than moving their bytes does."""
+        """Take a dropped partition's memory if there is some. Fresh pages cost more than moving their bytes does."""
         while self._unused:
             memory = self._unused.pop()
             if self.size + size + sum(map(len, self._unused)) <= HELD_BYTES_MAX:
@@ -167,8 +177,8 @@ class PartitionCache:
         return memory
 
     def _drop(self, held: CachedPartition) -> None:
-        del self._held[held.save, held.lot.runs]
-        self._dropped[held.save, held.lot.runs] = clock.now(), held.unserved
+        del self._held[held.save, held.partition.runs]
+        self._dropped[held.save, held.partition.runs] = clock.now(), held.unserved
         self.size -= len(held.data)
         held.data = memoryview(b"")
         self._unused.append(held.memory)

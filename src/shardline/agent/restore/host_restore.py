@@ -19,7 +19,7 @@ from shardline.plan.restore import owners
 from shardline.plan.restore.fetches import Run, RunSet, size_of
 from shardline.plan.restore.overlaps import PageFetch
 from shardline.plan.restore.pieces import PieceFinder, Pieces
-from shardline.protocol.agent_api import Fill, Filled, Placed, Plan
+from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, RestorePlan
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.rpc.host_channel import SharedMemory
@@ -62,7 +62,7 @@ class Reader:
         self.is_left_behind = True
         self.changed.fire()
 
-    async def fill(self, fill: Fill) -> bool:
+    async def fill(self, fill: BlocksReady) -> bool:
         """Say whether the worker copied it in good time."""
         self.call.answer(fill)
         self.runs_sent += fill.runs
@@ -109,7 +109,7 @@ class HostRestore:
                 await self._deliver()
             if not all(reader.is_finished for reader in self._readers):  # or they have given up
                 self._span_recorder.finish()
-            ending: Filled | Failure = Filled()
+            ending: BlocksCopied | Failure = BlocksCopied()
         except Exception as error:
             ending = Failure.of(as_shardline_error(error, "agent"))
         for reader in self._readers:
@@ -144,7 +144,7 @@ class HostRestore:
     async def _deliver_round(self, source: BlockFetcher, fetches: list[PageFetch], window: SharedMemory) -> None:
         async def deliver(batch: list[PageFetch]) -> None:
             slot = offset = self._free_slots.popleft()
-            fill = Fill([])
+            fill = BlocksReady([])
             for fetch in batch:
                 if any(self._lacks(reader, fetch) for reader in self._readers):
                     size = await self._persist(partial(source.fetch, fetch, window.view[offset:]))
@@ -165,9 +165,9 @@ class HostRestore:
         if reader in self._readers:
             self._finders[reader] = PieceFinder(pieces)
             if len(pieces) and not reader.is_finished:
-                reader.call.answer(Plan(pieces.counts.shape[1], dump_columns(pieces)), window)
+                reader.call.answer(RestorePlan(pieces.counts.shape[1], dump_columns(pieces)), window)
 
-    async def _hand_over(self, fill: Fill) -> bool:
+    async def _hand_over(self, fill: BlocksReady) -> bool:
         """Say whether all workers are done with the fill's slot."""
         ranges = [(each.start, each.stop) for each in fill.ranges]
         readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, ranges)]
@@ -211,10 +211,10 @@ class HostRestore:
 def _batches(fetches: list[PageFetch]) -> Iterator[list[PageFetch]]:
     """Small fetches share a slot of the window, since waking eight workers costs more than copying them does.
 
-    But a batch draws on at most about one full lot. Homes must hold all that the batches in flight draw on, and must
-    read it again if this agent dies.
+    But a batch draws on at most about one full partition. Homes must hold all that the batches in flight draw on, and
+    must read it again if this agent dies.
     """
     most = min(_BATCH_BYTES_MAX, sum(fetch.size for fetch in fetches) // (4 * EXTENTS_AT_ONCE))
     return batched_by_size(
-        fetches, lambda fetch: max(fetch.size, most * size_of(fetch.fetch.runs) // owners.LOT_BYTES), most
+        fetches, lambda fetch: max(fetch.size, most * size_of(fetch.fetch.runs) // owners.PARTITION_BYTES), most
     )

@@ -32,7 +32,7 @@ class PeerClient:
     """One restore's dealings with the other hosts. A peer that has failed is not asked again.
 
     One that was only silent is asked again once it answers a probe. It may have been this host that was cut off,
-    and stand-ins would otherwise read all further lots of those homes again, for this host alone.
+    and stand-ins would otherwise read all further partitions of those homes again, for this host alone.
     """
 
     def __init__(self, context: AgentContext, timeout: float) -> None:

@@ -18,11 +18,11 @@ from shardline.format.segments import Blocks, Segment, are_intact
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
 from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, QUEUED_SECONDS, SECTION_BYTES
 from shardline.plan.restore.fetches import FEW_READERS, Run, by_section, sections_of, size_of
-from shardline.plan.restore.owners import ADDRESS_MAX, LOT_BYTES_MAX
+from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES_MAX
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import Progress, RestoreId, Watermark
 from shardline.protocol.messages import Queued
-from shardline.protocol.peer_api import GetBlocks, Lot, Segments, Served
+from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import reassuring
@@ -100,20 +100,22 @@ class PeerServer:
                 await maybe_in_thread(size, np.concatenate, parts, 0, np.asarray(out[:size]))
 
     async def read_ahead(
-        self, save: SaveId, lots: Iterable[Lot], segments: Callable[[], Segments], since: float
+        self, save: SaveId, partitions: Iterable[Partition], segments: Callable[[], Segments], since: float
     ) -> None:
-        """Read this home's own lots before they are asked for, so that storage is busy while readers are served.
+        """Read this home's own partitions before they are asked for, so that storage is busy while readers are served.
 
         Those that have been read and dropped `since` the restore began are left out.
         """
 
-        async def load(lot: Lot, section: int) -> None:
-            cache, is_done = self._cache, partial(self._cache.has_dropped, save, lot, since)
-            await cache.changed.until(lambda: is_done() or cache.has_spare_room(save, lot), None)
-            if not is_done() and (held := cache.take(save, lot)):
+        async def load(partition: Partition, section: int) -> None:
+            cache, is_done = self._cache, partial(self._cache.has_dropped, save, partition, since)
+            await cache.changed.until(lambda: is_done() or cache.has_spare_room(save, partition), None)
+            if not is_done() and (held := cache.take(save, partition)):
                 await asyncio.wait([self._start_loading(held, section, segments())])
 
-        extents = ((lot, runs[0][0] // SECTION_BYTES) for lot in lots for runs in by_section(lot.runs))
+        extents = (
+            (partition, runs[0][0] // SECTION_BYTES) for partition in partitions for runs in by_section(partition.runs)
+        )
         await run_all((load(*extent) for extent in extents), _READ_AHEAD_AT_ONCE)
 
     def release(self, restore: RestoreId, watermark: Watermark) -> None:
@@ -125,7 +127,7 @@ class PeerServer:
     def _is_warm(self, request: GetBlocks) -> bool:
         """What few hosts want of the save that was staged here is served from there, and is not held."""
         (start, _), (_, stop) = request.wanted[0], request.wanted[-1]
-        if request.lot.readers > FEW_READERS or start // SECTION_BYTES != (stop - 1) // SECTION_BYTES:
+        if request.partition.readers > FEW_READERS or start // SECTION_BYTES != (stop - 1) // SECTION_BYTES:
             return False
         return self._keeper.has(request.save, request.segments.placement_at(start).segment)
 
@@ -176,10 +178,12 @@ class PeerServer:
             cache.settle(held)
 
     def _take(self, request: GetBlocks) -> CachedPartition | None:
-        """Return the lot. If there is no room for it, ask the leader whether the lots in its way still have readers."""
-        held, restore = self._cache.take(request.save, request.lot), request.lot.restore
+        """Return the partition. If there is no room for it, ask the leader whether the partitions in its way still have
+        readers.
+        """
+        held, restore = self._cache.take(request.save, request.partition), request.partition.restore
         may_ask = not held and restore not in self._watched
-        if may_ask and restore and (position := self._cache.watermark_needed(request.lot)) is not None:
+        if may_ask and restore and (position := self._cache.watermark_needed(request.partition)) is not None:
             self._watched.add(restore)
             self._background.spawn(self._await_watermark(restore, position))
         return held
@@ -207,13 +211,14 @@ class PeerServer:
         return held.loads[section]
 
     async def _load(self, held: CachedPartition, runs: tuple[Run, ...], segments: Segments) -> None:
-        """Load a lot's blocks from this host's memory, or else from the host that staged them, or else from storage.
+        """Load a partition's blocks from this host's memory, or else from the host that staged them, or else from
+        storage.
 
         That is the order of `BlockFetcher.fetch`, without the homes, since this host is the home.
         """
         (placement, blocks), place = segments.find(runs), held.place_of(runs[0][0])
         out = held.data[place:][: placement.segment.plain_size(blocks)]
-        request = GetBlocks(held.save, segments.around(runs), Lot(runs, 1), runs, 1)
+        request = GetBlocks(held.save, segments.around(runs), Partition(runs, 1), runs, 1)
         async with self._loading:
             checksums = None
             with contextlib.suppress(DataLossError):
@@ -267,15 +272,15 @@ def _cut(request: GetBlocks, parts: _Parts) -> tuple[memoryview, bytes]:
 
 def _check(request: GetBlocks) -> None:
     """A request is only a job's word."""
-    lot, wanted, segments = request.lot.runs, request.wanted, request.segments
-    for runs in (lot, wanted):
+    partition, wanted, segments = request.partition.runs, request.wanted, request.segments
+    for runs in (partition, wanted):
         edges = [-1, *(edge for run in runs for edge in run), ADDRESS_MAX]
         require(all(left < right for left, right in pairwise(edges)), "the runs are not in order")
         require(not any(edge % BLOCK_BYTES for edge in edges[1:]), "a run is not of whole blocks")
-    require(size_of(lot) <= LOT_BYTES_MAX, "the lot is too large")
+    require(size_of(partition) <= PARTITION_BYTES_MAX, "the partition is too large")
     for start, stop in wanted:
-        first, last = lot[bisect_right(lot, (start, ADDRESS_MAX)) - 1]
-        require(first <= start and stop <= last, "the lot has no such run")
+        first, last = partition[bisect_right(partition, (start, ADDRESS_MAX)) - 1]
+        require(first <= start and stop <= last, "the partition has no such run")
     is_one_section = wanted[0][0] // SECTION_BYTES == (wanted[-1][1] - 1) // SECTION_BYTES
     require(is_one_section or request.strips is not None, "the blocks are of several sections")
     require(0 <= request.portion <= 1 and len(segments.placements) == len(segments.first_sections), "a wrong count")

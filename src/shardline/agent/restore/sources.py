@@ -21,7 +21,7 @@ from shardline.limits import EXTENT_BYTES
 from shardline.plan.boxes import run_starts
 from shardline.plan.restore.fetches import (
     FEW_READERS,
-    NO_LOT,
+    NO_PARTITION,
     Fetch,
     Run,
     by_section,
@@ -30,9 +30,9 @@ from shardline.plan.restore.fetches import (
     size_of,
 )
 from shardline.plan.restore.overlaps import Overlaps, PageFetch
-from shardline.plan.restore.owners import DUE_MAX, Candidates, Lots, Wants, no_lots
+from shardline.plan.restore.owners import DUE_MAX, Candidates, Partitions, Wants, no_partitions
 from shardline.protocol import coordinator_api as api
-from shardline.protocol.peer_api import GetBlocks, Lot, Segments
+from shardline.protocol.peer_api import GetBlocks, Partition, Segments
 from shardline.rpc.manifests import get_listings, get_outline, get_pages
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, cancel_all, in_thread, maybe_in_thread
@@ -55,7 +55,7 @@ async def asking_others_to_wait(context: AgentContext, restore: api.RestoreId) -
         while True:
             await asyncio.sleep(_hold_seconds(restore) * 2)
             with contextlib.suppress(ShardlineError):
-                await context.leader.call(api.Want(restore, [], 0, "", None, 0), api.Homes)
+                await context.leader.call(api.Demand(restore, [], 0, "", None, 0), api.Homes)
 
     asking = asyncio.create_task(keep_asking())
     try:
@@ -81,12 +81,12 @@ class BlockFetcher:
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self._nonce, self._began = clock.new_id(), clock.now()
         self._homes = api.Homes(is_ready=False)
-        self._lots: dict[int, Lot] = {}
+        self._partitions: dict[int, Partition] = {}
         self._homes_of: dict[int, list[str]] = {}
         self._wanted_of: Counter[int] = Counter()
         self._left_of: Counter[int] = Counter()
         self._unfinished: deque[int] = deque()
-        """The lots that this host wants, by the end of their time. The first still has bytes to be fetched."""
+        """The partitions that this host wants, by the end of their time. The first still has bytes to be fetched."""
         self._has_advanced = Notifier()
         self._sections: list[tuple[int, int]] = []
         self._segments = Segments([], [])
@@ -95,45 +95,49 @@ class BlockFetcher:
 
     async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Fetch]:
         hold = _hold_seconds(restore)
-        want = api.Want(restore, ranks, self._nonce, self._context.peer_address, pack_table(self._wants), hold)
+        want = api.Demand(restore, ranks, self._nonce, self._context.peer_address, pack_table(self._wants), hold)
         while not self._homes.is_ready:
             self._homes = await self._context.leader.call(want, api.Homes, held_seconds=hold)
             on_waiting()
-        lots = unpack_table(Lots, self._homes.lots) if self._homes.lots else no_lots()
-        self._learn(restore, lots)
-        fetches = plan_fetches(self._wants, lots, np.random.default_rng(clock.new_id()), restore.world_size)
+        partitions = unpack_table(Partitions, self._homes.partitions) if self._homes.partitions else no_partitions()
+        self._learn(restore, partitions)
+        fetches = plan_fetches(self._wants, partitions, np.random.default_rng(clock.new_id()), restore.world_size)
         self._wanted_of.clear()
         for fetch in fetches:
-            self._wanted_of[fetch.lot] += size_of(fetch.runs)
+            self._wanted_of[fetch.partition] += size_of(fetch.runs)
         self._left_of = self._wanted_of.copy()
-        self._unfinished = deque(sorted(self._left_of.keys() - {NO_LOT}, key=lambda row: self._lots[row].due_until))
-        needed = [fetch.runs for fetch in fetches] + [lot.runs for lot in self._own_lots()]
+        self._unfinished = deque(
+            sorted(self._left_of.keys() - {NO_PARTITION}, key=lambda row: self._partitions[row].due_until)
+        )
+        needed = [fetch.runs for fetch in fetches] + [partition.runs for partition in self._own_partitions()]
         self._sections = sections_of(run for runs in needed for run in runs)
         await self._locate()
         return fetches
 
     @contextlib.asynccontextmanager
     async def sharing(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> AsyncIterator[None]:
-        """Meanwhile, read this host's own lots ahead, and tell the leader how far `ranks` have got with the others."""
-        jobs = [self._read_ahead(), self._report_progress(restore, ranks)] if self._lots else []
+        """Meanwhile, read this host's own partitions ahead, and tell the leader how far `ranks` have got with the
+        others.
+        """
+        jobs = [self._read_ahead(), self._report_progress(restore, ranks)] if self._partitions else []
         tasks = [asyncio.create_task(job) for job in jobs]
         try:
             yield
         finally:
             await cancel_all(tasks)
             await self._peers.close()
-            if self._lots:
+            if self._partitions:
                 self._context.send_to_leader(api.Progress(restore, ranks(), DUE_MAX), api.Watermark)
 
     def finish(self, fetch: Fetch) -> None:
         """Call this when the fetch has been fetched, or is not needed."""
-        self._left_of[fetch.lot] -= size_of(fetch.runs)
+        self._left_of[fetch.partition] -= size_of(fetch.runs)
         while self._unfinished and self._left_of[self._unfinished[0]] <= 0:
             self._unfinished.popleft()
             self._has_advanced.fire()
 
     def is_from_peer(self, fetch: Fetch) -> bool:
-        return fetch.lot != NO_LOT or self._keeper_of(fetch) not in ("", self._context.peer_address)
+        return fetch.partition != NO_PARTITION or self._keeper_of(fetch) not in ("", self._context.peer_address)
 
     async def fetch(self, fetch: PageFetch, out: memoryview) -> int:
         """Put the fetch's blocks or strips in `out`, checked. Return how many bytes they are.
@@ -147,8 +151,8 @@ class BlockFetcher:
             size = placement.segment.plain_size(blocks)
         # 1. The memory in which the save was staged, on this host or on another.
         hosts = [keeper] if (keeper := self._keeper_of(block_fetch)) else []
-        # 2. The lot's home, which loads it once for all its readers, and after that the home's stand-ins.
-        hosts += self._homes_of.get(block_fetch.lot, [])
+        # 2. The partition's home, which loads it once for all its readers, and after that the home's stand-ins.
+        hosts += self._homes_of.get(block_fetch.partition, [])
         if hosts:
             request = self._request_for(block_fetch)
             for host in hosts:
@@ -163,12 +167,15 @@ class BlockFetcher:
         return size
 
     def _request_for(self, fetch: Fetch) -> GetBlocks:
-        lot, portion = Lot(fetch.runs, 1), 1.0
-        if fetch.lot != NO_LOT:
-            lot, portion = self._awaited(self._lots[fetch.lot]), size_of(fetch.runs) / self._wanted_of[fetch.lot]
-            if self._homes.is_resumed:  # counted twice, this host would make the home drop the lot too soon
+        partition, portion = Partition(fetch.runs, 1), 1.0
+        if fetch.partition != NO_PARTITION:
+            partition, portion = (
+                self._awaited(self._partitions[fetch.partition]),
+                size_of(fetch.runs) / self._wanted_of[fetch.partition],
+            )
+            if self._homes.is_resumed:  # counted twice, this host would make the home drop the partition too soon
                 portion = 0
-        return GetBlocks(self._save, self._segments.around(fetch.runs), lot, fetch.runs, portion)
+        return GetBlocks(self._save, self._segments.around(fetch.runs), partition, fetch.runs, portion)
 
     async def _read_here(self, request: GetBlocks, fetch: PageFetch, out: memoryview) -> bool:
         """Ask this host's own home, as another host would. Return False if it fails."""
@@ -190,15 +197,18 @@ class BlockFetcher:
             await maybe_in_thread(size_of(runs) // 8, cutter.cut, parts_of(runs, buffer), out)
 
     async def _read_ahead(self) -> None:
-        if not self._homes.is_resumed:  # otherwise many of the lots have been served already
-            lots = sorted((lot for lot in self._own_lots() if not self._is_kept(lot)), key=lambda lot: lot.due)
+        if not self._homes.is_resumed:  # otherwise many of the partitions have been served already
+            partitions = sorted(
+                (partition for partition in self._own_partitions() if not self._is_kept(partition)),
+                key=lambda partition: partition.due,
+            )
             await self._context.home.read_ahead(
-                self._save, map(self._awaited, lots), lambda: self._segments, self._began
+                self._save, map(self._awaited, partitions), lambda: self._segments, self._began
             )
 
     async def _report_progress(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> None:
         def position() -> int:
-            return max(self._lots[self._unfinished[0]].due_until - 1, 0) if self._unfinished else DUE_MAX
+            return max(self._partitions[self._unfinished[0]].due_until - 1, 0) if self._unfinished else DUE_MAX
 
         progress, hold = api.Progress(restore, [], position()), _hold_seconds(restore)
         while True:
@@ -208,31 +218,42 @@ class BlockFetcher:
             with contextlib.suppress(ShardlineError):
                 self._context.home.release(restore, await self._context.leader.call(progress, api.Watermark))
 
-    def _learn(self, restore: api.RestoreId, lots: Lots) -> None:
-        runs = list(zip(lots.start.tolist(), lots.stop.tolist(), strict=True))
+    def _learn(self, restore: api.RestoreId, partitions: Partitions) -> None:
+        runs = list(zip(partitions.start.tolist(), partitions.stop.tolist(), strict=True))
         candidates = unpack_table(Candidates, self._homes.candidates).hosts.tolist() if runs else []
-        readers, due, until = lots.readers.tolist(), lots.due_from.tolist(), lots.due_until.tolist()
-        for first, stop in pairwise([*np.flatnonzero(run_starts(lots.number)).tolist(), len(lots)]):
-            self._lots[first] = Lot(tuple(runs[first:stop]), readers[first], due[first], 0, until[first], restore)
+        readers, due, until = partitions.readers.tolist(), partitions.due_from.tolist(), partitions.due_until.tolist()
+        for first, stop in pairwise([*np.flatnonzero(run_starts(partitions.number)).tolist(), len(partitions)]):
+            self._partitions[first] = Partition(
+                tuple(runs[first:stop]), readers[first], due[first], 0, until[first], restore
+            )
             self._homes_of[first] = [self._homes.addresses[host] for host in candidates[first]]
 
-    def _own_lots(self) -> list[Lot]:
-        return [lot for row, lot in self._lots.items() if self._homes_of[row][0] == self._context.peer_address]
+    def _own_partitions(self) -> list[Partition]:
+        return [
+            partition
+            for row, partition in self._partitions.items()
+            if self._homes_of[row][0] == self._context.peer_address
+        ]
 
     def _keeper_of(self, fetch: Fetch) -> str:
         """What many want goes from its keeper to its home, and on from there, or a few keepers could hold up all."""
-        is_for_many = fetch.lot != NO_LOT and self._lots[fetch.lot].readers > FEW_READERS
+        is_for_many = fetch.partition != NO_PARTITION and self._partitions[fetch.partition].readers > FEW_READERS
         if is_for_many or not self._context.peer_address:
             return ""
         return self._segments.placement_at(fetch.runs[0][0]).keeper
 
-    def _is_kept(self, lot: Lot) -> bool:
+    def _is_kept(self, partition: Partition) -> bool:
         """Whether its readers may go to a keeper, and never come to its home."""
-        return lot.readers <= FEW_READERS and self._has_keepers
+        return partition.readers <= FEW_READERS and self._has_keepers
 
-    def _awaited(self, lot: Lot) -> Lot:
-        return Lot(
-            lot.runs, lot.readers, lot.due, 0 if self._is_kept(lot) else self._patience, lot.due_until, lot.restore
+    def _awaited(self, partition: Partition) -> Partition:
+        return Partition(
+            partition.runs,
+            partition.readers,
+            partition.due,
+            0 if self._is_kept(partition) else self._patience,
+            partition.due_until,
+            partition.restore,
         )
 
     async def _read_from_storage(self, runs: tuple[Run, ...], out: memoryview) -> None:

@@ -12,7 +12,7 @@ from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Uploader
 from shardline.errors import DataLossError, ShardlineError, StagingError
-from shardline.format.records import Attempt, SaveId, Status, Verdict
+from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS
 from shardline.plan.ranks import name_ranks
@@ -20,13 +20,13 @@ from shardline.protocol.agent_api import Decided
 from shardline.protocol.coordinator_api import (
     HostSave,
     LaunchId,
-    Member,
+    LaunchMember,
+    LaunchView,
     NodeSet,
-    Occasion,
+    OperationId,
     PartFailure,
-    Recount,
-    Upload,
-    View,
+    PutTrace,
+    UploadGrant,
 )
 from shardline.protocol.messages import as_shardline_error
 from shardline.runtime.tasks import TaskScope
@@ -38,12 +38,16 @@ _TAKEN = "A save found no free arena, and took that of this snapshot."
 
 class HostSaves:
     def __init__(
-        self, launch: LaunchId, context: AgentContext, members: Callable[[], list[Member]], tell: Callable[[bool], None]
+        self,
+        launch: LaunchId,
+        context: AgentContext,
+        members: Callable[[], list[LaunchMember]],
+        tell: Callable[[bool], None],
     ) -> None:
         """`members` lists the host's workers that have been admitted. `tell` has the leader told, urgently or not."""
         self.own: dict[Attempt, HostSaveState] = {}
         self.mirrors = mirror.Mirrors()
-        self.refusals: list[Verdict] = []
+        self.refusals: list[SaveOutcome] = []
         """What this host or its workers have given up for good."""
         self.is_draining = False
         """The agent wants to stop. It takes no new snapshots, and has the newest one committed."""
@@ -51,7 +55,7 @@ class HostSaves:
         self._context = context
         self._members = members
         self._tell = tell
-        self._view: View | None = None
+        self._view: LaunchView | None = None
         self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
         self._background = TaskScope()
         self._layout: HostLayout | None = None
@@ -78,8 +82,8 @@ class HostSaves:
                 self._give_up(other, _TAKEN, "skipped")
         self._tell(self._has_everyone(part))
 
-    def refuse(self, verdict: Verdict) -> None:
-        self.refusals.append(verdict)
+    def refuse(self, outcome: SaveOutcome) -> None:
+        self.refusals.append(outcome)
         self._tell(True)
 
     def pack(self) -> None:
@@ -104,11 +108,11 @@ class HostSaves:
             for part in self.parts()
         ]
 
-    def conclude_saves(self, view: View) -> None:
+    def conclude_saves(self, view: LaunchView) -> None:
         """This comes before the news of a snapshot's commit, so that the workers hear of commits in their order."""
         self._conclude_decided(view, snapshots=False)
 
-    def follow(self, view: View, partner: str) -> None:
+    def follow(self, view: LaunchView, partner: str) -> None:
         self._view = view
         # Arenas go back before outcomes go out. A rank that has waited for an outcome then always has a free one.
         self._conclude_decided(view, snapshots=True)
@@ -128,15 +132,15 @@ class HostSaves:
             if part.status:
                 part.learn(msgspec.structs.replace(part.status, outcome="staged"))
             elif part.attempt.is_snapshot or not part.may_have_reported:
-                self._refuse_and_conclude(part, Verdict(part.attempt, "failed", why))
+                self._refuse_and_conclude(part, SaveOutcome(part.attempt, "failed", why))
 
-    def _conclude_decided(self, view: View, snapshots: bool) -> None:
-        verdicts = {verdict.attempt: verdict for verdict in reversed(view.verdicts)}
+    def _conclude_decided(self, view: LaunchView, snapshots: bool) -> None:
+        outcomes = {outcome.attempt: outcome for outcome in reversed(view.outcomes)}
         for part in self.parts():
-            if part.attempt.is_snapshot == snapshots and (part.attempt in verdicts or view.fenced):
-                self._conclude(part, verdicts.get(part.attempt) or Verdict(part.attempt, "failed", view.fenced))
+            if part.attempt.is_snapshot == snapshots and (part.attempt in outcomes or view.fenced):
+                self._conclude(part, outcomes.get(part.attempt) or SaveOutcome(part.attempt, "failed", view.fenced))
 
-    def _follow_upload(self, part: HostSaveState, view: View) -> None:
+    def _follow_upload(self, part: HostSaveState, view: LaunchView) -> None:
         upload = view.upload
         if upload and upload.attempt == part.attempt:
             assert part.layout is not None
@@ -146,7 +150,7 @@ class HostSaves:
             part.move(StateOnHost.PACKED)  # its commit has failed, or has given way to another
             part.upload = None
 
-    def _begin_upload(self, part: HostSaveState, upload: Upload) -> None:
+    def _begin_upload(self, part: HostSaveState, upload: UploadGrant) -> None:
         async def run() -> None:
             try:
                 report = await self._uploader.upload(upload, part)
@@ -168,7 +172,7 @@ class HostSaves:
         part.move(StateOnHost.UPLOADING)
         part.upload, part.uploading = upload, self._background.spawn(run())
 
-    def _follow_mirror(self, part: HostSaveState, view: View, partner: str) -> None:
+    def _follow_mirror(self, part: HostSaveState, view: LaunchView, partner: str) -> None:
         async def run() -> None:
             try:
                 await mirror.send(self._context.client, self._launch, part, partner)
@@ -209,37 +213,37 @@ class HostSaves:
         serial: int | None = None,
     ) -> None:
         """A save that may have been reported can commit, and a snapshot may have a mirror. The leader decides."""
-        verdict = Verdict(part.attempt, status, reason, is_invalid=is_invalid).abridged()
+        outcome = SaveOutcome(part.attempt, status, reason, is_invalid=is_invalid).abridged()
         if part.attempt.is_snapshot or part.may_have_reported:
-            part.failure = PartFailure(verdict, serial)
+            part.failure = PartFailure(outcome, serial)
             self._tell(True)
         else:
-            self._refuse_and_conclude(part, verdict)
+            self._refuse_and_conclude(part, outcome)
 
-    def _refuse_and_conclude(self, part: HostSaveState, verdict: Verdict) -> None:
-        self.refuse(verdict)
-        self._conclude(part, verdict)
+    def _refuse_and_conclude(self, part: HostSaveState, outcome: SaveOutcome) -> None:
+        self.refuse(outcome)
+        self._conclude(part, outcome)
 
-    def _conclude(self, part: HostSaveState, verdict: Verdict) -> None:
+    def _conclude(self, part: HostSaveState, outcome: SaveOutcome) -> None:
         attempt, report = part.attempt, part.report
         if part.is_mirror:
             self.mirrors.drop(part)
             return
-        if part.status and (part.status.outcome or verdict.status in ("failed", "skipped")):
+        if part.status and (part.status.outcome or outcome.status in ("failed", "skipped")):
             # A snapshot that was whole may have a mirror, from which it could still commit. So it has not "failed".
-            verdict = Verdict(attempt, part.status.outcome or "staged")
+            outcome = SaveOutcome(attempt, part.status.outcome or "staged")
         del self.own[attempt]
         part.move(StateOnHost.DONE)
-        if report and verdict.status == "failed":
-            self._context.keeper.settle(SaveId(self._launch.run, report.upload.serial), verdict)
+        if report and outcome.status == "failed":
+            self._context.keeper.settle(SaveId(self._launch.run, report.upload.serial), outcome)
         for staging in part.stagings.values():
             if staging.link:
-                staging.link.send(Decided(verdict))
-        if verdict.status not in ("held", "staged"):
-            log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, verdict.status, verdict.reason)
-        if verdict.status == "failed" and (account := self._account(part)):
-            occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
-            self._context.recount(Recount(occasion, account))
+                staging.link.send(Decided(outcome))
+        if outcome.status not in ("held", "staged"):
+            log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, outcome.status, outcome.reason)
+        if outcome.status == "failed" and (account := self._account(part)):
+            operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
+            self._context.recount(PutTrace(operation, account))
 
     def _account(self, part: HostSaveState) -> HostTrace | None:
         return part.account(self._context.host, {each.rank for each in self._members()})

@@ -10,7 +10,7 @@ from shardline.agent.worker_channel import WorkerChannel
 from shardline.format.records import Attempt
 from shardline.format.timeline import HostTrace
 from shardline.protocol.agent_api import Staged, Whole
-from shardline.protocol.coordinator_api import HostSave, PartFailure, Report, SnapshotStatus, Upload
+from shardline.protocol.coordinator_api import HostSave, PartFailure, SnapshotStatus, UploadGrant, UploadResult
 from shardline.rpc.host_channel import Arena
 from shardline.runtime import clock
 from shardline.states import transition
@@ -60,10 +60,10 @@ class HostSaveState:
         self.state = StateOnHost.STAGING
         self.stagings: dict[int, Staging] = {}
         self.layout: HostLayout | None = None
-        self.upload: Upload | None = None
+        self.upload: UploadGrant | None = None
         """The last one that this host has begun."""
         self.uploading: asyncio.Task[None] | None = None
-        self.report: Report | None = None
+        self.report: UploadResult | None = None
         self.failure: PartFailure | None = None
         self.span_recorder = SpanRecorder()
         self.may_have_reported = False

@@ -15,7 +15,14 @@ from shardline.errors import CatalogLostError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS, SEGMENTS_AT_ONCE
 from shardline.plan.boxes import Ints, Mask
-from shardline.protocol.coordinator_api import GetShare, HostShare, LaunchId, NodeSet, Report, Upload
+from shardline.protocol.coordinator_api import (
+    GetUploadAssignment,
+    LaunchId,
+    NodeSet,
+    UploadAssignmentReply,
+    UploadGrant,
+    UploadResult,
+)
 from shardline.rpc.host_channel import Arena
 from shardline.runtime.tasks import maybe_in_thread, run_all
 from shardline.storage.writer import SegmentWriter
@@ -26,12 +33,12 @@ class Uploader:
         self._context = context
         self._launch = launch
         self._nodes = nodes
-        self._shares: dict[tuple[bytes, bytes], HostShare] = {}
+        self._shares: dict[tuple[bytes, bytes], UploadAssignmentReply] = {}
 
-    async def upload(self, upload: Upload, part: HostSaveState) -> Report:
+    async def upload(self, upload: UploadGrant, part: HostSaveState) -> UploadResult:
         layout, stagings, arenas = part.layout, list(part.stagings.values()), list(part.arenas.values())
         assert layout is not None
-        share = await self._share(GetShare(self._launch, upload.plan_digest, layout.digest))
+        share = await self._share(GetUploadAssignment(self._launch, upload.plan_digest, layout.digest))
         (span_recorder := part.span_recorder).begin("uploading")
         uploads, save = _unpack_bits(share.uploads, len(layout)), SaveId(self._launch.run, upload.serial)
         segments = layout.segments(arenas, uploads)
@@ -47,16 +54,16 @@ class Uploader:
         span_recorder.finish()
         if keeper := self._context.keeper_address:
             self._context.keeper.keep(self._launch, save, arenas, stored)
-        return Report(upload, list(stored), found.tobytes(), keeper)
+        return UploadResult(upload, list(stored), found.tobytes(), keeper)
 
-    async def _share(self, request: GetShare) -> HostShare:
+    async def _share(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         """A host that stands in for its partner uploads two parts, so the last two answers are kept."""
         key = request.plan_digest, request.layout_digest
         while key not in self._shares:
             try:
-                share = await self._context.leader.call(request, HostShare)
+                share = await self._context.leader.call(request, UploadAssignmentReply)
                 self._shares = dict([*self._shares.items(), (key, share)][-2:])
-            except (UnavailableError, CatalogLostError):  # the save's verdict will end this
+            except (UnavailableError, CatalogLostError):  # the save's outcome will end this
                 await asyncio.sleep(RETRY_SECONDS)
         return self._shares[key]
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.format.records import SaveId, Verdict
+from shardline.format.records import SaveId, SaveOutcome
 from shardline.format.segments import Blocks, Segment, gather
 from shardline.plan.boxes import Ints
 from shardline.protocol.coordinator_api import LaunchId
@@ -49,12 +49,12 @@ class WarmCache:
         kept.generations |= {arena: arena.generation for arena in arenas}
         kept.segments = {**kept.segments, **segments}
 
-    def settle(self, save: SaveId, verdict: Verdict, has_successor: bool = False) -> None:
+    def settle(self, save: SaveId, outcome: SaveOutcome, has_successor: bool = False) -> None:
         """A commit replaces the older saves, except the one before it while a newer job may be restoring that."""
         older = [each for each in self._kept if each.run == save.run and each.serial < save.serial]
         if has_successor and (intact := [each for each in older if self._kept[each].is_unchanged]):
             older.remove(max(intact, key=lambda each: each.serial))
-        for useless in older if verdict.status == "committed" else [save]:
+        for useless in older if outcome.status == "committed" else [save]:
             self._kept.pop(useless, None)
 
     def has(self, save: SaveId, segment: Segment | None = None) -> bool:

@@ -25,7 +25,7 @@ from shardline.coordinator.records.lineage import is_majority
 from shardline.coordinator.records.store import RECORDS_PREFIX
 from shardline.format.checksums import unseal
 from shardline.format.records import STORE_KEY, RecordCopy, Store
-from shardline.protocol.coordinator_api import Announce
+from shardline.protocol.coordinator_api import NodeHeartbeat
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread
 
@@ -39,7 +39,7 @@ _ALL_CALL_SECONDS = 2.0
 _RECENT_SECONDS = 10.0
 
 
-def why_wrong_catalog(settings: LeaderSettings, calls: Collection[Announce]) -> str:
+def why_wrong_catalog(settings: LeaderSettings, calls: Collection[NodeHeartbeat]) -> str:
     """Return why these nodes belong to another catalog than this coordinator's, or nothing if they may not.
 
     A node that lists one coordinator never objects, since it can have no other. An emptied node names no catalog, and
@@ -72,7 +72,7 @@ class IdentityCheck:
         self._started = clock.now()
         self._has_read_catalog = False
         self._store: tuple[str, Store] | None = None
-        self._calls: dict[tuple[str, str], tuple[float, Announce]] = {}
+        self._calls: dict[tuple[str, str], tuple[float, NodeHeartbeat]] = {}
         """The last announcement of each node and its time, by the node's name and address."""
         self._wrong_catalog = ""
         """What `why_wrong_catalog` last said. It is too slow for every request of a large store."""
@@ -82,7 +82,7 @@ class IdentityCheck:
         self._acting_leader = leader
         self._move_began: float | None = None
 
-    def hear(self, call: Announce) -> None:
+    def hear(self, call: NodeHeartbeat) -> None:
         _, last = self._calls.get((call.name, call.address), (0.0, None))
         self._calls[call.name, call.address] = clock.now(), call
         if last is None or (last.origin.catalog, last.coordinators) != (call.origin.catalog, call.coordinators):

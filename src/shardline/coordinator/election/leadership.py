@@ -17,7 +17,7 @@ import msgspec
 
 from shardline.catalog import ABSENT, Catalog, Entry
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
-from shardline.protocol.coordinator_api import Candidacy, IsLeading
+from shardline.protocol.coordinator_api import CandidateInfo, IsLeading
 from shardline.protocol.messages import Done
 from shardline.rpc.client import Client
 from shardline.runtime import clock
@@ -74,7 +74,7 @@ class Leadership:
         """Raise unless what this leader knows is still the newest."""
         await in_thread(self._confirm)
 
-    async def defend(self, gives_way_to: Callable[[Candidacy], bool]) -> None:
+    async def defend(self, gives_way_to: Callable[[CandidateInfo], bool]) -> None:
         """Remove the challenges of all other standbys, and return when the leadership has ended.
 
         On a thread of its own: when thousands of hosts join at once, a turn of the event loop can take a second.
@@ -97,7 +97,7 @@ class Leadership:
         if self._ended.is_set():
             raise UnavailableError("this coordinator no longer leads")
 
-    def _defend(self, gives_way_to: Callable[[Candidacy], bool]) -> None:
+    def _defend(self, gives_way_to: Callable[[CandidateInfo], bool]) -> None:
         confirmed, misses = clock.now(), 0
         while not self._ended.is_set():
             if misses >= _CATALOG_MISSES and clock.now() - confirmed >= _CATALOG_SILENCE_SECONDS:
@@ -130,13 +130,13 @@ async def campaign(
     known: KnownLeader | None = None,
     may_challenge: Callable[[], bool] = lambda: True,
     last: Leadership | None = None,
-    describe: Callable[[], Candidacy] | None = None,
+    describe: Callable[[], CandidateInfo] | None = None,
 ) -> Leadership:
     """Return once this coordinator leads, and keep `known` up to date until then. `last` is from its last term."""
     last_trouble, known = "", known or KnownLeader()
     while True:
         try:
-            me = describe() if describe else Candidacy(address)
+            me = describe() if describe else CandidateInfo(address)
             expect = await _find_opening(catalog, client, me, known, may_challenge, last)
             claim = {_LEADER: address.encode(), _CHALLENGE: None}
             if expect and (revision := await in_thread(catalog.transact, expect, claim)):
@@ -151,7 +151,7 @@ async def campaign(
 async def _find_opening(
     catalog: Catalog,
     client: Client,
-    me: Candidacy,
+    me: CandidateInfo,
     known: KnownLeader,
     may_challenge: Callable[[], bool],
     last: Leadership | None,
@@ -184,8 +184,8 @@ async def _find_opening(
     return unchanged | {_CHALLENGE: challenge} if challenge else None
 
 
-def _challenger(challenge: Entry) -> Candidacy:
+def _challenger(challenge: Entry) -> CandidateInfo:
     try:
-        return msgspec.msgpack.decode(challenge.value, type=Candidacy)
+        return msgspec.msgpack.decode(challenge.value, type=CandidateInfo)
     except msgspec.DecodeError:  # an earlier release left it
-        return Candidacy("")
+        return CandidateInfo("")

@@ -12,7 +12,7 @@ import math
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-from shardline.protocol.coordinator_api import Candidacy
+from shardline.protocol.coordinator_api import CandidateInfo
 from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
@@ -66,12 +66,12 @@ class LeadershipTransfer:
         """For each standby that is better connected, when it was first found to be so, and when last."""
         self._called_at: dict[str, float] = {}
 
-    def gives_way_to_caller(self, standby: Candidacy) -> bool:
+    def gives_way_to_caller(self, standby: CandidateInfo) -> bool:
         """For a standby that has called the leader, and has not just posted a challenge."""
         self._called_at[standby.address] = clock.now()
         return self.gives_way_to(standby)
 
-    def gives_way_to(self, standby: Candidacy) -> bool:
+    def gives_way_to(self, standby: CandidateInfo) -> bool:
         now, ours = clock.now(), self._own()
         can_relay = now - self._called_at.get(standby.address, -math.inf) < _IN_TOUCH_SECONDS
         theirs = self._measure(standby.nodes, ours.hosts if can_relay else standby.hosts)

@@ -10,9 +10,9 @@ import msgspec
 
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.status.traces import TraceBuilder
-from shardline.format.records import Attempt, ResumePoint, Verdict
+from shardline.format.records import Attempt, ResumePoint, SaveOutcome
 from shardline.plan.ranks import name_absent, name_ranks
-from shardline.protocol.coordinator_api import HostSave, PartFailure, Report, SlowHost, Upload
+from shardline.protocol.coordinator_api import HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
 
 LOST_HOST_SECONDS = 10.0
 """A host that says nothing for this long is taken to be lost, by those who would otherwise wait for its upload."""
@@ -34,7 +34,7 @@ class Part:
 
     ranks: list[int]
     holders: set[PartHolder] = field(default_factory=set)
-    report: Report | None = None
+    report: UploadResult | None = None
 
 
 class SaveBarrier:
@@ -85,8 +85,8 @@ class SaveBarrier:
         return len(self._part_of) == self._world_size
 
     @property
-    def failure(self) -> Verdict | None:
-        return next((each.verdict for each in self.failures.values()), None)
+    def failure(self) -> SaveOutcome | None:
+        return next((each.outcome for each in self.failures.values()), None)
 
     def layout_digests(self) -> list[bytes]:
         return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))
@@ -97,17 +97,17 @@ class SaveBarrier:
         )
         return self._plan_digest
 
-    def unreported(self, upload: Upload | None) -> dict[bytes, Part]:
+    def unreported(self, upload: UploadGrant | None) -> dict[bytes, Part]:
         """With no upload granted yet, a host that has reported to an earlier leader may still owe us its layout."""
         return {digest: part for digest, part in self.parts.items() if not part.report or part.report.upload != upload}
 
-    def reports(self, upload: Upload) -> list[Report] | None:
+    def reports(self, upload: UploadGrant) -> list[UploadResult] | None:
         """In the order of `layout_digests`, once every part has been uploaded."""
         if self.unreported(upload):
             return None
         return [report for digest in self.layout_digests() if (report := self.parts[digest].report)]
 
-    def able_holders(self, part: Part, upload: Upload | None = None) -> list[PartHolder]:
+    def able_holders(self, part: Part, upload: UploadGrant | None = None) -> list[PartHolder]:
         """Those whose copy is sound, and who have not already failed at this upload."""
         serials = (None, upload.serial) if upload else (None,)
         return [each for each in part.holders if each not in self.failures or self.failures[each].serial not in serials]
@@ -116,7 +116,7 @@ class SaveBarrier:
         """For how long the hosts have had a leader to tell of this save."""
         return now - self.began - (self._membership.stalled_seconds(now) - self._stalled_before)
 
-    def silent_ranks(self, now: float, seconds: float, upload: Upload | None = None) -> set[int]:
+    def silent_ranks(self, now: float, seconds: float, upload: UploadGrant | None = None) -> set[int]:
         """The ranks that are not uploaded yet, and of which no able holder has been heard for that many seconds.
 
         A host's word is enough. Its writer gives a transfer up when no bytes move, and then reports a failure.
@@ -128,28 +128,28 @@ class SaveBarrier:
                 silent.update(part.ranks)
         return silent
 
-    def why_part_failed(self, upload: Upload | None) -> Verdict | None:
+    def why_part_failed(self, upload: UploadGrant | None) -> SaveOutcome | None:
         """Say why, if some part is still needed and all its holders have reported a failure."""
         for part in self.unreported(upload).values() if self.failures else ():
             if not self.able_holders(part, upload):
-                return self.failures[min(part.holders)].verdict
+                return self.failures[min(part.holders)].outcome
         return None
 
     def why_never_whole(
-        self, now: float, restores: int, others: Sequence["SaveBarrier"], verdicts: Sequence[Verdict]
-    ) -> Verdict | None:
+        self, now: float, restores: int, others: Sequence["SaveBarrier"], outcomes: Sequence[SaveOutcome]
+    ) -> SaveOutcome | None:
         """Say why the ranks that are missing will never stage this save. The launch has begun that many `restores`."""
         step = self.attempt.step
-        if unequal := self._why_restores_differ(now, verdicts):
+        if unequal := self._why_restores_differ(now, outcomes):
             return unequal
         if gone := self._membership.departed - self._staged:
             reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
-            return Verdict(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
+            return SaveOutcome(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
         # A rank numbers its tries at a step whichever call it makes, so no rank is in both of these.
         twin = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
-        if twin in [each.attempt for each in others] + [each.attempt for each in verdicts]:
+        if twin in [each.attempt for each in others] + [each.attempt for each in outcomes]:
             reason = f"At step {step} some ranks called `snapshot`, and others `save` or `commit`. All must call alike."
-            return Verdict(self.attempt, "failed", reason, is_invalid=True)
+            return SaveOutcome(self.attempt, "failed", reason, is_invalid=True)
         if restores > self.attempt.restores and len(self._staged) < self._world_size:
             self._restored_until = self._restored_until or now + _RESTORED_SECONDS
             if now >= self._restored_until:
@@ -157,16 +157,16 @@ class SaveBarrier:
                 reason = (
                     f"Step {step} lacked {lacking} when the launch restored. All ranks must save and restore alike."
                 )
-                return Verdict(self.attempt, "failed", reason)
+                return SaveOutcome(self.attempt, "failed", reason)
         if overdue := self.why_overdue(now, min(self.deadline, self._late_until or self.deadline), None):
             return overdue
         for other in others:
             if ahead := self._ranks_gone_on_to(other):
                 reason = f"Step {step} lacks {name_ranks(ahead)}, which went on to step {other.attempt.step}."
-                return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=True)
+                return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=True)
         return None
 
-    def why_overdue(self, now: float, deadline: float, upload: Upload | None) -> Verdict | None:
+    def why_overdue(self, now: float, deadline: float, upload: UploadGrant | None) -> SaveOutcome | None:
         if now < deadline:
             return None
         step = self.attempt.step
@@ -174,12 +174,12 @@ class SaveBarrier:
             reason = f"Step {step} passed its deadline without a word from {absent}."
             # A rank that is paused or cut off is no fault of the program's. One that is in touch has not called `save`.
             is_left_out = len(self._membership.heard_ranks(now - LOST_HOST_SECONDS) | self._staged) >= self._world_size
-            return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=is_left_out)
+            return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=is_left_out)
         slow = self._awaited(upload)
         waiting = f" while waiting for the upload of {name_ranks(slow)}" if slow else ""
-        return Verdict(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)
+        return SaveOutcome(self.attempt, "failed", f"Step {step} passed its deadline{waiting}.", overdue=True)
 
-    def slowest_hosts(self, upload: Upload | None, seconds: float) -> list[SlowHost]:
+    def slowest_hosts(self, upload: UploadGrant | None, seconds: float) -> list[SlowHost]:
         """Some of the hosts that the save has been waiting for that long, with the ranks that it lacks of each."""
         hosts: defaultdict[str, set[int]] = defaultdict(set)
         for rank in sorted(self._awaited(upload)):
@@ -204,7 +204,7 @@ class SaveBarrier:
                 self._part_of.update(dict.fromkeys(ranks, digest))
         return self.parts.get(digest)
 
-    def _why_restores_differ(self, now: float, verdicts: Iterable[Verdict]) -> Verdict | None:
+    def _why_restores_differ(self, now: float, outcomes: Iterable[SaveOutcome]) -> SaveOutcome | None:
         """Fail a save whose ranks have made another number of restores than the rest, since the two can never meet.
 
         The ranks that are behind are failed first. Those that are ahead may only be quicker than the others, so they
@@ -213,7 +213,7 @@ class SaveBarrier:
         step, own, members = self.attempt.step, self.attempt.restores, self._membership.members
         counts = {rank: max(member.restores_done, member.restores_begun) for rank, member in members.items()}
         others = {rank for rank, count in counts.items() if count > own} - self._staged
-        if not others and any(each.has_unequal_restores and each.attempt.step == step for each in verdicts):
+        if not others and any(each.has_unequal_restores and each.attempt.step == step for each in outcomes):
             others = {rank for rank, count in counts.items() if count < own} - self._staged
         if not others or not any(counts.get(rank) == own for rank in self._staged):
             self._unequal_until = None
@@ -229,7 +229,7 @@ class SaveBarrier:
             f"Step {step} was saved after different numbers of restores: {'; '.join(groups)}. Every call to `restore` "
             "counts, also one that raised, so after an error all ranks must try again, or none."
         )
-        return Verdict(self.attempt, "failed", reason, overdue=True, is_invalid=True, has_unequal_restores=True)
+        return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=True, has_unequal_restores=True)
 
     def _ranks_gone_on_to(self, other: "SaveBarrier") -> Set[int]:
         """The ranks that have left this save out, as far as the other one shows it."""
@@ -247,7 +247,7 @@ class SaveBarrier:
         is_told = is_later and all(any(not each.is_mirror for each in part.holders) for part in other.parts.values())
         return other._staged - self._staged if is_told else set()
 
-    def _awaited(self, upload: Upload | None) -> set[int]:
+    def _awaited(self, upload: UploadGrant | None) -> set[int]:
         if upload is None:
             return set(range(self._world_size)) - self._part_of.keys()
         return {rank for part in self.unreported(upload).values() for rank in part.ranks}

@@ -16,7 +16,7 @@ from shardline.format.segments import Segment
 from shardline.format.timeline import pack_timeline
 from shardline.limits import SECTION_BYTES
 from shardline.plan.save import compare_copies
-from shardline.protocol.coordinator_api import Report
+from shardline.protocol.coordinator_api import UploadResult
 from shardline.runtime import clock
 
 _CONFIRM_SECONDS = 10.0
@@ -29,7 +29,7 @@ CommitRule = Callable[[Run, Checkpoint, tuple[str, ...]], None]
 
 
 async def commit(
-    context: LeaderContext, run: str, launch: Launch, save: LeaderSave, reports: list[Report], rule: CommitRule
+    context: LeaderContext, run: str, launch: Launch, save: LeaderSave, reports: list[UploadResult], rule: CommitRule
 ) -> None:
     """This is a task of its own, so that the hosts still hear of a fence or a held snapshot while it waits."""
     assert save.plan and save.upload
@@ -61,7 +61,7 @@ async def commit(
     save.move(StateOnLeader.COMMITTED)
 
 
-def _check_reports(plan: CachedPlan, reports: list[Report], has_latecomers: bool) -> tuple[str, ...]:
+def _check_reports(plan: CachedPlan, reports: list[UploadResult], has_latecomers: bool) -> tuple[str, ...]:
     """Raise unless each host has uploaded its share and the ranks' copies agree. Return the warnings."""
     sizes = [share.size for share in plan.shares.values()]
     has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])

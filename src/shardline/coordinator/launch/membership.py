@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from shardline.coordinator.records.rules import Intent
 from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.plan.ranks import name_absent
-from shardline.protocol.coordinator_api import Member, Watch
+from shardline.protocol.coordinator_api import LaunchMember, Watch
 
 _STALL_SECONDS = 1.0
 _SILENT_WORKER_SECONDS = 3.0
@@ -23,7 +23,7 @@ class _Agent:
 
 class Membership:
     def __init__(self) -> None:
-        self.members: dict[int, Member] = {}
+        self.members: dict[int, LaunchMember] = {}
         self.hosts: dict[int, str] = {}
         """The name of each rank's host."""
         self.departed: set[int] = set()
@@ -39,7 +39,7 @@ class Membership:
         self._last_look: float | None = None
         self._stalled_seconds = 0.0
 
-    def add(self, member: Member, launch: Launch, host: str, now: float) -> str:
+    def add(self, member: LaunchMember, launch: Launch, host: str, now: float) -> str:
         """Take in a member, or news of one. Return the reason if it does not belong."""
         holder = self.members.get(member.rank)
         is_holder = holder is not None and holder.nonce == member.nonce
@@ -143,7 +143,7 @@ def _agree(choose: Callable[[set[int]], int], values: Iterable[int | None]) -> i
     return choose(named) if named else None
 
 
-def _mismatch(member: Member, launch: Launch, is_taken: bool) -> str:
+def _mismatch(member: LaunchMember, launch: Launch, is_taken: bool) -> str:
     who = f"In launch {launch.token!r}, rank {member.rank}"
     if member.world_size != launch.world_size:
         return f"{who} has a world size of {member.world_size}, but another rank has world_size={launch.world_size}."

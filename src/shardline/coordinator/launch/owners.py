@@ -1,6 +1,6 @@
 """The one exchange of a restore: hosts say what they want, and learn the homes of what others want too.
 
-They then report how far they have got, so that a home can learn which of its lots nobody will ask for any more.
+They then report how far they have got, so that a home can learn which of its partitions nobody will ask for any more.
 """
 
 import asyncio
@@ -16,18 +16,18 @@ from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
 from shardline.plan.restore import owners
 from shardline.plan.restore.owners import DUE_MAX, Candidates, Wants, share_out
-from shardline.protocol.coordinator_api import Homes, Progress, Want, Watermark
+from shardline.protocol.coordinator_api import Demand, Homes, Progress, Watermark
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, in_thread, wait_for_event
 
-_HOMES_PER_LOT = 3
+_HOMES_PER_PARTITION = 3
 _WANTS_BYTES_MAX = 64 * MIB
 _ANSWERS_SECONDS = 30.0
 _LINGERS_MAX = 6
 """For hosts that say they are coming. One that wants strips and is left out may read the whole checkpoint alone."""
 SILENT_SECONDS_MAX = 30.0
-"""How long homes keep their lots for a host that has fallen silent. A restore ends with its slowest host, so the wait
-costs the job nothing, while a host that returns later has every lot that it missed read again."""
+"""How long homes keep their partitions for a host that has fallen silent. A restore ends with its slowest host, so the
+wait costs the job nothing, while a host that returns later has every partition that it missed read again."""
 
 
 def linger_seconds(world_size: int, checkpoint_size: int) -> float:
@@ -36,11 +36,11 @@ def linger_seconds(world_size: int, checkpoint_size: int) -> float:
     A host that is left out may have to read the whole checkpoint alone, which takes half an hour at 5 TB. So the wait
     grows with the checkpoint, by a second for every 80 GiB.
     """
-    for_its_size = min(checkpoint_size / (64 * owners.LOT_BYTES), SILENT_SECONDS_MAX)
+    for_its_size = min(checkpoint_size / (64 * owners.PARTITION_BYTES), SILENT_SECONDS_MAX)
     return max(min(2 + world_size / 512, 0.5 + checkpoint_size / (8 * MIB)), for_its_size)
 
 
-def answer(wants: Sequence[Want]) -> dict[int, Homes]:
+def answer(wants: Sequence[Demand]) -> dict[int, Homes]:
     """By nonce. Hosts that do not share, or that talk nonsense, are left out of it altogether."""
     sharers, tables = [], []
     for want in wants:
@@ -51,26 +51,26 @@ def answer(wants: Sequence[Want]) -> dict[int, Homes]:
     answers = {want.nonce: Homes(is_ready=True) for want in wants}
     if len(sharers) < 2:
         return answers
-    lots, rows_by_host = share_out(tables)
-    # Each lot has its own stand-ins, so the lots of a lost home go to different hosts.
-    step = 1 + lots.number * 0x9E3779B1 % (len(sharers) - 1)
-    others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_LOT, len(sharers)) - 1)) % (len(sharers) - 1) + 1
-    homes = np.column_stack([lots.home, (lots.home[:, None] + others) % len(sharers)])
+    partitions, rows_by_host = share_out(tables)
+    # Each partition has its own stand-ins, so the partitions of a lost home go to different hosts.
+    step = 1 + partitions.number * 0x9E3779B1 % (len(sharers) - 1)
+    others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_PARTITION, len(sharers)) - 1)) % (len(sharers) - 1) + 1
+    homes = np.column_stack([partitions.home, (partitions.home[:, None] + others) % len(sharers)])
     for host, (want, read) in enumerate(zip(sharers, rows_by_host, strict=True)):
-        is_told = lots.home == host
+        is_told = partitions.home == host
         is_told[read] = True
         if is_told.any():
             theirs = homes[is_told]
             is_named = np.bincount(theirs.ravel(), minlength=len(sharers)) > 0
             addresses = [sharers[other].address for other in np.flatnonzero(is_named).tolist()]
             candidates = Candidates((np.cumsum(is_named) - 1)[theirs])
-            answers[want.nonce] = Homes(True, pack_table(lots[is_told]), pack_table(candidates), addresses)
+            answers[want.nonce] = Homes(True, pack_table(partitions[is_told]), pack_table(candidates), addresses)
     return answers
 
 
 @dataclass
 class _Batch:
-    wants: dict[int, Want] = field(default_factory=dict)
+    wants: dict[int, Demand] = field(default_factory=dict)
     answers: dict[int, Homes] = field(default_factory=dict)
     is_answered: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -90,17 +90,17 @@ class OwnerAssignment:
         self._dealt: dict[int, Homes] = {}
         """By rank, for ranks that come again because their agent was restarted."""
         self._positions = np.zeros(world_size, np.int64)
-        # A new leader knows no positions. It must not release any lot before the hosts have had time to report.
+        # A new leader knows no positions. It must not release any partition before the hosts have had time to report.
         self._heard_at = np.full(world_size, clock.now())
         self._watermark = 0
         self._has_risen = Notifier()
 
-    async def ask(self, want: Want) -> Homes:
+    async def ask(self, want: Demand) -> Homes:
         if want.runs is None:
             self._last_word = clock.now()
             return Homes(is_ready=False)
         if want.nonce not in self._cohorts:
-            if want.address and (homes := self._unfinished_lots(want.ranks)):
+            if want.address and (homes := self._unfinished_partitions(want.ranks)):
                 return msgspec.structs.replace(homes, is_resumed=True)
             if self._forming is None:
                 self._forming = _Batch()
@@ -129,7 +129,7 @@ class OwnerAssignment:
         if self._watermark > before:
             self._has_risen.fire()
 
-    def _unfinished_lots(self, ranks: list[int]) -> Homes | None:
+    def _unfinished_partitions(self, ranks: list[int]) -> Homes | None:
         """In a cohort of its own, a host that wants a strip of everything would read the whole checkpoint alone."""
         unfinished = (rank for rank in ranks if rank in self._dealt and self._positions[rank] < DUE_MAX)
         return next((self._dealt[rank] for rank in unfinished), None)
@@ -146,7 +146,7 @@ class OwnerAssignment:
             for nonce, want in cohort.wants.items():
                 homes = cohort.answers[nonce]
                 self._dealt.update((rank, homes) for rank in want.ranks if rank < self._world_size)
-                self._note(want.ranks, 0 if homes.lots else DUE_MAX)
+                self._note(want.ranks, 0 if homes.partitions else DUE_MAX)
         finally:
             cohort.is_answered.set()
         await asyncio.sleep(_ANSWERS_SECONDS)

@@ -127,7 +127,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -
     if target is None or (record and record.committed_sequence >= target[1]):
         return Flushed(True, target, run.checkpoints[-1].step if run.checkpoints else None)
     owner = launches.get(target[0])
-    why = owner.commit_failure.verdict.reason if owner and owner.commit_failure else ""
+    why = owner.commit_failure.outcome.reason if owner and owner.commit_failure else ""
     wanted = [each for each in owner.uncommitted_snapshots() if each.sequence >= target[1]] if owner else []
     if owner is None or all(is_lost(each, now) for each in wanted):
         cause = rules.why_fenced(run, record) or why or "The job has rolled it back, or its hosts do not answer."

@@ -15,11 +15,11 @@ from typing import NamedTuple
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.format.manifest import Index
-from shardline.format.records import Attempt, Verdict
+from shardline.format.records import Attempt, SaveOutcome
 from shardline.plan.boxes import Tensor
 from shardline.plan.ranks import name_ranks
 from shardline.plan.save import ReplicaPairs, UploadAssignment
-from shardline.protocol.coordinator_api import SlowHost, SnapshotOutcome, Upload
+from shardline.protocol.coordinator_api import SlowHost, SnapshotOutcome, UploadGrant
 from shardline.states import transition
 
 _IN_TOUCH_SECONDS = 2.0
@@ -70,13 +70,13 @@ class LeaderSave:
     sequence: int = 0
     """Its place among the launch's saves and snapshots, as rank 0 counts them. It is known from `STAGED` on."""
     plan: CachedPlan | None = None
-    upload: Upload | None = None
+    upload: UploadGrant | None = None
     upload_deadline: float = math.inf
     """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
     upload_began: float = 0
-    committing: asyncio.Task[Verdict | None] | None = None
-    """It returns the verdict if the commit has failed."""
-    refusal: Verdict | None = None
+    committing: asyncio.Task[SaveOutcome | None] | None = None
+    """It returns the outcome if the commit has failed."""
+    refusal: SaveOutcome | None = None
     """A host or a worker has given it up for good."""
     outcome: SnapshotOutcome | None = None
     has_mirror_failed: bool = False
@@ -122,7 +122,7 @@ class LeaderSave:
         silent = self.barrier.silent_ranks(now, seconds)
         return silent and silent & self.barrier.silent_ranks(now, seconds, self.upload)
 
-    def why_not_to_wait(self, membership: Membership, now: float) -> Verdict | None:
+    def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
         """A dead job's lost host may return with its part, but that is not worth holding up an agent that must stop.
 
         The time counts only while that agent is heard, since otherwise it may be the leader that is cut off.
@@ -133,7 +133,7 @@ class LeaderSave:
             reason = (
                 f"An agent must stop, and step {self.attempt.step} lacks {name_ranks(silent)}, whose host is silent."
             )
-            return Verdict(self.attempt, "failed", reason)
+            return SaveOutcome(self.attempt, "failed", reason)
         return None
 
     def slowest_hosts(self, now: float) -> list[SlowHost]:

@@ -18,19 +18,19 @@ from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.records import rules
 from shardline.errors import InvalidInputError, UnavailableError
-from shardline.format.records import Attempt, Checkpoint, Launch, Run, Verdict
+from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveOutcome
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.coordinator_api import (
     CommitFailure,
-    GetShare,
+    GetUploadAssignment,
     HostSave,
-    HostShare,
+    HostStatus,
     LaunchId,
-    Occasion,
-    Report,
+    OperationId,
     SnapshotStatus,
-    Tell,
-    Upload,
+    UploadAssignmentReply,
+    UploadGrant,
+    UploadResult,
 )
 from shardline.protocol.messages import as_shardline_error
 from shardline.runtime import clock
@@ -61,8 +61,8 @@ class Saves:
         self._wake = wake
         self._planner = Planner()
         self._is_accepted = False
-        self._endings: dict[Attempt, Verdict] = {}
-        self._news: deque[Verdict] = deque(maxlen=_NEWS_KEPT)
+        self._endings: dict[Attempt, SaveOutcome] = {}
+        self._news: deque[SaveOutcome] = deque(maxlen=_NEWS_KEPT)
 
     @property
     def record(self) -> Launch:
@@ -81,13 +81,13 @@ class Saves:
             if opened.is_rescue:
                 self.schedule.request(opened.sequence, True, now)
 
-    def hear(self, tell: Tell) -> list[bytes]:
+    def hear(self, tell: HostStatus) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
-        now, decided = clock.now(), {verdict.attempt for verdict in rules.verdicts(self.record)}
+        now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self.record)}
         self._planner.layouts.update(tell.layouts)
         if not self._is_accepted:  # a new leader goes on with its predecessor's clock
             self.schedule.last_commit = min(self.schedule.last_commit, now - tell.seconds_since_commit)
-        for number, refusal in enumerate(map(Verdict.abridged, tell.refusals)):
+        for number, refusal in enumerate(map(SaveOutcome.abridged, tell.refusals)):
             if refusal.attempt in decided or refusal.attempt in self._endings:
                 continue
             if refusal.attempt in self.live or (refusal.status == "failed" and number >= tell.old_refusals):
@@ -131,15 +131,17 @@ class Saves:
     def statuses(self) -> list[SnapshotStatus]:
         return [SnapshotStatus(each.attempt, each.sequence, each.outcome) for each in self.snapshots()]
 
-    def verdicts(self) -> list[Verdict]:
-        return [*rules.verdicts(self.record), *self._news]
+    def outcomes(self) -> list[SaveOutcome]:
+        return [*rules.outcomes(self.record), *self._news]
 
-    def share(self, request: GetShare) -> HostShare:
+    def share(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         plan = save.plan if (save := self.opened()) else None
         if plan is None or plan.digest != request.plan_digest or request.layout_digest not in plan.shares:
             raise UnavailableError("the plan for this save is not ready")
         share = plan.shares[request.layout_digest]
-        return HostShare(np.packbits(share.uploads).tobytes(), np.packbits(share.hashes).tobytes(), share.first_segment)
+        return UploadAssignmentReply(
+            np.packbits(share.uploads).tobytes(), np.packbits(share.hashes).tobytes(), share.first_segment
+        )
 
     async def advance(self, fenced: str) -> None:
         for save in list(self.live.values()):
@@ -163,14 +165,14 @@ class Saves:
     async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
         """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""
         try:
-            verdict = await (self._open(save) if opens else self._advance(save, fenced))
+            outcome = await (self._open(save) if opens else self._advance(save, fenced))
         except Exception as error:
-            verdict = _verdict_of(save.attempt, error)
-        if verdict and save.attempt in self.live:
-            await self._fail(save, verdict.abridged())
+            outcome = _outcome_of(save.attempt, error)
+        if outcome and save.attempt in self.live:
+            await self._fail(save, outcome.abridged())
 
-    async def _advance(self, save: LeaderSave, fenced: str) -> Verdict | None:
-        """Return the verdict if the save, or a snapshot's commit, has failed."""
+    async def _advance(self, save: LeaderSave, fenced: str) -> SaveOutcome | None:
+        """Return the outcome if the save, or a snapshot's commit, has failed."""
         if save.committing and save.committing.done():
             failure, save.committing = save.committing.result(), None
             if failure is None:
@@ -183,11 +185,11 @@ class Saves:
         lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
         if reason := fenced or ("" if lacks_ranks else rules.why_undone(self.record, save.attempt)):
             if not (fenced or save.is_snapshot):
-                return Verdict(save.attempt, "failed", reason)
-            self._end(save, Verdict(save.attempt, "failed", reason))  # the record that says so has also closed it
-        elif verdict := save.why_not_to_wait(self.membership, clock.now()):
+                return SaveOutcome(save.attempt, "failed", reason)
+            self._end(save, SaveOutcome(save.attempt, "failed", reason))  # the record that says so has also closed it
+        elif outcome := save.why_not_to_wait(self.membership, clock.now()):
             save.is_given_up = True
-            return verdict
+            return outcome
         elif save.state is StateOnLeader.COLLECTING:
             return await self._collect(save)
         elif save.state is not StateOnLeader.COMMITTED and save.upload and not self._is_open(save):
@@ -198,13 +200,13 @@ class Saves:
             return await self._follow_upload(save)
         return None
 
-    async def _collect(self, save: LeaderSave) -> Verdict | None:
+    async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
         barrier, now = save.barrier, clock.now()
-        if verdict := save.refusal or barrier.failure:
-            return verdict
+        if outcome := save.refusal or barrier.failure:
+            return outcome
         if not await self._planner.plan(save, self.live.values()):
             others = [each.barrier for each in self.live.values()]
-            return barrier.why_never_whole(now, self.record.restores, others, self.verdicts())
+            return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
         if save.is_snapshot and not self._is_accepted:  # this fences older launches, and later it would change nothing
             token, intent = self._launch.token, self.membership.intent(barrier.resumed)
             if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
@@ -219,10 +221,10 @@ class Saves:
             return None
         return await self._open(save)
 
-    async def _open(self, save: LeaderSave) -> Verdict | None:
+    async def _open(self, save: LeaderSave) -> SaveOutcome | None:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
         if reason := self._context.registry.why_saves_are_refused():
-            return Verdict(save.attempt, "failed", reason)
+            return SaveOutcome(save.attempt, "failed", reason)
         if not (plan := await self._planner.plan(save, self.live.values())):
             return None
         if save.is_snapshot and not self._is_open(save):
@@ -233,13 +235,13 @@ class Saves:
         if serial := await self._update(
             lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
         ):
-            self._is_accepted, save.upload = True, Upload(save.attempt, serial, plan.digest)
+            self._is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
             save.upload_began = clock.now()
             save.move(StateOnLeader.UPLOADING)
             self._wake()
         return None
 
-    async def _follow_upload(self, save: LeaderSave) -> Verdict | None:
+    async def _follow_upload(self, save: LeaderSave) -> SaveOutcome | None:
         assert save.upload
         if save.upload.plan_digest != save.barrier.plan_digest():  # a new agent has found more of its host's ranks
             save.move(StateOnLeader.STAGED)
@@ -249,30 +251,30 @@ class Saves:
             return None
         return self._why_upload_fails(save)
 
-    def _why_upload_fails(self, save: LeaderSave) -> Verdict | None:
+    def _why_upload_fails(self, save: LeaderSave) -> SaveOutcome | None:
         barrier, now = save.barrier, clock.now()
-        if verdict := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
-            return verdict
+        if outcome := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
+            return outcome
         # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
         is_impatient = save.is_snapshot or save.is_given_up or self.schedule.is_requested
         if is_impatient and (silent := barrier.silent_ranks(now, LOST_HOST_SECONDS, save.upload)):
             who = "A restore" if save.is_given_up else "The leader"
             reason = f"{who} did not wait for step {save.attempt.step}: the host of {name_ranks(silent)} is silent."
-            return Verdict(save.attempt, "failed", reason)
+            return SaveOutcome(save.attempt, "failed", reason)
         return barrier.why_overdue(now, save.deadline, save.upload)
 
-    def _begin_commit(self, save: LeaderSave, reports: list[Report]) -> None:
+    def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
         is_rescue = save.is_snapshot and self.schedule.is_rescue
 
         def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...]) -> None:
             rules.commit_save(run, token, msgspec.structs.replace(checkpoint, is_rescue=is_rescue), warnings, intent)
 
-        async def run() -> Verdict | None:
+        async def run() -> SaveOutcome | None:
             try:
                 await commit(self._context, self._launch.run, self.record, save, reports, rule)
             except Exception as error:
-                return _verdict_of(save.attempt, error)
+                return _outcome_of(save.attempt, error)
             return None
 
         save.move(StateOnLeader.COMMITTING)
@@ -284,12 +286,12 @@ class Saves:
         self._figures.saves["committed"] += 1
         self._figures.commit_seconds = clock.now() - (save.upload_began if save.is_snapshot else save.barrier.began)
         log.info("Run %r committed step %d", self._launch.run, save.attempt.step)
-        if not save.is_snapshot:  # its hosts read the verdict in the run's record
+        if not save.is_snapshot:  # its hosts read the outcome in the run's record
             save.move(StateOnLeader.ENDED)
             del self.live[save.attempt]
 
     def _give_way(self, save: LeaderSave) -> None:
-        """Another save has been opened in its place. If it is no snapshot, that has put its verdict in the catalog."""
+        """Another save has been opened in its place. If it is no snapshot, that has put its outcome in the catalog."""
         save.move(StateOnLeader.STAGED if save.is_snapshot else StateOnLeader.ENDED)
         if not save.is_snapshot:
             del self.live[save.attempt]
@@ -303,7 +305,7 @@ class Saves:
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         for snapshot in [] if self.awaits_hosts(now) else snapshots.needless(whole, self.record.committed_sequence):
             if snapshot is not opened and not snapshot.committing:
-                self._end(snapshot, Verdict(snapshot.attempt, "staged"))
+                self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
         is_saving = any(
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
         )
@@ -311,7 +313,7 @@ class Saves:
         if chosen and not is_saving:
             await self._step(chosen, opens=True)
 
-    async def _fail(self, save: LeaderSave, verdict: Verdict) -> None:
+    async def _fail(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         """A failure that the leader decides is final only once the catalog has it, since we may have been deposed.
 
         That is needless if a host has given the save up for good, or if it is a snapshot that was never whole: a host
@@ -321,35 +323,35 @@ class Saves:
             save.move(StateOnLeader.STAGED)
         if self._is_open(save) or not (save.is_snapshot or save.refusal):
             # If a commit's own outcome was in doubt, the leadership has ended and this raises: nobody hears "failed".
-            await self._update(lambda run: rules.abort_save(run, self._launch.token, verdict))
+            await self._update(lambda run: rules.abort_save(run, self._launch.token, outcome))
         if not save.is_snapshot or save.state is StateOnLeader.COLLECTING:
-            self._end(save, verdict)
+            self._end(save, outcome)
             return
         if save.state is not StateOnLeader.STAGED:
             save.move(StateOnLeader.STAGED)
-        self._note_failure(save, verdict)
+        self._note_failure(save, outcome)
         self._figures.saves["failed"] += 1
         self.schedule.note_failure(clock.now())
-        self.commit_failure = CommitFailure(clock.new_id(), verdict)
-        save.is_given_up |= verdict.is_invalid  # the same bytes would fail in the same way
+        self.commit_failure = CommitFailure(clock.new_id(), outcome)
+        save.is_given_up |= outcome.is_invalid  # the same bytes would fail in the same way
 
-    def _end(self, save: LeaderSave, verdict: Verdict) -> None:
+    def _end(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         """A snapshot that was whole keeps its outcome, whatever ends it."""
         if save.is_snapshot and save.state is not StateOnLeader.COLLECTING:
-            verdict = Verdict(save.attempt, save.outcome or "staged")
-        elif verdict.status == "failed":
-            self._note_failure(save, verdict)
+            outcome = SaveOutcome(save.attempt, save.outcome or "staged")
+        elif outcome.status == "failed":
+            self._note_failure(save, outcome)
         save.move(StateOnLeader.ENDED)
         del self.live[save.attempt]
-        self._remember(verdict, is_new=verdict.status in ("failed", "skipped"))
-        self._announce(verdict)
+        self._remember(outcome, is_new=outcome.status in ("failed", "skipped"))
+        self._announce(outcome)
 
-    def _note_failure(self, save: LeaderSave, verdict: Verdict) -> None:
+    def _note_failure(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         attempt = save.attempt
-        log.warning("Run %r aborted step %d: %s", self._launch.run, attempt.step, verdict.reason)
-        save.barrier.trace_builder.fail(verdict.reason, self.membership.hosts, clock.now())
-        occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
-        self._context.recent_traces.keep(occasion, save.barrier.trace_builder)
+        log.warning("Run %r aborted step %d: %s", self._launch.run, attempt.step, outcome.reason)
+        save.barrier.trace_builder.fail(outcome.reason, self.membership.hosts, clock.now())
+        operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
+        self._context.recent_traces.keep(operation, save.barrier.trace_builder)
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save
@@ -360,22 +362,22 @@ class Saves:
             self.live[attempt] = LeaderSave(barrier)
         return self.live[attempt]
 
-    def _remember(self, verdict: Verdict, is_new: bool) -> None:
-        (self._figures.snapshots if verdict.attempt.is_snapshot else self._figures.saves)[verdict.status] += is_new
-        self._endings[verdict.attempt] = verdict
+    def _remember(self, outcome: SaveOutcome, is_new: bool) -> None:
+        (self._figures.snapshots if outcome.attempt.is_snapshot else self._figures.saves)[outcome.status] += is_new
+        self._endings[outcome.attempt] = outcome
         if len(self._endings) > _ENDINGS_REMEMBERED:
             del self._endings[next(iter(self._endings))]
 
-    def _announce(self, verdict: Verdict) -> None:
-        if verdict not in self._news:
-            self._news.append(verdict)
+    def _announce(self, outcome: SaveOutcome) -> None:
+        if outcome not in self._news:
+            self._news.append(outcome)
 
     async def _update(self, rule: Callable[[Run], T]) -> T:
         return await self._records.update(self._launch.run, rule)
 
 
-def _verdict_of(attempt: Attempt, error: Exception) -> Verdict:
+def _outcome_of(attempt: Attempt, error: Exception) -> SaveOutcome:
     is_refused = isinstance(error, rules.NotContinuingError)
     is_invalid = isinstance(error, InvalidInputError) and not is_refused
     reason = str(as_shardline_error(error, "coordinator"))
-    return Verdict(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)
+    return SaveOutcome(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)

@@ -19,14 +19,14 @@ from shardline.errors import LaunchError
 from shardline.format.records import Launch
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
+    Demand,
     Homes,
+    HostStatus,
+    HostStatusReply,
     LaunchId,
+    LaunchView,
     Progress,
     Successor,
-    Tell,
-    Told,
-    View,
-    Want,
     Watch,
     Watched,
     Watermark,
@@ -79,7 +79,7 @@ class LaunchState:
     def _launch(self) -> Launch | None:
         return rules.find_launch(self._records.run(self._id.run), self._id.token)
 
-    async def tell(self, tell: Tell) -> Told:
+    async def tell(self, tell: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()
         if not self._launch and not tell.epoch and tell.members:
             token, first = self._id.token, tell.members[0]
@@ -92,7 +92,7 @@ class LaunchState:
         self._has_news.set()
         launch, fenced, now = self._launch, self._why_fenced(), clock.now()
         self._membership.hear_agent(tell.agent, now, tell.address)
-        told = Told(self._view.session, launch.epoch if launch else tell.epoch)
+        told = HostStatusReply(self._view.session, launch.epoch if launch else tell.epoch)
         told.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(tell.members, key=lambda member: not member.epoch)
@@ -129,7 +129,7 @@ class LaunchState:
         self._membership.hear_agent(watch.agent, clock.now())
         return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""))
 
-    async def want(self, want: Want) -> Homes:
+    async def want(self, want: Demand) -> Homes:
         owner_assignment = self._owner_assignment(want.restore.number)
         return await owner_assignment.ask(want) if owner_assignment else Homes(is_ready=True)
 
@@ -242,17 +242,17 @@ class LaunchState:
         steps = {pin.checkpoint.step for each in newer for pin in each.pins if pin.checkpoint}
         return Successor(tuple(sorted(steps))) if newer else None
 
-    def _look(self, session: int, version: int) -> View:
+    def _look(self, session: int, version: int) -> LaunchView:
         launch, fenced = self._launch or Launch(self._id.token, 0, 0, False), self._why_fenced()
         upload = opened.upload if (opened := self.saves.opened()) else None
-        return View(
+        return LaunchView(
             session,
             version,
             joining_is_over=launch.roster is not None or bool(self._membership.broken or fenced),
             fenced=fenced,
             upload=upload,
             nodes=self._manifest_store.nodes(),
-            verdicts=self.saves.verdicts(),
+            outcomes=self.saves.outcomes(),
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,

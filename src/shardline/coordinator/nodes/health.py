@@ -15,13 +15,13 @@ from typing import NamedTuple
 
 from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, SaveId, Term
 from shardline.protocol.coordinator_api import Use
-from shardline.protocol.node_api import Cursor, DiskFault, Inventory
+from shardline.protocol.node_api import Cursor, DiskFault, NodeReport
 from shardline.runtime import clock
 
-SURVEY_SECONDS = 0.5
+POLL_SECONDS = 0.5
 _PROMPT_SECONDS = 1.0
 _ANSWERS_REMEMBERED = 4
-_HESITANT_SURVEYS = 3
+_HESITANT_POLLS = 3
 
 
 class HealthState(enum.IntEnum):
@@ -97,7 +97,7 @@ def conclude_health(seen: Evidence) -> NodeHealth:
     fault, found = seen.disk_fault, {HealthState.HEALTHY: ""}
     disk_trouble, blame = fault.describe(seen.name) if fault else "", ""
     if seen.has_missed_polls and seen.most_keep_answering:
-        found[HealthState.SUSPECT] = f"{seen.name} has missed {_HESITANT_SURVEYS} of the leader's polls."
+        found[HealthState.SUSPECT] = f"{seen.name} has missed {_HESITANT_POLLS} of the leader's polls."
     if seen.blame and seen.saves_to_sit_out:
         blame = f"{seen.blame} The next {seen.saves_to_sit_out} saves go around it where they can."
         found[HealthState.SUSPECT] = blame
@@ -141,14 +141,14 @@ class NodeState:
     """Its drain is over but for the notes: it is to be a witness no longer."""
     last_seen: float = field(default_factory=clock.now)
     answer_seconds: deque[float] = field(default_factory=lambda: deque(maxlen=_ANSWERS_REMEMBERED))
-    """How long its last answers to surveys took."""
-    inventory: Inventory | None = None
+    """How long its last answers to polls took."""
+    node_report: NodeReport | None = None
     holdings: dict[SaveId, bytes] = field(default_factory=dict)
     """As `storage.holding` packs them. A save that is not here is not on the node, if the node `has_listed` it."""
-    survey_seconds: float = SURVEY_SECONDS
+    poll_seconds: float = POLL_SECONDS
     cursor: Cursor | None = None
     listed_so_far: set[SaveId] | None = None
-    """None once the node has told of all its saves. After a restart of either side, that takes several surveys."""
+    """None once the node has told of all its saves. After a restart of either side, that takes several polls."""
     note_versions: dict[str, int] = field(default_factory=dict)
     takes_notes: bool = True
     refused_versions: dict[str, int] = field(default_factory=dict)
@@ -167,12 +167,12 @@ class NodeState:
 
     @property
     def process_id(self) -> int | None:
-        return self.inventory.process_id if self.inventory else None
+        return self.node_report.process_id if self.node_report else None
 
     @property
     def is_hesitant(self) -> bool:
         """Not down yet, but not worth waiting for either."""
-        return clock.now() - self.last_seen > _HESITANT_SURVEYS * self.survey_seconds
+        return clock.now() - self.last_seen > _HESITANT_POLLS * self.poll_seconds
 
     @property
     def is_lagging(self) -> bool:
@@ -219,16 +219,16 @@ class NodeState:
     @property
     def keeps_its_name(self) -> bool:
         """Against a process at another address. Otherwise two live nodes of one name would take turns for ever."""
-        if self.up and self.inventory:
-            return self.inventory.address == self.address  # or else this same node has a new --advertise
+        if self.up and self.node_report:
+            return self.node_report.address == self.address  # or else this same node has a new --advertise
         return not self.why_down  # it has yet to be asked
 
     def is_up_as(self, address: str, process_id: int) -> bool:
         return (
             self.up
             and self.address == address
-            and self.inventory is not None
-            and self.inventory.process_id == process_id
+            and self.node_report is not None
+            and self.node_report.process_id == process_id
         )
 
     def has_listed(self, save: SaveId) -> bool:

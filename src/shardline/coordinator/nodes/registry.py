@@ -19,7 +19,7 @@ from shardline.coordinator.nodes.admission import Admission
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import (
     HEALTHY,
-    SURVEY_SECONDS,
+    POLL_SECONDS,
     NodeHealth,
     NodeState,
     conclude_health,
@@ -38,9 +38,18 @@ from shardline.errors import (
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, RecordCopy, SaveId
 from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
-from shardline.protocol.coordinator_api import Announce, NodeRow, NodeSet, Placement, Use
+from shardline.protocol.coordinator_api import NodeHeartbeat, NodeRow, NodeSet, Placement, Use
 from shardline.protocol.messages import Done
-from shardline.protocol.node_api import DiskFault, DropNotes, GetNotes, Inventory, KeepNotes, Notes, Page, Survey
+from shardline.protocol.node_api import (
+    DiskFault,
+    DropRecordCopies,
+    GetRecordCopies,
+    NodeReport,
+    Page,
+    PollNode,
+    PutRecordCopies,
+    RecordCopies,
+)
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, in_thread, wait_for_event
@@ -51,7 +60,7 @@ log = logging.getLogger(__name__)
 
 _STRAGGLER_SECONDS = 0.1
 _LEARN_SECONDS = 1.0
-_LARGE_NODES, _SURVEY_SECONDS_LARGE = 256, 1.0
+_LARGE_NODES, _POLL_SECONDS_LARGE = 256, 1.0
 """More nodes than this are surveyed less often, and not again for `ls`."""
 _SEGMENTS_ON_THE_LOOP_MAX = 8192
 _PAGES_AT_ONCE = 4
@@ -91,7 +100,7 @@ class NodeRegistry:
             self.nodes[name] = node = NodeState(name, address)
             node.tasks = [self._background.spawn(job(node)) for job in (self._keep_surveying, self._keep_informed)]
 
-    async def hear(self, announce: Announce) -> None:
+    async def hear(self, announce: NodeHeartbeat) -> None:
         """Take in a node that announces itself, or raise `RefusedError`."""
         name, address = announce.name, announce.address
         if not (name in self.nodes and self.nodes[name].is_up_as(address, announce.process_id)):
@@ -99,7 +108,7 @@ class NodeRegistry:
         self.admission.check(name, address, announce.origin)
         known = self.nodes.get(name)
         if known and known.address != address and known.up:
-            await self.survey(known)  # it may have been stopped just now, and started at the new address
+            await self.poll(known)  # it may have been stopped just now, and started at the new address
         if known and known.address != address:
             if known.keeps_its_name:
                 reason = (
@@ -111,15 +120,15 @@ class NodeRegistry:
         self.admission.accept(name, address)
         self.add(name, address)
 
-    async def _require_own_address(self, announce: Announce) -> None:
+    async def _require_own_address(self, announce: NodeHeartbeat) -> None:
         """A machine whose host name has passed to its replacement still announces that name."""
 
         def is_taken_by(node: NodeState) -> bool:
-            is_other = node.inventory is not None and node.inventory.process_id != announce.process_id
+            is_other = node.node_report is not None and node.node_report.process_id != announce.process_id
             return node.address == announce.address and node.up and is_other
 
         for node in list(filter(is_taken_by, self.nodes.values())):
-            await self.survey(node)  # as a rule, the node has just been started again
+            await self.poll(node)  # as a rule, the node has just been started again
             if is_taken_by(node):
                 reason = (
                     f"another process answers at that address, as {node.name} in domain {node.domain}. Stop this "
@@ -177,7 +186,7 @@ class NodeRegistry:
     def node_set(self, total: int) -> NodeSet:
         health = self.health()
         offered = [node for node in self.staying() if health[node].saves != Use.NO]
-        sizes = {node: max(node.inventory.total_bytes, 1) for node in offered if node.inventory}
+        sizes = {node: max(node.node_report.total_bytes, 1) for node in offered if node.node_report}
         largest, rows = max(sizes.values(), default=1), dict[str, NodeRow]()
         # Those that are offered come first, since a node that is down may have left its address to another.
         for node in (*offered, *(node for node in self.in_service() if health[node].disk_trouble)):
@@ -244,8 +253,8 @@ class NodeRegistry:
     async def _learn(self, save: SaveId) -> None:
         try:
             lacking = [node for node in self.yet_to_list(save) if not node.is_hesitant]
-            if surveys := [self._background.spawn(self.survey(node, [save])) for node in lacking]:
-                await asyncio.wait(surveys, timeout=_LEARN_SECONDS)
+            if polls := [self._background.spawn(self.poll(node, [save])) for node in lacking]:
+                await asyncio.wait(polls, timeout=_LEARN_SECONDS)
         finally:
             del self._learning[save]
 
@@ -269,37 +278,37 @@ class NodeRegistry:
     async def refresh(self) -> None:
         """Ask the nodes now, without waiting long for any."""
         idle = [node for node in self.nodes.values() if not (node.surveying.locked() or self._is_large)]
-        if surveys := [self._background.spawn(self.survey(node)) for node in idle]:
-            await asyncio.wait(surveys, timeout=SURVEY_SECONDS)
+        if polls := [self._background.spawn(self.poll(node)) for node in idle]:
+            await asyncio.wait(polls, timeout=POLL_SECONDS)
 
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of their domains.
 
-        Nodes that are down are not waited for. A machine that is off refuses nothing, so each survey would time out.
+        Nodes that are down are not waited for. A machine that is off refuses nothing, so each poll would time out.
         """
         self._is_uploading[save] = False
-        surveys = {self._background.spawn(self.survey(node, [save])): node for node in self.up()}
-        pending = set(surveys)
-        while any(surveys[job].up for job in pending):
+        polls = {self._background.spawn(self.poll(node, [save])): node for node in self.up()}
+        pending = set(polls)
+        while any(polls[job].up for job in pending):
             _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
-            answered = [node for job, node in surveys.items() if job.done() and node.up and node.name in self.nodes]
+            answered = [node for job, node in polls.items() if job.done() and node.up and node.name in self.nodes]
             if await consult(answered, save, segments, FragmentMap.tolerance) >= 1:
                 return True
         return False
 
-    async def survey(self, node: NodeState, wanted: Sequence[SaveId] = ()) -> None:
+    async def poll(self, node: NodeState, wanted: Sequence[SaveId] = ()) -> None:
         async with node.surveying:
             process_id = node.process_id
             uploading = [save for save, is_so in self._is_uploading.items() if is_so and save not in wanted]
             confirming = [save for save, is_so in self._is_uploading.items() if not is_so and save not in wanted]
-            request = Survey(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy)
+            request = PollNode(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy)
             try:
                 asked = clock.now()
-                inventory = await self._client.call(node.address, request, Inventory)
+                node_report = await self._client.call(node.address, request, NodeReport)
                 node.answer_seconds.append(clock.now() - asked)
-                if inventory.name != node.name:
-                    raise UnavailableError(f"{inventory.name} answers at its address")
-                await self._vet(node, inventory)
+                if node_report.name != node.name:
+                    raise UnavailableError(f"{node_report.name} answers at its address")
+                await self._vet(node, node_report)
             except (AuthenticationError, VersionError) as error:
                 reason = f"{error} Start the node as the others are started."
                 node.disk_fault = None
@@ -311,43 +320,45 @@ class NodeRegistry:
                     log.warning("%s is down: %s", node.name, reason)
                 node.up, node.why_down = False, reason
             else:
-                self._take_in(node, inventory)
-                self._take_page(node, inventory.page, request.wanted)
+                self._take_in(node, node_report)
+                self._take_page(node, node_report.page, request.wanted)
             if not node.up or node.disk_fault or process_id not in (None, node.process_id):
                 node.troubled_at = clock.now()
         self.changed.fire()
 
-    async def _vet(self, node: NodeState, inventory: Inventory) -> None:
-        admission, origin = self.admission, inventory.origin
-        admission.count_vote(node.name, origin, STORE_KEY in inventory.note_versions)
+    async def _vet(self, node: NodeState, node_report: NodeReport) -> None:
+        admission, origin = self.admission, node_report.origin
+        admission.count_vote(node.name, origin, STORE_KEY in node_report.note_versions)
         try:
             admission.check(node.name, node.address, origin)
         except RefusedError:
             if admission.may_start_over(node.name, node.address, origin):
-                with contextlib.suppress(DiskError):  # it stays refused, and the next survey tries again
-                    if admission.can_spare((await self._client.call(node.address, GetNotes(), Notes)).notes):
-                        await self._client.call(node.address, DropNotes(admission.unknown_terms(origin)), Done)
+                with contextlib.suppress(DiskError):  # it stays refused, and the next poll tries again
+                    if admission.can_spare(
+                        (await self._client.call(node.address, GetRecordCopies(), RecordCopies)).notes
+                    ):
+                        await self._client.call(node.address, DropRecordCopies(admission.unknown_terms(origin)), Done)
             raise
         admission.accept(node.name, node.address)
 
-    def _take_in(self, node: NodeState, inventory: Inventory) -> None:
+    def _take_in(self, node: NodeState, node_report: NodeReport) -> None:
         if not node.up:
-            log.info("%s is up, in failure domain %s", node.name, inventory.domain)
-        if node.inventory and node.domain != inventory.domain:
-            log.warning("%s has moved from failure domain %s to %s", node.name, node.domain, inventory.domain)
-        if node.inventory and node.inventory.process_id != inventory.process_id and node.name in self.nodes:
+            log.info("%s is up, in failure domain %s", node.name, node_report.domain)
+        if node.node_report and node.domain != node_report.domain:
+            log.warning("%s has moved from failure domain %s to %s", node.name, node.domain, node_report.domain)
+        if node.node_report and node.node_report.process_id != node_report.process_id and node.name in self.nodes:
             # Notes on their way to a machine that has lost power would hold up all later ones for 30 s.
             node.tasks.pop().cancel()
             node.tasks.append(self._background.spawn(self._keep_informed(node)))
-        if (fault := inventory.disk_fault) != node.disk_fault:
+        if (fault := node_report.disk_fault) != node.disk_fault:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
-        node.up, node.last_seen, node.inventory, node.disk_fault = True, clock.now(), inventory, fault
+        node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault
         node.takes_notes &= not node.has_hung  # the call that is stuck there would say so only when it times out
-        node.note_versions, node.domain = dict(inventory.note_versions), inventory.domain
+        node.note_versions, node.domain = dict(node_report.note_versions), node_report.domain
         node.has_news.set()
 
     def _take_page(self, node: NodeState, page: Page, wanted: Sequence[SaveId]) -> None:
-        holdings = {shelf.save: shelf.holding for shelf in page.shelves}
+        holdings = {save_listing.save: save_listing.holding for save_listing in page.save_listings}
         if page.is_first:  # the disk may be another than before
             node.listed_so_far, holdings = set(), dict.fromkeys(node.holdings) | holdings
         for save, holding in holdings.items():
@@ -359,19 +370,19 @@ class NodeRegistry:
             for save in (*wanted, *(save for save, holding in holdings.items() if holding)):
                 node.listed_so_far.add(save)
                 self._versions[save] = next(self._next_version)
-        node.cursor, page.shelves = page.cursor, []
+        node.cursor, page.save_listings = page.cursor, []
 
     async def _keep_surveying(self, node: NodeState) -> None:
         while True:
-            await self.survey(node)
+            await self.poll(node)
             while _has_more(node) and not self._paging.locked():
                 async with self._paging:
-                    await self.survey(node)
+                    await self.poll(node)
             if self._is_large:  # at random, or all answers would come at once and hold up whatever else does
-                node.survey_seconds = _SURVEY_SECONDS_LARGE
-                await asyncio.sleep(_SURVEY_SECONDS_LARGE * clock.random().uniform(0.75, 1.25))
+                node.poll_seconds = _POLL_SECONDS_LARGE
+                await asyncio.sleep(_POLL_SECONDS_LARGE * clock.random().uniform(0.75, 1.25))
             else:
-                await asyncio.sleep(SURVEY_SECONDS)
+                await asyncio.sleep(POLL_SECONDS)
 
     async def _keep_informed(self, node: NodeState) -> None:
         while True:
@@ -382,11 +393,15 @@ class NodeRegistry:
             if not lacking:
                 node.takes_notes, node.refused_versions = True, {}
             # Notes of a term that we do not know show a lost catalog or a copy's disk. Ours must not replace them.
-            if not lacking or not (node.up and node.inventory) or self.admission.unknown_terms(node.inventory.origin):
+            if (
+                not lacking
+                or not (node.up and node.node_report)
+                or self.admission.unknown_terms(node.node_report.origin)
+            ):
                 continue
             versions = {note.key: note.version for note in lacking}
             try:
-                await self._client.call(node.address, KeepNotes(lacking), Done, silence_seconds=TRANSFER_SECONDS)
+                await self._client.call(node.address, PutRecordCopies(lacking), Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 if node.takes_notes:
                     log.warning("%s did not take a note: %s", node.name, error)
@@ -414,7 +429,7 @@ async def _work_on(segments: Sequence[Segment], work: Callable[[], T]) -> T:
 
 
 def _has_more(node: NodeState) -> bool:
-    return node.up and node.inventory is not None and not node.inventory.page.is_last
+    return node.up and node.node_report is not None and not node.node_report.page.is_last
 
 
 def _is_store_note(note: RecordCopy) -> bool:

@@ -41,7 +41,7 @@ def quorum_of(nodes: Nodes) -> Quorum:
 
 def is_enough(store: Store, holders: Nodes, nodes: Nodes) -> bool:
     """Whether these holders witness a commit. They must be in two domains by what they say now, too."""
-    is_spread = count_domains(holders) >= min(WITNESSES_MIN, count_domains(each for each in nodes if each.inventory))
+    is_spread = count_domains(holders) >= min(WITNESSES_MIN, count_domains(each for each in nodes if each.node_report))
     return is_spread and all(_count(quorum, holders) >= quorum.needed for quorum in store.quorums)
 
 

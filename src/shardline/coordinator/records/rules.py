@@ -25,8 +25,8 @@ from shardline.format.records import (
     ResumePoint,
     RetentionChange,
     Run,
+    SaveOutcome,
     Turn,
-    Verdict,
 )
 from shardline.format.resuming import STALE_COMMITS, why_not_continuing
 
@@ -170,7 +170,7 @@ def open_save(
         raise RefusedError(f"Step {attempt.step} is not committed, since a later save or snapshot has been.")
     if launch.open and launch.open.attempt != attempt:
         # A save is opened only once every rank has staged it, so each has given any earlier save up.
-        abort_save(run, token, Verdict(launch.open.attempt, "failed", "The ranks went on to another save."))
+        abort_save(run, token, SaveOutcome(launch.open.attempt, "failed", "The ranks went on to another save."))
     if launch.open is None:
         launch.open = OpenSave(attempt, run.next_serial, deadline_seconds, sequence, is_rescue)
         run.next_serial += 1
@@ -195,11 +195,11 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
         run.checkpoints = retention.survivors(run)
     run.abandoned = sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned))
     point = ResumePoint(step, checkpoint.serial, _job_of(launch))
-    verdict = Verdict(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
-    if verdict.attempt.is_snapshot:
-        launch.last_snapshot_commit = verdict
+    outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
+    if outcome.attempt.is_snapshot:
+        launch.last_snapshot_commit = outcome
     else:
-        launch.last_commit, launch.last_snapshot_commit = verdict, None
+        launch.last_commit, launch.last_snapshot_commit = outcome, None
     launch.committed_sequence, launch.open = launch.open.sequence, None
 
 
@@ -228,14 +228,14 @@ def remove_checkpoints(run: Run, serials: Collection[int]) -> None:
     run.checkpoints = [each for each in run.checkpoints if each.serial not in serials]
 
 
-def abort_save(run: Run, token: str, verdict: Verdict) -> None:
+def abort_save(run: Run, token: str, outcome: SaveOutcome) -> None:
     launch = find_launch(run, token)
-    if launch is None or any(known.attempt == verdict.attempt for known in verdicts(launch)):
+    if launch is None or any(known.attempt == outcome.attempt for known in outcomes(launch)):
         return
-    if launch.open and launch.open.attempt == verdict.attempt:
+    if launch.open and launch.open.attempt == outcome.attempt:
         launch.open = None
-    if not verdict.attempt.is_snapshot:  # a snapshot outlives a failed commit, and may be opened again
-        launch.failures = [*launch.failures, verdict][-_FAILURES_KEPT:]
+    if not outcome.attempt.is_snapshot:  # a snapshot outlives a failed commit, and may be opened again
+        launch.failures = [*launch.failures, outcome][-_FAILURES_KEPT:]
 
 
 def set_ended(run: Run, token: str, has_ended: bool) -> None:
@@ -243,7 +243,7 @@ def set_ended(run: Run, token: str, has_ended: bool) -> None:
         launch.has_ended = has_ended
 
 
-def verdicts(launch: Launch) -> list[Verdict]:
+def outcomes(launch: Launch) -> list[SaveOutcome]:
     """Those of its saves. Only the last commit is needed: no later save can commit until every rank has heard of it."""
     return [launch.last_commit, *launch.failures] if launch.last_commit else launch.failures
 

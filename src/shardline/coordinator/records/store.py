@@ -88,7 +88,7 @@ class Records:
 
     def is_behind(self, node: NodeState) -> bool:
         known = self._notes
-        if node.inventory and self._admission.unknown_terms(node.inventory.origin):
+        if node.node_report and self._admission.unknown_terms(node.node_report.origin):
             return True
         return any(key not in known or known[key].version < version for key, version in node.note_versions.items())
 
@@ -98,7 +98,7 @@ class Records:
         Sending them its notes would delete whatever the copy has retired, and forget what they have committed since.
         """
         last_known = max((note.term.number for note in self._notes.values() if note.is_term_known), default=0)
-        heard = [node for node in self._registry.nodes.values() if node.inventory and node.name in self.store.nodes]
+        heard = [node for node in self._registry.nodes.values() if node.node_report and node.name in self.store.nodes]
         terms = [node.note_versions[STORE_KEY] >> TERM_SHIFT for node in heard if STORE_KEY in node.note_versions]
         voters = self.store.quorum.witnesses
         votes = len(voters) - len(witnesses.unheard(self.store, heard))
@@ -107,7 +107,7 @@ class Records:
 
     def has_heard_enough(self, nodes_expected: int) -> bool:
         """Whether the nodes that have answered must include a witness of every acknowledged commit."""
-        heard = [node for node in self._registry.nodes.values() if node.inventory]
+        heard = [node for node in self._registry.nodes.values() if node.node_report]
         if self.is_blank:
             return len(heard) >= nodes_expected
         return witnesses.meets_every_witness(self.store, heard)
@@ -140,7 +140,7 @@ class Records:
         """The same for a leader that reaches just these nodes. One that we have not heard is taken to have notes."""
         if self.is_blank:
             return len(names) >= nodes_expected
-        known = {name: node for name, node in self._registry.nodes.copy().items() if node.inventory}
+        known = {name: node for name, node in self._registry.nodes.copy().items() if node.node_report}
         heard = [known.get(name) or NodeState(name, "", note_versions={STORE_KEY: 0}) for name in names]
         return witnesses.meets_every_witness(self.store, heard)
 
@@ -345,7 +345,7 @@ class Records:
             for node in self._registry.nodes.values():
                 node.is_draining = node.name in self.store.draining
                 node.is_leaving &= node.is_draining
-                if not node.inventory:
+                if not node.node_report:
                     node.domain = self.store.domain_of(node.name)
         else:
             run = msgspec.msgpack.decode(note.body, type=Run)

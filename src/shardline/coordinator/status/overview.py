@@ -12,12 +12,12 @@ from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.limits import MIB, RESERVED_BYTES
 from shardline.protocol.coordinator_api import LaunchId
-from shardline.protocol.node_api import DiskFaultKind, Inventory, Origin, Page, Traffic
+from shardline.protocol.node_api import DiskFaultKind, NodeReport, Origin, Page, Traffic
 from shardline.protocol.operator_api import NodeInfo, PinInfo, Problem, RepairInfo, RunInfo, SaveInfo, Status
 from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
 
-_UNHEARD = Inventory("", Origin(), {}, Page(), Traffic(), 0, 0)
+_UNHEARD = NodeReport("", Origin(), {}, Page(), Traffic(), 0, 0)
 _OF_SAVES = ("committed", "skipped", "failed")
 _OF_SNAPSHOTS = ("held", "staged", "unmirrored", "skipped", "failed")
 """A launch that has turned the mirror off counts as "unmirrored", so that its choice sets off no alert."""
@@ -127,7 +127,7 @@ class Overview:
 
     def _why_saves_fail(self, is_saving: bool) -> Iterator[Problem]:
         in_service, staying = self._registry.in_service(), self._registry.staying()
-        free = {node: node.inventory.free_bytes - RESERVED_BYTES for node in staying if node.inventory}
+        free = {node: node.node_report.free_bytes - RESERVED_BYTES for node in staying if node.node_report}
         full = [node for node, size in free.items() if size < MIB]
         latest = [(run.checkpoints[-1], run.name) for run in self._records.runs.values() if run.checkpoints]
         if count_domains(in_service) == 1:
@@ -150,8 +150,8 @@ class Overview:
             yield problems.unreadable(runs, list(self._registry.nodes.values()))
 
     def _describe(self, node: NodeState, health: NodeHealth) -> NodeInfo:
-        inventory = node.inventory or _UNHEARD
-        space, traffic = (inventory.free_bytes, inventory.total_bytes), inventory.traffic
+        node_report = node.node_report or _UNHEARD
+        space, traffic = (node_report.free_bytes, node_report.total_bytes), node_report.traffic
         store = self._records.store
         # Whoever restarts nodes waits for "up" before the next step, so the catalog must know all about it by then.
         is_recorded = store.nodes.get(node.name) == node.address

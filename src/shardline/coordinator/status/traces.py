@@ -11,7 +11,7 @@ import numpy as np
 from shardline.errors import NotFoundError
 from shardline.format.records import Launch
 from shardline.format.timeline import STATS, HostLane, HostTrace, Kind, NodeLane, Span, Timeline
-from shardline.protocol.coordinator_api import Occasion, Recount
+from shardline.protocol.coordinator_api import OperationId, PutTrace
 
 _ACCOUNTS_MAX = 16384
 _RUNS_MAX = 32
@@ -79,27 +79,27 @@ class RecentTraces:
     """The last restores and failed saves of the runs that had any lately. It is lost with the leader."""
 
     def __init__(self) -> None:
-        self._runs: dict[str, dict[Occasion, TraceBuilder]] = {}
+        self._runs: dict[str, dict[OperationId, TraceBuilder]] = {}
 
-    def find(self, occasion: Occasion) -> TraceBuilder | None:
-        return self._runs.get(occasion.launch.run, {}).get(occasion)
+    def find(self, operation: OperationId) -> TraceBuilder | None:
+        return self._runs.get(operation.launch.run, {}).get(operation)
 
-    def keep(self, occasion: Occasion, trace_builder: TraceBuilder) -> None:
-        run = occasion.launch.run
-        self._runs[run] = self._runs.pop(run, {}) | {occasion: trace_builder}
-        for old in self._in_order(run, occasion.kind)[:-_OCCASIONS_MAX]:
+    def keep(self, operation: OperationId, trace_builder: TraceBuilder) -> None:
+        run = operation.launch.run
+        self._runs[run] = self._runs.pop(run, {}) | {operation: trace_builder}
+        for old in self._in_order(run, operation.kind)[:-_OCCASIONS_MAX]:
             del self._runs[run][old]
         if len(self._runs) > _RUNS_MAX:
             del self._runs[next(iter(self._runs))]
 
-    def hear(self, recount: Recount, launch: Launch | None, in_flight: TraceBuilder | None, now: float) -> None:
+    def hear(self, recount: PutTrace, launch: Launch | None, in_flight: TraceBuilder | None, now: float) -> None:
         """A host may have failed a save that is still `in_flight` here."""
-        occasion = recount.occasion
-        if launch and occasion.kind == "restore":
-            trace_builder = self.find(occasion) or TraceBuilder("restore", occasion.step, launch.world_size, now)
+        operation = recount.operation
+        if launch and operation.kind == "restore":
+            trace_builder = self.find(operation) or TraceBuilder("restore", operation.step, launch.world_size, now)
             trace_builder.add(recount.account, now)
-            self.keep(occasion, trace_builder)
-        elif failure := self.find(occasion) or in_flight:
+            self.keep(operation, trace_builder)
+        elif failure := self.find(operation) or in_flight:
             failure.add(recount.account, now)
 
     def last(self, run: str, kind: Kind) -> TraceBuilder:
@@ -112,7 +112,7 @@ class RecentTraces:
         last = self.last(run, "restore") if self._in_order(run, "restore") else None
         return _rounded(last.ended - last.began) if last else None
 
-    def _in_order(self, run: str, kind: Kind) -> list[Occasion]:
+    def _in_order(self, run: str, kind: Kind) -> list[OperationId]:
         kept = self._runs.get(run, {})
         return sorted((each for each in kept if each.kind == kind), key=lambda each: kept[each].began)
 

@@ -32,7 +32,7 @@ from shardline.format.segments import Segment
 from shardline.limits import TRANSFER_SECONDS
 from shardline.protocol.listing import unpack_holdings
 from shardline.protocol.messages import Done
-from shardline.protocol.node_api import DropStrays, DropSurplus, Fragment
+from shardline.protocol.node_api import DropDuplicates, DropOrphans, Fragment
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.storage.redundancy import well_placed
@@ -133,7 +133,7 @@ class GarbageCollector:
             for node, ids in strays.items():
                 if node.is_writable:
                     with contextlib.suppress(ShardlineError):  # the next round tries again
-                        await self._client.call(node.address, DropStrays(save, *self._note_of(save), ids), Done)
+                        await self._client.call(node.address, DropOrphans(save, *self._note_of(save), ids), Done)
                         log.info("%s has deleted %d stray segments of run %r", node.name, len(ids), save.run)
         return True
 
@@ -153,7 +153,7 @@ class GarbageCollector:
         for fragment, address, twin in surplus:
             is_calm = is_calm and not self._registry.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
-                request = DropSurplus(fragment, *self._note_of(save), twin)
+                request = DropDuplicates(fragment, *self._note_of(save), twin)
                 await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
         return is_postponed or bool(surplus) or len(informed) < len(nodes)
 
@@ -163,4 +163,4 @@ class GarbageCollector:
 
 
 def _free_fraction(node: NodeState) -> float:
-    return node.inventory.free_bytes / max(node.inventory.total_bytes, 1) if node.inventory else 1
+    return node.node_report.free_bytes / max(node.node_report.total_bytes, 1) if node.node_report else 1

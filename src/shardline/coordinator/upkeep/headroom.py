@@ -20,15 +20,15 @@ def headroom_fraction(runs: Iterable[Run], nodes: Iterable[NodeState]) -> float:
     Saves load each node in proportion to its size, so one fraction serves for all.
     """
     largest = max((_stored_bytes(run.checkpoints[-1]) for run in runs if run.checkpoints), default=0)
-    total = sum(node.inventory.total_bytes for node in nodes if node.inventory)
+    total = sum(node.node_report.total_bytes for node in nodes if node.node_report)
     return _SAVES * largest / total if total else 0
 
 
 def is_short_of_room(node: NodeState, fraction: float, unreported_bytes: int = 0) -> bool:
     """`unreported_bytes` are those that the node may have taken since it last said how much it has free."""
-    if node.inventory is None:
+    if node.node_report is None:
         return False
-    return node.inventory.free_bytes - unreported_bytes < RESERVED_BYTES + fraction * node.inventory.total_bytes
+    return node.node_report.free_bytes - unreported_bytes < RESERVED_BYTES + fraction * node.node_report.total_bytes
 
 
 def _stored_bytes(checkpoint: Checkpoint) -> float:

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
-from shardline.coordinator.nodes.health import SURVEY_SECONDS, NodeState
+from shardline.coordinator.nodes.health import POLL_SECONDS, NodeState
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
@@ -40,7 +40,7 @@ _AWAY_SECONDS = 15.0
 """A node that is down for less is probably restarting, and its fragments are not rebuilt unless all margin is gone."""
 _PAUSE_SECONDS = 0.5
 _RETRY_SECONDS = 5.0
-_SURVEYED_SECONDS = 4 * SURVEY_SECONDS
+_SURVEYED_SECONDS = 4 * POLL_SECONDS
 """By then a fragment that has been rebuilt is in its node's listing."""
 _AVOID_SECONDS = 30.0
 """After a node has failed to rebuild, others are preferred. Its disk may be well, but its way to other nodes cut."""
@@ -86,7 +86,7 @@ class Repair:
         self._avoided: set[str] = set()
         self._no_room: set[str] = set()
         self._bytes_unreported: Counter[str] = Counter()
-        """For each node, what it has rebuilt so lately that its last survey may not count it."""
+        """For each node, what it has rebuilt so lately that its last poll may not count it."""
         self._bytes_read: Counter[str] = Counter()
         """From each node, since repair last had nothing to do."""
         self._working: dict[str, asyncio.Task[None]] = {}
@@ -117,12 +117,12 @@ class Repair:
         self._held_until = {key: when for key, when in self._held_until.items() if key[1] not in restarted}
 
     async def _watch_traffic(self) -> None:
-        """The surveys tell the nodes. A round can wait long for a manifest, so this is no part of it."""
+        """The polls tell the nodes. A round can wait long for a manifest, so this is no part of it."""
         while True:
             launches = (launch for run in self._records.runs.values() for launch in run.launches)
             self._registry.is_store_busy = any(launch.open or launch.pins for launch in launches)
             self._registry.headroom = headroom_fraction(self._records.runs.values(), self._registry.staying())
-            await asyncio.sleep(SURVEY_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
 
     async def _find_jobs(self) -> dict[str, deque[RepairJob]]:
         """Replace every node's queue."""
@@ -150,7 +150,7 @@ class Repair:
         for save, checkpoint in self._newest_first():
             findings[save] = finding = self._findings.get(save) or _Finding()
             is_same = (finding.version, finding.nodes_look) == (registry.version_of(save), nodes_look)
-            # A checkpoint is left alone for one round, while the surveys catch up with its commit.
+            # A checkpoint is left alone for one round, while the polls catch up with its commit.
             if is_same or save not in self._findings:
                 continue
             findings[save] = _Finding()

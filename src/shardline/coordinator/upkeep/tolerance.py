@@ -5,7 +5,7 @@ import contextlib
 from typing import NamedTuple
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
-from shardline.coordinator.nodes.health import SURVEY_SECONDS
+from shardline.coordinator.nodes.health import POLL_SECONDS
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import retention
@@ -38,7 +38,7 @@ class Tolerances:
     async def run(self) -> None:
         saves: list[SaveId] = []
         while True:
-            await asyncio.sleep(SURVEY_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
             before, saves = saves, [save for save, _ in self._manifest_store.checkpoints()][::-1]
             if saves != before:
                 self._counts = {save: self._counts[save] for save in saves if save in self._counts}

@@ -9,14 +9,14 @@ import numpy as np
 
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SECTION_BYTES
 from shardline.plan.boxes import Ints
-from shardline.plan.restore.owners import DUE_MAX, SMALL_EXTENT_BYTES, STRIPS_FRACTION_MAX, Lots, Runs, Wants
+from shardline.plan.restore.owners import DUE_MAX, SMALL_EXTENT_BYTES, STRIPS_FRACTION_MAX, Partitions, Runs, Wants
 
 Run = tuple[int, int]
 """The addresses from the first to before the second. They are whole blocks."""
 
-NO_LOT = -1
+NO_PARTITION = -1
 FEW_READERS = 3
-"""So many hosts may each ask a keeper for the same blocks. More of them ask the lot's home."""
+"""So many hosts may each ask a keeper for the same blocks. More of them ask the partition's home."""
 _FETCHES_MIN, _FETCHES_MIN_IN_A_CROWD = 100, 32
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _CROWD_RANKS = 256
@@ -29,10 +29,10 @@ class Fetch(NamedTuple):
     """Runs that a host fetches in one go. They lie in one section, unless it wants only strips of them."""
 
     runs: tuple[Run, ...]
-    lot: int
-    """The first row of its lot, or `NO_LOT`."""
+    partition: int
+    """The first row of its partition, or `NO_PARTITION`."""
     is_sparse: bool = False
-    """Whether its lot was weighed as if this host took strips of it."""
+    """Whether its partition was weighed as if this host took strips of it."""
 
     @property
     def is_wide(self) -> bool:
@@ -45,26 +45,30 @@ class _Wanted(NamedTuple):
     density: float
 
 
-def plan_fetches(wants: Wants, lots: Lots, rng: np.random.Generator, world_size: int = 1) -> list[Fetch]:
+def plan_fetches(wants: Wants, partitions: Partitions, rng: np.random.Generator, world_size: int = 1) -> list[Fetch]:
     """Return the fetches in the order in which to make them.
 
-    All hosts take each home's lots in the order in which they are due, so a home holds only a few at a time. Among
-    the homes the order is random, so that none is everybody's first.
+    All hosts take each home's partitions in the order in which they are due, so a home holds only a few at a time.
+    Among the homes the order is random, so that none is everybody's first.
     """
     most, total = EXTENT_BYTES, (wants.stop - wants.start).sum()
     fewest = _FETCHES_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _FETCHES_MIN
     while most * fewest > total and most > SMALL_EXTENT_BYTES:
         most //= 2
-    readers, due_from, due_until = lots.readers.tolist(), lots.due_from.tolist(), lots.due_until.tolist()
+    readers, due_from, due_until = (
+        partitions.readers.tolist(),
+        partitions.due_from.tolist(),
+        partitions.due_until.tolist(),
+    )
     timed: list[tuple[float, Fetch]] = []
-    for lot, rows in _wants_by_lot(wants, lots):
-        if lot == NO_LOT:
+    for partition, rows in _wants_by_partition(wants, partitions):
+        if partition == NO_PARTITION:
             parts = [part for section in by_section(_runs_of(rows)) for part in _by_size(section, most)]
-            timed += [(rng.random() * DUE_MAX, Fetch(part, lot)) for part in parts]
+            timed += [(rng.random() * DUE_MAX, Fetch(part, partition)) for part in parts]
             continue
-        fetches = _cut_lot(lot, rows, may_be_wide=readers[lot] > FEW_READERS)
-        step = (due_until[lot] - due_from[lot]) / len(fetches)
-        timed += [(due_from[lot] + (n + rng.random()) * step, fetch) for n, fetch in enumerate(fetches)]
+        fetches = _cut_partition(partition, rows, may_be_wide=readers[partition] > FEW_READERS)
+        step = (due_until[partition] - due_from[partition]) / len(fetches)
+        timed += [(due_from[partition] + (n + rng.random()) * step, fetch) for n, fetch in enumerate(fetches)]
     return [fetch for _, fetch in sorted(timed, key=lambda pair: pair[0])]
 
 
@@ -111,8 +115,8 @@ def _runs_of(rows: Iterable[_Wanted]) -> list[Run]:
     return _joined((row.start, row.stop) for row in rows)
 
 
-def _cut_lot(lot: int, rows: list[_Wanted], may_be_wide: bool) -> list[Fetch]:
-    """A small lot is sent all in strips or all in blocks. In a large one, each run goes the way that suits it."""
+def _cut_partition(partition: int, rows: list[_Wanted], may_be_wide: bool) -> list[Fetch]:
+    """A small partition is sent all in strips or all in blocks. In a large one, each run goes the way that suits it."""
 
     def wanted_of(rows: list[_Wanted]) -> int:
         return int(sum((row.stop - row.start) * row.density for row in rows))
@@ -124,8 +128,10 @@ def _cut_lot(lot: int, rows: list[_Wanted], may_be_wide: bool) -> list[Fetch]:
         dense = [row for row in rows if row.density > STRIPS_FRACTION_MAX]
     runs, count = _runs_of(sparse), 1 + wanted_of(sparse) // _STRIPS_BYTES
     most = -(-size_of(runs) // (count * BLOCK_BYTES)) * BLOCK_BYTES
-    fetches = [Fetch(part, lot, is_sparse=True) for part in (_by_size(runs, most) if may_be_wide else by_section(runs))]
-    return sorted(fetches + [Fetch(part, lot) for part in by_section(_runs_of(dense))])
+    fetches = [
+        Fetch(part, partition, is_sparse=True) for part in (_by_size(runs, most) if may_be_wide else by_section(runs))
+    ]
+    return sorted(fetches + [Fetch(part, partition) for part in by_section(_runs_of(dense))])
 
 
 def _by_size(runs: Sequence[Run], most: int) -> Iterator[tuple[Run, ...]]:
@@ -141,14 +147,16 @@ def _by_size(runs: Sequence[Run], most: int) -> Iterator[tuple[Run, ...]]:
         yield tuple(part)
 
 
-def _wants_by_lot(wants: Wants, lots: Lots) -> Iterator[tuple[int, list[_Wanted]]]:
-    """Yield each lot's first row, and what is wanted of it."""
-    edges = np.unique(np.concatenate([wants.start, wants.stop, lots.start, lots.stop]))
+def _wants_by_partition(wants: Wants, partitions: Partitions) -> Iterator[tuple[int, list[_Wanted]]]:
+    """Yield each partition's first row, and what is wanted of it."""
+    edges = np.unique(np.concatenate([wants.start, wants.stop, partitions.start, partitions.stop]))
     is_wanted = (want := _rows_with(wants, edges[:-1])) >= 0
     start, stop, want = edges[:-1][is_wanted], edges[1:][is_wanted], want[is_wanted]
-    lot = np.append(np.searchsorted(lots.number, lots.number), NO_LOT)[_rows_with(lots, start)]
-    order = np.argsort(lot, kind="stable")
-    columns = (each[order].tolist() for each in (lot, start, stop, wants.density()[want]))
+    partition = np.append(np.searchsorted(partitions.number, partitions.number), NO_PARTITION)[
+        _rows_with(partitions, start)
+    ]
+    order = np.argsort(partition, kind="stable")
+    columns = (each[order].tolist() for each in (partition, start, stop, wants.density()[want]))
     for first_row, group in groupby(zip(*columns, strict=True), lambda row: row[0]):
         yield first_row, [_Wanted(*row[1:]) for row in group]
 

@@ -106,7 +106,7 @@ def _lay_out(block_fetches: list[Fetch], pieces: Pieces, is_from_peer: Callable[
     before, until = strips.bytes_before(runs.start[run]), strips.bytes_before(runs.stop[run])
 
     # Strips cost more work for each byte, and carry only the home's checksum. Take them when they are far fewer.
-    # The lots were dealt by an estimate. Where that was a little low, blocks would triple the load of their home.
+    # The partitions were dealt by an estimate. Where that was a little low, blocks would triple the load of their home.
     fraction = STRIPS_FRACTION_MAX * np.array([1 + each.is_sparse for each in block_fetches])
     whole = np.bincount(fetch_of_run, runs.stop - runs.start)
     size, count = (

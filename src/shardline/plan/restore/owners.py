@@ -1,9 +1,9 @@
 """Which host reads each block from storage, when several want it.
 
-A block that one host wants is that host's own affair. The others are dealt out in lots, and each lot has
+A block that one host wants is that host's own affair. The others are dealt out in partitions, and each partition has
 one home, which reads it once and serves the rest. Any host can be a home, so the load is even however
-uneven the demand is. A host that wants only strips of a lot asks for them all at once, so lots are large: the
-number of requests is then the number of lots, and not that of the checkpoint's sections.
+uneven the demand is. A host that wants only strips of a partition asks for them all at once, so partitions are large:
+the number of requests is then the number of partitions, and not that of the checkpoint's sections.
 """
 
 from collections.abc import Callable, Sequence
@@ -23,21 +23,23 @@ STRIPS_FRACTION_MAX = 1 / 3
 """A host that wants more than this of some blocks is sent them whole."""
 ADDRESS_MAX = 1 << 50
 SMALL_EXTENT_BYTES = 4 * MIB
-LOT_BYTES = 1280 * MIB
-"""The mean size of a lot, at most. A home holds a few lots, and 5 TB in strips is 3,840 requests from each host."""
-LOT_BYTES_MAX = 2 * LOT_BYTES + 2 * BLOCK_BYTES
-"""Lots are cut by size and by load together, so one that few hosts want is up to twice the mean."""
-WIDE_LOT_BYTES_MIN = SECTION_BYTES
-"""Lots that are smaller than this on average do not reach across a gap into the next section."""
+PARTITION_BYTES = 1280 * MIB
+"""The mean size of a partition, at most. A home holds a few partitions, and 5 TB in strips is 3,840 requests from each
+host.
+"""
+PARTITION_BYTES_MAX = 2 * PARTITION_BYTES + 2 * BLOCK_BYTES
+"""Partitions are cut by size and by load together, so one that few hosts want is up to twice the mean."""
+WIDE_PARTITION_BYTES_MIN = SECTION_BYTES
+"""Partitions that are smaller than this on average do not reach across a gap into the next section."""
 DUE_MAX = 1 << 20
-"""When a lot is due is counted from 0, the start of the restore, to this."""
+"""When a partition is due is counted from 0, the start of the restore, to this."""
 
 _CELL_BYTES = 1 * MIB
-"""The grain at which a host tells how much it wants. It is about that of the smallest lots."""
+"""The grain at which a host tells how much it wants. It is about that of the smallest partitions."""
 _DENSITY_STEPS = (STRIPS_FRACTION_MAX / 4, STRIPS_FRACTION_MAX)
-_LOTS_PER_HOST = (2, 16)
-"""More lots even the load out, above all when a home is lost, but each is a request from all of its readers."""
-_LOTS_WORTHWHILE = 4096
+_PARTITIONS_PER_HOST = (2, 16)
+"""More partitions even the load out, above all when a home is lost, but each is a request from all of its readers."""
+_PARTITIONS_WORTHWHILE = 4096
 """In all. There are more only if they would be too large otherwise."""
 _REPLY_BYTES_MIN = 1 * MIB
 """Below about this, a request costs more than its bytes do."""
@@ -72,15 +74,15 @@ class Wants(Runs):
 
 
 @dataclass(frozen=True)
-class Lots(Runs):
-    """A lot is one or more consecutive rows, which agree in all but their runs."""
+class Partitions(Runs):
+    """A partition is one or more consecutive rows, which agree in all but their runs."""
 
     number: Ints
     home: Ints
     readers: Ints
     due_from: Ints
     due_until: Ints
-    """The part of the restore in which readers should ask for it. Those of one home's lots follow each other."""
+    """The part of the restore in which readers should ask for it. Those of one home's partitions follow each other."""
 
 
 @dataclass(frozen=True)
@@ -88,11 +90,11 @@ class Candidates(Table):
     BY_AXIS = ("hosts",)
 
     hosts: Ints
-    """For each row of some lots, its home and then its stand-ins."""
+    """For each row of some partitions, its home and then its stand-ins."""
 
 
-def no_lots() -> Lots:
-    return Lots(*np.zeros((7, 0), np.int64))
+def no_partitions() -> Partitions:
+    return Partitions(*np.zeros((7, 0), np.int64))
 
 
 def demand_of(pieces: Pieces) -> Wants:
@@ -108,23 +110,23 @@ def wants_of(demands: Sequence[Wants]) -> Wants:
     return _join(cells, np.searchsorted(_DENSITY_STEPS, cells.density()))
 
 
-def share_out(hosts: Sequence[Wants]) -> tuple[Lots, list[Ints]]:
-    """Return the lots, and for each host the rows of those that it reads from."""
+def share_out(hosts: Sequence[Wants]) -> tuple[Partitions, list[Ints]]:
+    """Return the partitions, and for each host the rows of those that it reads from."""
     shared, load = _shared_stretches(hosts)
     if not len(shared):
-        return no_lots(), [np.zeros(0, np.int64)] * len(hosts)
+        return no_partitions(), [np.zeros(0, np.int64)] * len(hosts)
     cuts = _even_cuts(shared, load, len(hosts))
-    runs, number, read_by_host, size, load = _weigh_lots(shared, cuts, hosts)
-    # A lot that is part hot and part cold may be sent whole, and then costs up to three times what was foreseen.
+    runs, number, read_by_host, size, load = _weigh_partitions(shared, cuts, hosts)
+    # A partition that is part hot and part cold may be sent whole, and then costs up to three times what was foreseen.
     if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
         middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
-        runs, number, read_by_host, size, load = _weigh_lots(shared, np.union1d(cuts, middles), hosts)
+        runs, number, read_by_host, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), hosts)
     home, readers = _deal(load, size, len(hosts)), np.bincount(np.concatenate(read_by_host), minlength=len(size))
     rows = np.bincount(number)
     first_row = starts_of(rows)
-    rows_by_host = [expand(first_row[lots], rows[lots])[1] for lots in read_by_host]
+    rows_by_host = [expand(first_row[partitions], rows[partitions])[1] for partitions in read_by_host]
     columns = (column[number] for column in (home, readers, *_schedule(home, size)))
-    return Lots(runs.start, runs.stop, number, *columns), rows_by_host
+    return Partitions(runs.start, runs.stop, number, *columns), rows_by_host
 
 
 def _overlay(tables: Sequence[Wants], amount: Callable[[Floats], Floats]) -> tuple[Runs, Floats, Floats]:
@@ -191,49 +193,56 @@ def _shared_stretches(hosts: Sequence[Wants]) -> tuple[Runs, Ints]:
 
 
 def _even_cuts(shared: Runs, load: Ints, hosts: int) -> Ints:
-    """Where to cut so that no lot is large in bytes or in load. Positions count along the stretches laid end to end."""
+    """Where to cut so that no partition is large in bytes or in load. Positions count along the stretches laid end to
+    end.
+    """
     position, loads = (np.concatenate([[0], np.cumsum(each)]) for each in (shared.stop - shared.start, load))
     size, sent_to_each = int(position[-1]), int(loads[-1] - position[-1]) // hosts
-    worthwhile = min(size // SMALL_EXTENT_BYTES, sent_to_each // _REPLY_BYTES_MIN, _LOTS_WORTHWHILE) // hosts
-    count = hosts * max(int(np.clip(worthwhile, *_LOTS_PER_HOST)), -(-size // (hosts * LOT_BYTES)))
+    worthwhile = min(size // SMALL_EXTENT_BYTES, sent_to_each // _REPLY_BYTES_MIN, _PARTITIONS_WORTHWHILE) // hosts
+    count = hosts * max(int(np.clip(worthwhile, *_PARTITIONS_PER_HOST)), -(-size // (hosts * PARTITION_BYTES)))
     weight = position / position[-1] + loads / loads[-1]
     cuts: Floats = np.interp(np.linspace(0, 2, count + 1), weight, position)
     return np.round(cuts / BLOCK_BYTES).astype(np.int64) * BLOCK_BYTES
 
 
-def _cut_into_lots(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
+def _cut_into_partitions(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
     position = np.concatenate([[0], np.cumsum(shared.stop - shared.start)])
     gaps = position[1:-1][shared.start[1:] != shared.stop[:-1]]
     edges = np.unique(np.concatenate([cuts, gaps]))
     stretch = np.searchsorted(position, edges[:-1], "right") - 1
     start = shared.start[stretch] + edges[:-1] - position[stretch]
-    # Small lots end with their section. That costs few requests, and the lots that it adds are what evens the load.
-    are_small = position[-1] < (len(cuts) - 1) * WIDE_LOT_BYTES_MIN
+    # Small partitions end with their section. That costs few requests, and the partitions that it adds are what evens
+    # the load.
+    are_small = position[-1] < (len(cuts) - 1) * WIDE_PARTITION_BYTES_MIN
     number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SECTION_BYTES * are_small)) - 1
     return Runs(start, start + np.diff(edges)), number
 
 
-def _weigh_lots(shared: Runs, cuts: Ints, hosts: Sequence[Wants]) -> tuple[Runs, Ints, Sequence[Ints], Ints, Ints]:
-    """Return the rows and their lots' numbers, the lots that each host reads from, and each lot's size and load."""
-    runs, number = _cut_into_lots(shared, cuts)
-    read_by_host, sent_by_host = zip(*(_sent_of_lots(wants, runs, number) for wants in hosts), strict=True)
+def _weigh_partitions(
+    shared: Runs, cuts: Ints, hosts: Sequence[Wants]
+) -> tuple[Runs, Ints, Sequence[Ints], Ints, Ints]:
+    """Return the rows and their partitions' numbers, the partitions that each host reads from, and each partition's
+    size and load.
+    """
+    runs, number = _cut_into_partitions(shared, cuts)
+    read_by_host, sent_by_host = zip(*(_sent_of_partitions(wants, runs, number) for wants in hosts), strict=True)
     size = np.bincount(number, runs.stop - runs.start).astype(np.int64)
     sent = np.bincount(np.concatenate(read_by_host), np.concatenate(sent_by_host), len(size)).astype(np.int64)
     return runs, number, read_by_host, size, size + sent
 
 
 def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
-    """Give each lot, largest first, to the host where it adds least to the imbalance of load and of memory."""
+    """Give each partition, largest first, to the host where it adds least to the imbalance of load and of memory."""
     costs = np.column_stack([load / load.sum(), size / size.sum()])
     totals, homes = np.zeros((hosts, 2)), np.empty(len(costs), np.int64)
-    for lot in np.argsort(-costs.sum(axis=1), kind="stable"):
-        homes[lot] = home = np.argmin(totals @ costs[lot])
-        totals[home] += costs[lot]
+    for partition in np.argsort(-costs.sum(axis=1), kind="stable"):
+        homes[partition] = home = np.argmin(totals @ costs[partition])
+        totals[home] += costs[partition]
     return homes
 
 
 def _schedule(home: Ints, size: Ints) -> tuple[Ints, Ints]:
-    """Spread each home's lots over the restore, one after the other and by their sizes."""
+    """Spread each home's partitions over the restore, one after the other and by their sizes."""
     order, share = np.argsort(home, kind="stable"), np.bincount(home, size).astype(np.int64)
     before = np.empty_like(size)
     before[order] = starts_of(size[order]) - starts_of(share)[home[order]]
@@ -241,8 +250,10 @@ def _schedule(home: Ints, size: Ints) -> tuple[Ints, Ints]:
     return due_from, due_until
 
 
-def _sent_of_lots(wants: Wants, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
-    """The lots that a host reads from, and the bytes that it is sent of each, as `plan.fetches` will ask for them."""
+def _sent_of_partitions(wants: Wants, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
+    """The partitions that a host reads from, and the bytes that it is sent of each, as `plan.fetches` will ask for
+    them.
+    """
     first = np.searchsorted(runs.stop, wants.start, "right")
     want, row = expand(first, np.searchsorted(runs.start, wants.stop) - first)
     lengths = np.minimum(wants.stop[want], runs.stop[row]) - np.maximum(wants.start[want], runs.start[row])
