@@ -35,7 +35,7 @@ simulate-coverage: .venv/installed
 # FIRST moves the seeds of the simulator and of the history checker alike.
 faults: .venv/installed-dev
 	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
-	$(BIN)/python tests/long_checks.py --first $(FIRST) $(OPTIONS)
+	$(BIN)/python tests/support/long_checks.py --first $(FIRST) $(OPTIONS)
 
 # It needs root and a real Slurm, and says why it is skipped on a machine that lacks them.
 slurm: .venv/installed-dev

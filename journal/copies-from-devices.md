@@ -1,6 +1,6 @@
 # Copies from devices
 
-**Nothing here was measured on an accelerator.** `tests/standin_device.py` imitates CUDA's streams, events, current device and page-locking on the CPU, from CUDA's documents and PyTorch's source.
+**Nothing here was measured on an accelerator.** `tests/support/standin_device.py` imitates CUDA's streams, events, current device and page-locking on the CPU, from CUDA's documents and PyTorch's source.
 It shows what Shardline asks of a device, and not how a real one answers.
 
 **Problem.** On such a stand-in the first design had six faults.

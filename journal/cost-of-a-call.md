@@ -32,7 +32,7 @@ With 1,900 tensors the chosen design added no full collection in 300 calls. The 
 `torch/locator.py` keeps a box for each name, beside a signature of everything that the box depends on: mesh, placements, global shape, dtype, local shape,
 strides, the conjugate and negative bits, and the storage's size. Every call walks the state, compares each signature, reads each address and packs each plain value anew.
 A tensor whose signature differs goes through the code that builds Shards, with all of its checks. So does, at every call, a subclass or a tensor of which the rank holds several boxes.
-`tests/test_torch_kept.py` changes one thing at a time. We took the mesh, the placements, the global shape and each local part out of the signature in turn, and a test failed each time.
+`tests/integration/torch/test_torch_kept.py` changes one thing at a time. We took the mesh, the placements, the global shape and each local part out of the signature in turn, and a test failed each time.
 
 For a tensor on a device, a view is kept too, but on a storage that does not own the memory. The signature then also has the real storage and the address, and the call holds that storage until the copy ends.
 So nothing is kept alive between calls, and `save` and `snapshot` share one way. A weak reference to the tensor would not have done: `torch.utils.swap_tensors` refuses a tensor that has one.

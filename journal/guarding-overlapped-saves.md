@@ -23,7 +23,7 @@ A tensor's version was meant to be enough, and is not.
 | A hook on every optimizer's step | All writes but an optimizer's. |
 | 16 items of each tensor on the host | Changes between those items, and tensors on a device. |
 
-All three are used. `tests/test_torch_overlap.py` changes one item that is not sampled, with each kind of optimizer.
+All three are used. `tests/integration/torch/test_torch_overlap.py` changes one item that is not sampled, with each kind of optimizer.
 
 **What the first version missed** (c61c264). NumPy arrays beyond the 16 MiB were neither cloned nor watched, and nor were Shards of any size, so they still
 committed with later values. An array has no version, so it is now always cloned. Shards may be a trainer's weights, so large ones are sampled.

@@ -20,7 +20,7 @@ then tested, and no alternative was built unless it says so.
 
 The simulator now asks that on a healthy store a job either commits or gets an error within three saves that were not skipped. Only a state that could not be saved
 used to count against the program, so four more lasting mistakes would have broken that rule. They all count now. For the first three we took the change out again, and ran
-`tests/simulation/test_mistakes.py`.
+`tests/simulation/cases/test_mistakes.py`.
 
 | Mistake | Scripted cases that fail without it |
 |---|--:|

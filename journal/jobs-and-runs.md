@@ -1,6 +1,6 @@
 # What a job may do to a run
 
-Four ordinary slips lost data on 3641bd7, though no machine failed. Each was reproduced by a short script, and each now has a test in `tests/test_jobs.py`. These are
+Four ordinary slips lost data on 3641bd7, though no machine failed. Each was reproduced by a short script, and each now has a test in `tests/integration/save/test_jobs.py`. These are
 choices of meaning and not of speed, so the options below were reasoned about. Only the chosen ones were built, and there are no measurements.
 
 ## A rollback blended two tries

@@ -48,7 +48,7 @@ the estimate up to two thirds. For every fifth reader, that took serving alone f
 
 All readers take a home's lots in one order, so it needs only a few at a time, and holds at most 4 GiB. When it is full it can drop a lot, or make the readers that are ahead wait.
 Dropping means reading 1.25 GiB again for one reader's 7 MB, and a restore ends with its slowest host anyway. So it waits. In the simulator, with six hosts whose homes
-can hold a third of their share (`tests/simulation/test_lots.py`):
+can hold a third of their share (`tests/simulation/cases/test_restore_partitions.py`):
 
 | Read from storage, over the checkpoint | Drop | Wait |
 |---|--:|--:|

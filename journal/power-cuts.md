@@ -19,4 +19,4 @@ would answer with. Restores and repair waited out their 30 s of silence for node
 keepalives. A real power cut leaves no such socket, but a firewall or a proxy can do the same. Repair would also have held the failed fragment back for 5 s. The leader's surveys already tell it when a node has restarted,
 so repair now cancels that node's rebuild and starts it again at once.
 
-The simulator's network models the keepalives (`tests/simulation/test_power_cuts.py`), and `tests/contract/test_network.py` checks them on real TCP.
+The simulator's network models the keepalives (`tests/simulation/cases/test_power_cuts.py`), and `tests/contract/test_network.py` checks them on real TCP.

@@ -161,10 +161,10 @@ By somebody who wrote none of these changes. It covers the tests that existed on
 | `test_copies.py` (pipeline stages), `test_torch_objects.py` | Yes. Each keeps its assertions on an optimizer stored by position, which can still be mixed up. |
 | `test_torch_dcp.py` | Yes, with one more case. The fenced job now hears at its save and not as it joins, and must still commit nothing. |
 | `test_races.py` | Yes, and it asks for more. The reason that it no longer expects is still asserted in `test_jobs.py`. |
-| `test_verbs.py`, `test_import_races.py`, `recorded_training.py`, `simulation/test_cases.py` | Yes. Only their set-up changed. |
+| `test_verbs.py`, `test_import_races.py`, `recorded_training.py`, `simulation/cases/test_cases.py` | Yes. Only their set-up changed. |
 | `test_fuzz.py`, `test_links.py`, `test_planner.py`, `test_timeline.py`, `test_unexpected_errors.py`, `test_warm.py` | Yes. Names changed, and no assertion did. |
-| `test_fleet.py` | Yes. Its model follows the rule that a node counts for one fragment of a stripe. |
-| `simulation/test_upkeep.py` | Yes. A good copy must stay in every case. It no longer asks the node with the rotten copy, whose deletion would lose nothing. |
+| `test_node_registry.py` | Yes. Its model follows the rule that a node counts for one fragment of a stripe. |
+| `simulation/cases/test_upkeep.py` | Yes. A good copy must stay in every case. It no longer asks the node with the rotten copy, whose deletion would lose nothing. |
 | `test_fuzz.py` (the long reason), `test_sharing.py`, `test_security.py` | Yes. The first two keep their assertions and limits. The third lists three more requests that a job's token may make, which the mirror and restores need. |
 | The excuses of the history checker | Stricter: silence and a lost catalog now need a fault. The changes to the simulator's own checks in that section were not reviewed. |
 | The simulator's probe and auditor | The probe is stricter. The auditor now takes the list of abandoned checkpoints from the store's own record, so only `test_retention.py` would notice a wrong list. This is not mended. |

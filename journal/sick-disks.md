@@ -26,7 +26,7 @@ Repair also turns for 30 s from any node whose rebuild has failed, since a node 
 
 ## Results
 
-`pytest -rP tests/test_sick_disks.py` prints these. Six real nodes with 4+2, or eleven for repair, each sick one with two buffers in place of 64, and saves with a deadline of 30 s.
+`pytest -rP tests/integration/nodes/test_sick_disks.py` prints these. Six real nodes with 4+2, or eleven for repair, each sick one with two buffers in place of 64, and saves with a deadline of 30 s.
 Seconds, from single runs on an overloaded machine (a load of over 100 on 32 cores). *Before* is 5f7c0ea.
 
 | Disks | Before | First commit | Next commit |

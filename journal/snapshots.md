@@ -83,7 +83,7 @@ to close a save that is open. What a host cannot decide alone now travels with i
 ## What the simulator found
 
 Somebody who had not written the snapshots listed their promises, read the code, and had the simulator check each promise
-([the list](../docs/simulator.md#what-is-checked)). Each bug below has a case in `tests/simulation/test_snapshots_mended.py`, which fails without its fix.
+([the list](../docs/simulator.md#what-is-checked)). Each bug below has a case in `tests/simulation/cases/test_snapshots_mended.py`, which fails without its fix.
 None gave wrong bytes or a mix of steps. Most made a restart lose a snapshot that it should have had.
 
 | Found by | What went wrong | Fix |

@@ -13,7 +13,7 @@ axis is the one that is cut.
 | A random polynomial identity | not built: linear, but only almost sure, and cannot name the item | |
 
 Corners on a tensor's far faces affect no item, so an axis that nobody cut adds none. The first corner that does
-not cancel is itself a wrongly covered item, which gives the error its index. `tests/test_planner.py` compares the
+not cancel is itself a wrongly covered item, which gives the error its index. `tests/unit/test_planner.py` compares the
 check with counting every item.
 
 ## The manifest's order

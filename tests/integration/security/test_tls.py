@@ -1,0 +1,212 @@
+"""TLS on every link, with certificates made by the commands in docs/security.md."""
+
+import asyncio
+import contextlib
+import json
+import os
+import random
+import re
+import shutil
+import socket
+import ssl
+import subprocess
+from collections.abc import Awaitable, Callable, Iterator
+from http.client import HTTPException, HTTPSConnection
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from harness import PATIENCE, Cluster, eventually, tensor_of
+from intruder import GREETING_BYTES, PROOF_BYTES, call, example_of, server_of
+from proxy import before_nodes, tap
+
+from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
+from shardline.catalog.gateway import Gateway
+from shardline.local import LocalStore
+from shardline.local.etcd.member import is_serving
+from shardline.protocol.messages import Done, Failure, Message
+from shardline.protocol.peer_api import IsKept, Kept
+from shardline.rpc.auth.handshake import greet_server
+from shardline.rpc.auth.tls import tls_from_environment
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.client import Client
+from shardline.rpc.connection import Connection
+from shardline.rpc.host_channel import agent_traffic
+from shardline.rpc.server import serve
+from shardline.runtime.tasks import TaskScope
+
+PAGE = (Path(__file__).parents[3] / "docs/security.md").read_text()
+MAKE_AUTHORITY, MAKE_FOLDER = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
+
+
+@pytest.fixture(scope="session")
+def folders(tmp_path_factory: pytest.TempPathFactory) -> dict[str, str]:
+    """An impostor trusts our authority, but has its certificate from another."""
+    made = {}
+    for names in (("server", "job"), ("foreign", "impostor")):
+        home = tmp_path_factory.mktemp("authority")
+        for script, name in [(MAKE_AUTHORITY, ""), *((MAKE_FOLDER, name) for name in names)]:
+            env = os.environ | {"NAME": name, "IP": "127.0.0.1"}
+            subprocess.run(["sh", "-ec", script], cwd=home, env=env, check=True, capture_output=True)
+            made[name] = str(home / name)
+    shutil.copy(Path(made["server"], "ca.pem"), made["impostor"])
+    return made | {"": ""}
+
+
+@pytest.fixture
+def secure(tmp_path: Path, folders: dict[str, str]) -> Iterator[Cluster]:
+    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["server"]), Cluster(tmp_path, warm=True) as cluster:
+        yield cluster
+
+
+async def echo(request: Failure, connection: Connection) -> None:
+    payload = memoryview(bytearray(int(request.kind)))
+    await connection.fetch_payload(payload)
+    await connection.send(Done(), payload[:100], payload[100:])
+
+
+def with_echo_server(server: str, talk: Callable[[str], Awaitable[None]]) -> None:
+    async def run() -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            background = TaskScope()
+            with mock.patch.dict(os.environ, SHARDLINE_TLS=server):
+                background.spawn(serve(listener, "token", Failure, echo))
+                await asyncio.sleep(0)
+            try:
+                await talk(f"127.0.0.1:{listener.getsockname()[1]}")
+            finally:
+                await background.close()
+
+    asyncio.run(run())
+
+
+def test_saves_and_restores_work_and_show_nothing_on_the_wire(secure: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    seen = tap(monkeypatch)
+    before_nodes(secure)
+    whole = tensor_of(1, (2000, 3000))
+    with secure.launch("secret-run", 4) as job:
+        job.commit(1, whole)
+    secure.assert_restores("secret-run", 1, whole)
+    assert agent_traffic(secure.store, "host-0").bytes_out, "no link between agents was tried"
+    secure.stop_agents()
+    secure.assert_restores("secret-run", 1, whole)
+
+    wire = b"".join(seen)
+    assert len(wire) > 2 * whole.nbytes
+    assert not any(word in wire for word in (b"secret-run", b"PutFragment", *(row[:4].tobytes() for row in whole[:9])))
+    for role in ("node", "coordinator", "agent"):
+        _, port = server_of(secure, role, "reader-0")
+        with mock.patch.dict(os.environ, SHARDLINE_TLS=""), pytest.raises(AuthenticationError, match="uses TLS"):
+            call(port, secure.token, example_of(IsKept), Kept)
+
+
+def test_any_size_crosses_and_one_connection_serves_for_all(folders: dict[str, str]) -> None:
+    """Around the size of a record, where the rest of one waits in OpenSSL and not in the kernel."""
+    sizes = [0, 1, 101, *range(16_300, 16_500, 7), 40_000, 1 << 19, 30_000_001]
+
+    async def talk(address: str) -> None:
+        with contextlib.closing(Client("token")) as client:
+            for size in sizes:
+                sent, back = memoryview(random.randbytes(size)), memoryview(bytearray(size))
+                request: Message = Failure(str(size), "x" * min(size, 100_000))
+                await client.call(address, request, Done, payload=sent, into=back, silence_seconds=PATIENCE)
+                assert back.tobytes() == sent.tobytes()
+                await asyncio.sleep(0.01)
+
+    spy = mock.patch("shardline.rpc.client.greet_server", wraps=greet_server)
+    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]), spy as greetings:
+        with_echo_server(folders["server"], talk)
+    assert greetings.call_count == 1
+
+
+@pytest.mark.parametrize(
+    ("server", "client", "token", "complaint"),
+    [
+        ("server", "", "token", "uses TLS. Set SHARDLINE_TLS"),
+        ("", "job", "token", "does not use TLS"),
+        ("server", "impostor", "token", "certificate.*unknown ca"),
+        ("impostor", "job", "token", "certificate verify failed"),
+        ("server", "job", "wrong", "another token"),
+    ],
+)
+def test_a_mismatch_is_named(folders: dict[str, str], server: str, client: str, token: str, complaint: str) -> None:
+    async def talk(address: str) -> None:
+        await Client(token).call(address, Failure("0", ""), Done, silence_seconds=PATIENCE)
+
+    with (
+        mock.patch.dict(os.environ, SHARDLINE_TLS=folders[client]),
+        pytest.raises(AuthenticationError, match=complaint),
+    ):
+        with_echo_server(folders[server], talk)
+
+
+@pytest.mark.parametrize(("middle", "gets_in"), [("job", False), ("server", True)])
+def test_a_certificate_is_not_enough_to_sit_in_the_middle(folders: dict[str, str], middle: str, gets_in: bool) -> None:
+    """With the server's own key the relay does work, which shows that it is a fair try."""
+    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders[middle]):
+        tls = tls_from_environment()
+    assert tls
+    server_proofs = []
+
+    def relay(listener: socket.socket, address: str) -> None:
+        with listener.accept()[0] as victim, socket.create_connection(("127.0.0.1", int(address[10:]))) as server:
+            victim.sendall(server.recv(GREETING_BYTES))
+            with tls.server.wrap_socket(victim, server_side=True) as near, tls.client.wrap_socket(server) as far:
+                near.sendall(far.recv(GREETING_BYTES))
+                far.sendall(near.recv(GREETING_BYTES + PROOF_BYTES))
+                server_proofs.append(far.recv(PROOF_BYTES))
+
+    async def talk(address: str) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            detour = f"127.0.0.1:{listener.getsockname()[1]}"
+            victim = Client("token").call(detour, Done(), Done, silence_seconds=PATIENCE)
+            await asyncio.gather(asyncio.to_thread(relay, listener, address), victim, return_exceptions=True)
+
+    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]):
+        with_echo_server(folders["server"], talk)
+    assert [any(proof) for proof in server_proofs] == [gets_in]
+
+
+def test_missing_certificates_fail_a_worker_at_once(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SHARDLINE_TOKEN", "token")
+    monkeypatch.setenv("SHARDLINE_TLS", str(tmp_path))
+    with pytest.raises(InvalidInputError, match=r"needs ca\.pem"):
+        Checkpointer("shardline://127.0.0.1:1", "run", rank=0, world_size=1, launch="a")
+
+
+def test_etcd_hears_only_those_with_its_certificates(tmp_path: Path, folders: dict[str, str]) -> None:
+    env = {"SHARDLINE_TLS": folders["server"], "SHARDLINE_ETCD_TLS": folders["foreign"]}
+
+    def answers(port: int, certificate: str, trusting: bool = False) -> bool:
+        context = ssl.create_default_context(cafile=Path(folders["foreign"], "ca.pem"))
+        if certificate:
+            context.load_cert_chain(Path(folders[certificate], "cert.pem"), Path(folders[certificate], "key.pem"))
+        if trusting:  # so that only the member can refuse
+            context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        with contextlib.closing(HTTPSConnection("127.0.0.1", port, timeout=PATIENCE, context=context)) as connection:
+            try:
+                connection.request("GET", "/version")
+                return connection.getresponse().status == 200
+            except (OSError, HTTPException):
+                return False
+
+    with mock.patch.dict(os.environ, env), Cluster(tmp_path, nodes=3, etcd=3) as cluster:
+        assert json.loads(cluster.local.cluster_file.read_text())["env"].items() > env.items()
+        ports = json.loads((tmp_path / "identity.json").read_text())["ports"]
+        port, certificates = ports["etcd-0"], ("foreign", "server", "")
+        assert [answers(port, certificate) for certificate in certificates] == [True, False, False]
+        assert not any(answers(ports["etcd-0-peer"], certificate, trusting=True) for certificate in certificates)
+        assert not is_serving(f"http://127.0.0.1:{port}", cluster.token)
+        assert not is_serving(f"https://127.0.0.1:{port}", job_token(cluster.token))
+        misnamed = Gateway(f"https://localhost:{port}", cluster.token, PATIENCE)
+        with pytest.raises(UnavailableError, match="mismatch"), misnamed as other:
+            other.get("/version")
+
+        cluster.restart("etcd-1", emptied=True)
+        eventually(lambda: (cluster.folder("etcd-1") / "member").exists())
+        cluster.local.kill("etcd-0")
+        with cluster.launch("run", 2) as job:
+            job.commit(1)
+        cluster.assert_restores("run", 1)
+    with pytest.raises(InvalidInputError, match="https addresses"), LocalStore(tmp_path, nodes=3, etcd=3):
+        pass

@@ -1,0 +1,204 @@
+"""Bugs in snapshots that the simulator or a review has found. Each is cut down to the faults that matter."""
+
+import asyncio
+
+import pytest
+
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
+from simulation.cluster import Cluster, Shape
+from simulation.faults import next_message, rot_snapshot
+from simulation.history import History
+from simulation.programs import Action, Job, Program
+from simulation.scenario import play
+
+
+def test_an_agent_and_its_replacement_do_not_count_as_two_hosts() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD])
+        await outcomes(job, 1)
+        cluster.network.cuts.append(({"host0"}, {"host1", "host2"}))
+        await next_message(cluster, "BeginMirror", 5)
+        for host in cluster.hosts:
+            cluster.kill(f"agent@{host}")
+        assert await outcomes(job, 2) == ["held", "staged"]
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+def test_a_restart_does_not_take_a_failed_upload_for_a_lost_host() -> None:
+    """The leader hears of the failure just before it looks at the restart's wait, which a second try would end."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 1)
+        cluster.etcd.write_seconds = 0.3
+        for drive in cluster.drives.values():
+            drive.sync_seconds, drive.fails_syncs = 1.5, True
+        job.kill()
+        restart = asyncio.create_task(restored_step(cluster, history))
+        while not any("aborted step 1" in text for _, _, text in cluster.trace):
+            await asyncio.sleep(0.1)
+        for drive in cluster.drives.values():
+            drive.sync_seconds, drive.fails_syncs = 0, False
+        assert await restart == 1
+
+    play(script, Shape(domains=3))
+
+
+def test_snapshots_after_different_numbers_of_restores_stop_the_job_at_once() -> None:
+    """The leader took those of the ranks that were behind for a rollback, so only the deadline ended the others."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        snapshots = [Action("snapshot", after_seconds=2, waits=False)] * 20
+        job = start(cluster, history, [Action("restore"), Action("restore", only_by=1), *snapshots])
+        assert await job.changed.until(lambda: job.errors, 8)
+        assert "different numbers of restores" in job.errors[0]
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("last", [Action("snapshot", left_out_by=0), Action("save", left_out_by=0), Action("snapshot")])
+def test_an_agent_that_must_stop_does_not_wait_for_a_lost_host_of_a_dead_job(last: Action) -> None:
+    """It waited for the ten minutes of the deadline, and meanwhile skipped every snapshot of the next job."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("restore"), last, FOR_GOOD])
+        await asyncio.sleep(3)
+        cluster.power_off("host0")
+        cluster.power_off("host1")
+        job.kill()
+        agent = cluster.stop_agent("host2")
+        await asyncio.sleep(15)
+        assert not agent.is_alive
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+def test_a_leader_that_hears_no_host_for_a_while_does_not_give_up_what_stopping_agents_hold() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 1)
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.nodes.values())))
+        cluster.kill(f"{job.launch}/0")
+        agents = [cluster.stop_agent(host) for host in cluster.hosts]
+        await asyncio.sleep(0.5)
+        cluster.network.cuts[:] = [(set(cluster.hosts), set(cluster.machines()))]
+        await asyncio.sleep(25)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        await asyncio.sleep(30)
+        assert len(history.commits) == 1 and not any(each.is_alive for each in agents)
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_a_leader_that_has_stood_still_does_not_take_the_old_job_s_hosts_for_lost(seed: int, is_new: bool) -> None:
+    """Each launch's loop excused its own hosts, and the restart's loop could look at them before that."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 1)
+        hosts, cluster.hosts = cluster.hosts, ["spare"]
+        cluster.network.cuts.append((set(hosts), set(cluster.machines() if is_new else cluster.nodes.values())))
+        job.kill()
+        if is_new:
+            cluster.kill("coordinator0")
+            cluster.start("coordinator0")
+        restart = asyncio.create_task(restored_step(cluster, history))
+        while not history.restores:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(cluster.random.uniform(0.5, 1))
+        cluster.processes["coordinator0"].pause()
+        await asyncio.sleep(13)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        cluster.processes["coordinator0"].resume()
+        assert await restart == 1
+
+    play(script, Shape(domains=3, hosts=2), seed)
+
+
+def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() -> None:
+    """The leader dies as it opens step 2, which the host then gives up at its deadline. The next leader resumes it."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 1, mirror=False, commit_every=2, save_deadline=3))
+        await job.changed.until(lambda: job.action == 1, None)
+        await asyncio.sleep(0.9)
+        cluster.network.cuts.append(({"coordinator0"}, {"host0"}))
+        await next_message(cluster, "PutRecordCopies", 5)
+        cluster.power_off("coordinator0")
+        assert [each.split()[0] for each in await outcomes(job, 2)] == ["staged", "failed"]
+        cluster.network.cuts.clear()
+        cluster.power_on("coordinator0")
+        job.kill()
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3))
+
+
+def test_a_new_leader_that_hears_of_a_damaged_part_first_waits_to_hear_of_its_mirror() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), FOR_GOOD])
+        await outcomes(job, 1)
+        assert rot_snapshot(cluster, "host0", in_mirror=False)
+        cluster.network.cuts.append(({"host1"}, {"coordinator0", *cluster.nodes.values()}))
+        job.kill()
+        await next_message(cluster, "PutFragment", 5)
+        await asyncio.sleep(0.5)
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await asyncio.sleep(3)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_rescue_stays_one_when_the_leader_changes_during_its_upload() -> None:
+    """Only the old leader knew that the job hung, so the new one let that last step retire the ordinary checkpoint."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(start(cluster, history, [Action("save"), Action("snapshot"), FOR_GOOD]), 2)
+        assert await next_message(cluster, "PutFragment", 60)
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await asyncio.sleep(10)
+        assert [each.is_rescue for each in history.commits] == [False, True]
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_short_save_deadline_does_not_make_the_hosts_drop_a_dead_job_s_snapshot() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("snapshot"), FOR_GOOD], 2, save_deadline=3, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 1)
+        cluster.kill("coordinator0")
+        job.kill()
+        await asyncio.sleep(60)
+        cluster.start("coordinator0")
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_rescue_turns_to_the_held_snapshot_as_soon_as_the_newest_lacks_a_host() -> None:
+    """It used to wait the ten seconds that a host may be silent, which left little of a restart's minute."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD])
+        await outcomes(job, 1)
+        cluster.network.cuts.append(({"host0"}, {"host1", "host2"}))
+        await next_message(cluster, "BeginMirror", 5)
+        cluster.power_off("host0")
+        job.kill()
+        await asyncio.sleep(6)
+        assert any("committed step 1" in text for _, _, text in cluster.trace)
+        cluster.hosts = ["host1", "host2"]
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3, hosts=3))
