@@ -1,8 +1,8 @@
 """An order for chunks in which those that one host wants lie together.
 
-A host wants about the same slice of every tensor, such as the 7th of 384. So each tensor is cut into
-equal buckets along one axis, and chunks are sorted by bucket first and by tensor second. The pages that
-a host must read then stay as few when the job grows. A chunk is listed in every bucket that it touches.
+A host wants about the same slice of every tensor, such as the 7th of 384. So each tensor is cut into equal buckets
+along one axis, and chunks are sorted by bucket first and by tensor second. The pages that a host must read then do not
+become more as the job grows. A chunk is listed in every bucket that it touches.
 """
 
 from collections.abc import Iterator
@@ -56,7 +56,7 @@ def bucket_keys(boxes: Boxes, bucketing: Bucketing) -> tuple[Ints, Ints]:
 
 
 def key_of(tensor: Ints, buckets: Ints, bucket: Ints) -> Ints:
-    # `buckets` is a power of two, so the sum tells the two apart.
+    # `buckets` is a power of two, and `bucket` is smaller, so their sum determines both.
     return (buckets + bucket) << 32 | tensor
 
 

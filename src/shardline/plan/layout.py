@@ -47,7 +47,7 @@ def combine(layouts: Iterable[Layout]) -> Layout:
 def owned_parts(layout: Layout) -> Holdings:
     """Shrink each box to the part that its holder writes, which may be empty.
 
-    The answer for a box depends on nothing but that box, so its replicas share it out without talking.
+    The answer for a box depends on nothing but that box, so its replicas divide it without communicating.
     """
     boxes = layout.boxes
     rows = np.flatnonzero(boxes.replicas > 1)

@@ -22,7 +22,7 @@ from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
 
 _WARNINGS_MAX = 8
 BOXES_AT_ONCE = 1 << 15
-"""So many stay in the cache, and need no fresh memory, however large the job."""
+"""This many boxes fit in the CPU's cache, and need no fresh memory however large the job is."""
 
 
 @dataclass(frozen=True)
@@ -68,7 +68,7 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     """Raise `InvalidInputError` unless the hosts together hold every item of every tensor."""
     rows_by_host = []
 
-    def one_by_one() -> Iterator[Layout]:  # hosts mostly name the same tensors, and those need not all be in memory
+    def one_by_one() -> Iterator[Layout]:  # a generator, so that each host's list of tensors can be freed
         for host in hosts:
             rows_by_host.append(len(host.boxes))
             yield host
@@ -132,7 +132,7 @@ def _agree_on_tensors(layout: Layout) -> tuple[Layout, Mask]:
 
 
 def _shapes_that_hold(layout: Layout, counted: Mask) -> Ints:
-    """Workers check this too, but a layout is only a job's word."""
+    """Workers check this too, but the leader cannot trust a layout that a job has sent."""
     boxes = layout.boxes
     if all(len(tensor.shape) <= boxes.dimensions for tensor in layout.tensors):
         shapes = shapes_of(layout.tensors, boxes.dimensions)
@@ -173,7 +173,7 @@ def _choose_uploaders(layout: Layout, rows: Ints, new_box: Mask) -> Ints:
     boxes = layout.boxes
     box = np.cumsum(new_box) - 1
     replicas = boxes.replicas[rows[new_box]]
-    # Holders that count the replicas differently cut differently. Those with the lowest count suffice.
+    # Holders that declare different numbers of replicas cut the box differently. Use those with the lowest number.
     agreeing = boxes.replicas[rows] == replicas[box]
     rows, box = rows[agreeing], box[agreeing]
     starts = np.flatnonzero(run_starts(box, boxes.replica[rows]))
@@ -183,8 +183,8 @@ def _choose_uploaders(layout: Layout, rows: Ints, new_box: Mask) -> Ints:
     candidates = np.diff(starts, append=len(rows))
     contested = np.flatnonzero(candidates > 1)
     sizes = sizes_of(boxes[rows[starts[contested]]])
-    # Deal the bytes out evenly along the holders. Small things, and those whose copies may differ, come from
-    # the lowest rank, as users expect.
+    # Spread the bytes evenly over the holders. Small boxes, and those whose copies may differ, come from the lowest
+    # rank, as users expect.
     position = (starts_of(sizes) + sizes / 2) / max(sizes.sum(), 1)
     position[(sizes < PIECE_BYTES_MIN // 64) | (boxes.may_differ[rows[starts[contested]]] > 0)] = 0
     starts[contested] += (position * candidates[contested]).astype(np.int64)
@@ -224,7 +224,7 @@ def _raise_flaw(layout: Layout, boxes: Holdings, flaw: Flaw) -> NoReturn:
 
 
 def segment_starts(share_size: int) -> range:
-    """Where a host cuts its share. Its segments are streamed in whole waves, so that no stream is left to run alone."""
+    """Where a host cuts its upload into segments. They come in full waves, so that no last stream runs alone."""
     sections = max(1, -(-share_size // SECTION_BYTES))
     waves = -(-sections // (SEGMENTS_AT_ONCE * SEGMENT_SECTIONS_MAX))
     return range(0, share_size, -(-sections // (waves * SEGMENTS_AT_ONCE)) * SECTION_BYTES)

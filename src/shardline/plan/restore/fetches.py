@@ -16,11 +16,11 @@ Run = tuple[int, int]
 
 NO_PARTITION = -1
 FEW_READERS = 3
-"""So many hosts may each ask a keeper for the same blocks. More of them ask the partition's home."""
+"""Up to this many hosts may each read the same blocks from a warm cache. If there are more, they ask the owner."""
 _FETCHES_MIN, _FETCHES_MIN_IN_A_CROWD = 100, 32
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _CROWD_RANKS = 256
-"""Their hosts outnumber the nodes, so it is the nodes' work for each request that limits the restore."""
+"""From this many ranks on, hosts outnumber nodes, so the nodes' work for each request limits the restore."""
 _STRIPS_BYTES = EXTENT_BYTES * 3 // 4
 """What a fetch's strips are meant to come to. It is an estimate, and a fetch that does not fit is split later."""
 
@@ -32,7 +32,7 @@ class Fetch(NamedTuple):
     partition: int
     """The first row of its partition, or `NO_PARTITION`."""
     is_sparse: bool = False
-    """Whether its partition was weighed as if this host took strips of it."""
+    """Whether the assignment of owners assumed that this host would take strips of these runs."""
 
     @property
     def is_wide(self) -> bool:
@@ -48,8 +48,8 @@ class _Wanted(NamedTuple):
 def plan_fetches(wants: Wants, partitions: Partitions, rng: np.random.Generator, world_size: int = 1) -> list[Fetch]:
     """Return the fetches in the order in which to make them.
 
-    All hosts take each home's partitions in the order in which they are due, so a home holds only a few at a time.
-    Among the homes the order is random, so that none is everybody's first.
+    All hosts take each owner's partitions in the order in which they are due, so an owner caches only a few at a time.
+    The order among the owners is random, so that the hosts do not all begin with the same one.
     """
     most, total = EXTENT_BYTES, (wants.stop - wants.start).sum()
     fewest = _FETCHES_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _FETCHES_MIN

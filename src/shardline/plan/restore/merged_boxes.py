@@ -33,18 +33,14 @@ class MergedBoxes:
         self._lo, self._hi = members.lo - origin, members.hi - origin
 
     def weights(self) -> Ints:
-        """For each merged box, what one of its pieces costs in memory once it is divided. Readers are served in
-        turn.
-        """
+        """For each merged box, how many pieces in memory one of its pieces counts for, once divided among readers."""
         most = -(-np.bincount(self.of_member, minlength=len(self.boxes)) // _READERS_AT_ONCE)
         for members in self._members_by_reader(int(self._reader.max(initial=-1)) + 1):
             most = np.maximum(most, np.bincount(self.of_member[members], minlength=len(most)))
         return most
 
     def divide(self, pieces: Pieces, readers: int) -> Iterator[Pieces]:
-        """Yield each reader's part of the merged boxes' pieces, in order of address. Its boxes are rows of the
-        members.
-        """
+        """Yield each reader's part of the pieces, in order of address. In those parts, `box` is a member's row."""
         stops = pieces.offset + pieces.counts
         for members in self._members_by_reader(readers):
             counts = np.bincount(self.of_member[members], minlength=len(self.boxes))
@@ -67,8 +63,9 @@ class MergedBoxes:
 
 
 def _join(boxes: Boxes, axis: int, may_grow: np.ndarray) -> tuple[Boxes, Ints, Ints]:
-    """Join equal boxes, and neighbours along `axis`. Return the merged boxes, a box of each, and each box's merged
-    box.
+    """Join equal boxes, and neighbours along `axis`.
+
+    Return the merged boxes, the row of one member of each, and for each given box the row of its merged box.
     """
     others = [side[:, other] for other in range(boxes.dimensions) if other != axis for side in (boxes.lo, boxes.hi)]
     order = np.lexsort([boxes.hi[:, axis], boxes.lo[:, axis], *others, boxes.tensor])

@@ -26,7 +26,7 @@ from shardline.plan.restore.strips import Strips
 PIECES_AT_ONCE = 1 << 16
 """About 25 MiB while they are worked on. An ordinary restore has a fifth as many in all."""
 _BYTES_PER_STRIP = 32
-"""What describing one is taken to cost."""
+"""The estimated size of one strip's description in a request."""
 
 
 class PageFetch(NamedTuple):
@@ -105,8 +105,9 @@ def _lay_out(block_fetches: list[Fetch], pieces: Pieces, is_from_peer: Callable[
     strips = Strips(run_in_fetch, found.address, found.itemsize, found.counts, found.strides)
     before, until = strips.bytes_before(runs.start[run]), strips.bytes_before(runs.stop[run])
 
-    # Strips cost more work for each byte, and carry only the home's checksum. Take them when they are far fewer.
-    # The partitions were dealt by an estimate. Where that was a little low, blocks would triple the load of their home.
+    # Strips cost more work for each byte, and carry only the owner's checksum, so use them only if they save many
+    # bytes. Owners were assigned by an estimate. A fetch that it took as sparse gets twice the limit, since sending
+    # whole blocks would triple the load on its owner.
     fraction = STRIPS_FRACTION_MAX * np.array([1 + each.is_sparse for each in block_fetches])
     whole = np.bincount(fetch_of_run, runs.stop - runs.start)
     size, count = (

@@ -1,9 +1,9 @@
 """Which host reads each block from storage, when several want it.
 
-A block that one host wants is that host's own affair. The others are dealt out in partitions, and each partition has
-one home, which reads it once and serves the rest. Any host can be a home, so the load is even however
-uneven the demand is. A host that wants only strips of a partition asks for them all at once, so partitions are large:
-the number of requests is then the number of partitions, and not that of the checkpoint's sections.
+A block that only one host wants is read by that host. The other blocks are grouped into partitions. Each partition has
+an owner (`home`), which reads it once and serves the other hosts. Any host can be an owner, so the load is even however
+uneven the demand is. A host that wants only strips of a partition asks for them all at once. Partitions are therefore
+large, so that the number of requests follows the number of partitions and not that of the checkpoint's sections.
 """
 
 from collections.abc import Callable, Sequence
@@ -24,9 +24,7 @@ STRIPS_FRACTION_MAX = 1 / 3
 ADDRESS_MAX = 1 << 50
 SMALL_EXTENT_BYTES = 4 * MIB
 PARTITION_BYTES = 1280 * MIB
-"""The mean size of a partition, at most. A home holds a few partitions, and 5 TB in strips is 3,840 requests from each
-host.
-"""
+"""The largest mean size of a partition. An owner caches a few, and 5 TB in strips is 3,840 requests from each host."""
 PARTITION_BYTES_MAX = 2 * PARTITION_BYTES + 2 * BLOCK_BYTES
 """Partitions are cut by size and by load together, so one that few hosts want is up to twice the mean."""
 WIDE_PARTITION_BYTES_MIN = SECTION_BYTES
@@ -35,19 +33,19 @@ DUE_MAX = 1 << 20
 """When a partition is due is counted from 0, the start of the restore, to this."""
 
 _CELL_BYTES = 1 * MIB
-"""The grain at which a host tells how much it wants. It is about that of the smallest partitions."""
+"""The grain at which a host reports its demand. It is about the size of the smallest partitions."""
 _DENSITY_STEPS = (STRIPS_FRACTION_MAX / 4, STRIPS_FRACTION_MAX)
 _PARTITIONS_PER_HOST = (2, 16)
-"""More partitions even the load out, above all when a home is lost, but each is a request from all of its readers."""
+"""More partitions even the load out, above all when an owner is lost, but each is a request from all of its readers."""
 _PARTITIONS_WORTHWHILE = 4096
-"""In all. There are more only if they would be too large otherwise."""
+"""The most partitions in one restore, unless they would then be too large, or too few for the hosts."""
 _REPLY_BYTES_MIN = 1 * MIB
 """Below about this, a request costs more than its bytes do."""
 _RUNS_AT_ONCE = 1 << 20
 _SPARSE_RUNS_MAX = 4096
 _GAPS_FRACTION = 1 / 16
 _REREAD_FRACTION = 0.02
-"""Neighbours often share just the block at their border. Up to this much of a restore, they both read it."""
+"""Neighbours often share just the block at their border. Both read it, up to this fraction of a restore."""
 
 
 @dataclass(frozen=True)
@@ -82,7 +80,7 @@ class Partitions(Runs):
     readers: Ints
     due_from: Ints
     due_until: Ints
-    """The part of the restore in which readers should ask for it. Those of one home's partitions follow each other."""
+    """The part of the restore in which readers should ask for it. One owner's partitions follow each other."""
 
 
 @dataclass(frozen=True)
@@ -90,7 +88,7 @@ class Candidates(Table):
     BY_AXIS = ("hosts",)
 
     hosts: Ints
-    """For each row of some partitions, its home and then its stand-ins."""
+    """For each row of some partitions, its owner and then its fallbacks."""
 
 
 def no_partitions() -> Partitions:
@@ -98,13 +96,13 @@ def no_partitions() -> Partitions:
 
 
 def demand_of(pieces: Pieces) -> Wants:
-    """In full detail: a run ends wherever the blocks of a piece do. No piece may be empty."""
+    """Return the exact demand, in which a run ends wherever the blocks of a piece do. No piece may be empty."""
     start, stop = pieces.address // BLOCK_BYTES * BLOCK_BYTES, -(-pieces.ends() // BLOCK_BYTES) * BLOCK_BYTES
     return _add_up([Wants(start, stop, product(pieces.counts) * pieces.itemsize)])
 
 
 def wants_of(demands: Sequence[Wants]) -> Wants:
-    """Sum demands up in few runs. Where much is wanted stays apart from where little is, or a hot spot would hide."""
+    """Add the demands up into few runs. Dense and sparse runs are not merged, since that would hide a hot spot."""
     demand = _close_gaps(_add_up(demands))
     cells = _join(demand, demand.start // _CELL_BYTES)
     return _join(cells, np.searchsorted(_DENSITY_STEPS, cells.density()))
@@ -155,7 +153,7 @@ def _add_up(overlapping: Sequence[Wants]) -> Wants:
 
 
 def _close_gaps(wants: Wants) -> Wants:
-    """Where a row is longer than a block, columns miss a block or two of every chunk, and each chunk would be a run."""
+    """Bridge small gaps between sparse runs. Reading columns of long rows would otherwise make a run of every chunk."""
     gaps, is_sparse = wants.start[1:] - wants.stop[:-1], wants.density() <= STRIPS_FRACTION_MAX
     small = np.flatnonzero((gaps > 0) & (gaps <= _CELL_BYTES) & is_sparse[1:] & is_sparse[:-1])
     if len(small) <= _SPARSE_RUNS_MAX:
@@ -193,9 +191,7 @@ def _shared_stretches(hosts: Sequence[Wants]) -> tuple[Runs, Ints]:
 
 
 def _even_cuts(shared: Runs, load: Ints, hosts: int) -> Ints:
-    """Where to cut so that no partition is large in bytes or in load. Positions count along the stretches laid end to
-    end.
-    """
+    """Return cuts that keep each partition small in bytes and in load, as offsets in the stretches laid end to end."""
     position, loads = (np.concatenate([[0], np.cumsum(each)]) for each in (shared.stop - shared.start, load))
     size, sent_to_each = int(position[-1]), int(loads[-1] - position[-1]) // hosts
     worthwhile = min(size // SMALL_EXTENT_BYTES, sent_to_each // _REPLY_BYTES_MIN, _PARTITIONS_WORTHWHILE) // hosts
@@ -211,8 +207,7 @@ def _cut_into_partitions(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
     edges = np.unique(np.concatenate([cuts, gaps]))
     stretch = np.searchsorted(position, edges[:-1], "right") - 1
     start = shared.start[stretch] + edges[:-1] - position[stretch]
-    # Small partitions end with their section. That costs few requests, and the partitions that it adds are what evens
-    # the load.
+    # Small partitions are also cut at the end of each section. That adds few requests, and helps to even the load.
     are_small = position[-1] < (len(cuts) - 1) * WIDE_PARTITION_BYTES_MIN
     number = np.cumsum(run_starts(np.searchsorted(cuts, edges[:-1], "right"), start // SECTION_BYTES * are_small)) - 1
     return Runs(start, start + np.diff(edges)), number
@@ -221,9 +216,7 @@ def _cut_into_partitions(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
 def _weigh_partitions(
     shared: Runs, cuts: Ints, hosts: Sequence[Wants]
 ) -> tuple[Runs, Ints, Sequence[Ints], Ints, Ints]:
-    """Return the rows and their partitions' numbers, the partitions that each host reads from, and each partition's
-    size and load.
-    """
+    """Return the runs, each run's partition, each host's partitions to read, and each partition's size and load."""
     runs, number = _cut_into_partitions(shared, cuts)
     read_by_host, sent_by_host = zip(*(_sent_of_partitions(wants, runs, number) for wants in hosts), strict=True)
     size = np.bincount(number, runs.stop - runs.start).astype(np.int64)
@@ -242,7 +235,7 @@ def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
 
 
 def _schedule(home: Ints, size: Ints) -> tuple[Ints, Ints]:
-    """Spread each home's partitions over the restore, one after the other and by their sizes."""
+    """Spread each owner's partitions over the restore, one after the other and by their sizes."""
     order, share = np.argsort(home, kind="stable"), np.bincount(home, size).astype(np.int64)
     before = np.empty_like(size)
     before[order] = starts_of(size[order]) - starts_of(share)[home[order]]
@@ -251,9 +244,7 @@ def _schedule(home: Ints, size: Ints) -> tuple[Ints, Ints]:
 
 
 def _sent_of_partitions(wants: Wants, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
-    """The partitions that a host reads from, and the bytes that it is sent of each, as `plan.fetches` will ask for
-    them.
-    """
+    """The partitions that a host reads from, and how many bytes of each `plan_fetches` will ask for."""
     first = np.searchsorted(runs.stop, wants.start, "right")
     want, row = expand(first, np.searchsorted(runs.start, wants.stop) - first)
     lengths = np.minimum(wants.stop[want], runs.stop[row]) - np.maximum(wants.start[want], runs.start[row])

@@ -37,9 +37,9 @@ class Pieces(Table):
     """Where the piece begins in that box."""
     counts: Ints
     address: Ints
-    """Of its first byte in the save."""
+    """The address of the piece's first byte in the save."""
     strides: Ints
-    """In bytes, in the save."""
+    """The piece's strides in the save, in bytes."""
     itemsize: Ints
 
     def ends(self) -> Ints:
