@@ -18,7 +18,7 @@ _PAGES_AT_ONCE = 16
 
 
 class Lookup:
-    """One reader's mistake is its own: it is noted in `errors`, and the others go on."""
+    """A mistake in one reader's layout is recorded in `errors`, and does not stop the other readers."""
 
     def __init__(self, outline: ManifestHeader, readers: Sequence[Layout]) -> None:
         self._outline = outline

@@ -27,7 +27,10 @@ _CHUNKS_PER_PAGE = 2048
 
 
 class SavedTensors(NamedTuple):
-    """Those on some pages. With 100,000 experts' tensors, even a tuple for each would take seconds."""
+    """The tensors on some pages, in columns.
+
+    With 100,000 experts' tensors, even a tuple for each would take seconds.
+    """
 
     tensors: list[Tensor]
     numbers: Ints
@@ -56,7 +59,10 @@ class ManifestHeader(msgspec.Struct, array_like=True):
 
 
 class Root(ManifestHeader, dict=True):
-    """The keys grow with the job. Sent to every host they would cost its size squared, so the leader looks them up."""
+    """The header and the key range of each chunk page.
+
+    Only the leader searches the keys. They grow with the job, so sending them to every host would be a quadratic cost.
+    """
 
     first_keys: list[int]
     last_keys: list[int]

@@ -112,7 +112,7 @@ def encode(segment: Segment, spans: Ints, records: Sequence[memoryview], section
 
 
 def checksums_in(segment: Segment, records: memoryview) -> NDArray[np.uint64]:
-    """Those of the whole blocks, which every fragment has. `records` are one fragment's, of one section."""
+    """Return the blocks' checksums, which every fragment carries. `records` are one fragment's, of one section."""
     stride = segment.record_offset(1)
     ends = np.minimum(np.arange(stride, len(records) + stride, stride), len(records))
     return np.frombuffer(np.asarray(records)[ends[:, None] - _TRAILER_BYTES + np.arange(8)], np.uint64)

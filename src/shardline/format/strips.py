@@ -59,7 +59,7 @@ def unpack_strips(data: bytes, runs: int) -> Strips:
 
 
 def checksum_strips(segment_id: int, runs: Sequence[Run], description: bytes, packed: memoryview) -> bytes:
-    """Bound to a segment of the save and to the very request, like every other checksum to its place."""
+    """The seed ties the checksum to one segment and request, so that intact bytes meant for another fail it."""
     seed = segment_id ^ zlib.crc32(description + repr(tuple(runs)).encode())
     crc64 = isal().crc64_ecma_refl
     crc64.argtypes, crc64.restype = (ctypes.c_uint64, ctypes.c_void_p, ctypes.c_uint64), ctypes.c_uint64

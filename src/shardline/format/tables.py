@@ -15,7 +15,7 @@ from shardline.plan.layout import Holdings, Layout
 T = TypeVar("T", bound=Table)
 
 TABLE_BYTES_MAX = 256 * MIB
-"""Unpacked. That is a host with three million boxes."""
+"""The limit on an unpacked table. It allows a host three million boxes."""
 _BOX_BYTES_MAX, _LAYOUT_BYTES_MAX = 1 << 41, 1 << 56
 """Small enough that cutting boxes up and laying them end to end cannot overflow."""
 

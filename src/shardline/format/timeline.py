@@ -25,7 +25,7 @@ class Span(msgspec.Struct, frozen=True, gc=False):
 
 
 class HostTrace(msgspec.Struct):
-    """What a host tells of its part. Times are on its own clock, and mean something only against `sent_at`."""
+    """A host's timings of its part. Times are on its own clock, and mean something only against `sent_at`."""
 
     host: Annotated[str, msgspec.Meta(max_length=NAME_LENGTH_MAX)]
     ranks: Annotated[list[int], msgspec.Meta(min_length=1)]
@@ -34,9 +34,12 @@ class HostTrace(msgspec.Struct):
     is_finished: bool
     size: int
     nodes: str
-    """Their addresses, a line each."""
+    """The addresses of the nodes that the host used, one on each line."""
     tallies: Annotated[bytes, msgspec.Meta(max_length=NODES_MAX * STATS.itemsize)]
-    """A `STATS` for each of them. The leader would take too long over an object for every pair of host and node."""
+    """A `STATS` row for each node.
+
+    An object for every pair of host and node would take the leader too long to decode.
+    """
     longest_copy_seconds: float = 0
 
     def __post_init__(self) -> None:
@@ -54,7 +57,7 @@ class HostLane(msgspec.Struct, gc=False):
 
 
 class NodeLane(msgspec.Struct):
-    """As the hosts saw it, so its network counts as part of it."""
+    """One node's work as the hosts measured it, so the times include its network."""
 
     name: str
     first: float = 0
@@ -68,7 +71,7 @@ class NodeLane(msgspec.Struct):
     hosts_unserved: int = 0
     """Hosts that finished although every request that they made of it was lost."""
     why_avoided: str = ""
-    """Why the leader told the hosts to go around it, if it did."""
+    """Why the leader told the hosts to avoid it, if it did."""
 
     @property
     def lost(self) -> int:
