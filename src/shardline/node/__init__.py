@@ -1,1 +1,1 @@
-"""The storage node: immutable fragments on one disk, and notes of what the catalog has decided."""
+"""The storage node: immutable fragments on one disk, and copies of the catalog's records."""

@@ -38,9 +38,9 @@ class AdmissionControl:
 
     @contextlib.asynccontextmanager
     async def enter(self, connection: Connection) -> AsyncIterator[tuple[memoryview, Callable[[int], None]]]:
-        """Yield a buffer, and a function that ends the turn and is told how many bytes it moved.
+        """Wait for a permit. Yield a buffer, and a function that releases the permit and is given the bytes moved.
 
-        A client that stalls loses its turn anyway.
+        The permit also expires, so that a stalled client does not keep others out.
         """
         async with contextlib.AsyncExitStack() as stack:
             must_wait = self._turns.locked() or self._buffers.are_all_lent
@@ -54,7 +54,7 @@ class AdmissionControl:
             yield buffer, lambda size: self._adapt(size, turn.end())
 
     def _adapt(self, size: int, seconds: float) -> None:
-        """Each transfer has one vote, so a few slow clients cannot narrow a fast link."""
+        """Each transfer moves the limit by at most one, so a few slow clients cannot throttle a fast link."""
         if seconds <= _START_SECONDS + size / _BRISK_BYTES_PER_SECOND:
             if self._at_once < AT_ONCE_MAX:
                 self._at_once += 1
@@ -84,7 +84,7 @@ class _Permit:
         return seconds
 
     def _run_out(self, connection: Connection, seconds: float) -> None:
-        """If turns run out while their bytes move, it is the link that is slow, and they grow."""
+        """Expire the permit. If its bytes were still moving, the link is slow, so let later permits last longer."""
         self.release()
         if connection.idle_seconds() < seconds / 2:
             self._durations.append(seconds)

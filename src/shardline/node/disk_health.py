@@ -100,7 +100,7 @@ class DiskMonitor:
             calls.last_ended = self._now
 
     async def probe(self, write: Callable[[], None]) -> None:
-        """Nobody writes to a disk that is known to fail, so only this can show that it is well again."""
+        """No save writes to a disk that is known to fail, so only this probe can show that it is well again."""
         if self._calls["write"].longest_wait(self._now) < DISK_SLOW_SECONDS:  # or its success would hide a hang
             await self.call("write", write)
             self._write_error = None

@@ -1,7 +1,7 @@
 """Every call that a node makes to its file system. Each blocks, and raises OSError as the system call does.
 
 `Disk` uses nothing else, so that the simulator (tests/simulation) can give it a disk that hangs, fills up, or forgets
-what was not synced. A new method needs its twin there, and a test in tests/contract.
+what was not synced. A new method needs a counterpart there, and a test in tests/contract.
 """
 
 import contextlib
@@ -34,7 +34,7 @@ class NewFile:
         self._size += len(data)
 
     def sync(self) -> None:
-        """This makes the contents survive a power cut. The name does only after `sync_folder`."""
+        """This makes the contents survive a power cut. The file's name does so only after `sync_folder`."""
         os.fsync(self._file.fileno())
 
     def close(self) -> None:

@@ -1,4 +1,4 @@
-"""Whose folder a node has been given.
+"""Checks that a node's folder is its own.
 
 A node deletes files in its folder, so it must never take over somebody else's. It marks the folder with an identity
 file, and checks that file whenever it starts, writes or deletes.
@@ -32,7 +32,7 @@ _FOLDERS = {"notes", "saves", "incoming", "trash"}
 class Identity(msgspec.Struct, frozen=True):
     disk_id: str
     store_id: str | None = None
-    """None until the disk has taken its first note."""
+    """None until the disk has stored its first record copy."""
 
 
 class IdentityFile:
@@ -84,7 +84,10 @@ class IdentityFile:
         return None
 
     def _find_stray_entry(self) -> str | None:
-        """Name something that a node with no data would not have left. Such a node leaves only drafts and folders."""
+        """Name something that a node with no data would not have left.
+
+        Such a node leaves only temporary files and folders.
+        """
         names = sorted(set(self._files.entries(self._root)) - _HARMLESS)
         for name in names:
             if name not in _FOLDERS or not self._files.is_folder(self._root / name):

@@ -23,7 +23,7 @@ _PAGE_BYTES = 1 << 20
 _LISTING_SECONDS = 0.2
 """For each page. The leader takes a node that is silent for 3 s to be down."""
 _AUDIT_SECONDS = 10.0
-"""This often, a save is listed though its folder looks the same, as it does when a file has been cut short."""
+"""This often, one save is listed although its folder looks unchanged. That finds files which have been cut short."""
 
 
 class _Change(NamedTuple):
@@ -41,7 +41,7 @@ class SaveIndex:
         self._lock = clock.lock()
         self._id = clock.new_id()
         self._changes: dict[SaveId, _Change] = {}
-        """Each save's last, in order of number."""
+        """The last change of each save, in order of number."""
         self._last_number = self._last_forgotten = 0
         self._gone: dict[SaveId, int] = {}
         self._stale: set[SaveId] = set()
@@ -53,7 +53,7 @@ class SaveIndex:
         self._audited_at = clock.now()
 
     def mark_changed(self, save: SaveId) -> None:
-        """This does not block. A folder's time is too coarse to tell of the node's own changes."""
+        """This does not block. A folder's mtime is too coarse to show the node's own changes."""
         self._stale.add(save)
 
     def page(self, cursor: Cursor | None, uploading: Collection[SaveId], wanted: Collection[SaveId]) -> Page:
@@ -134,7 +134,7 @@ class SaveIndex:
                 self._gone[save] = self._last_number
 
     def _forget_gone(self, heard: int) -> None:
-        """Any other leader that has yet to hear of these must begin again."""
+        """Forget the deletions that the caller has heard of. A leader that has not must then list everything again."""
         for save, number in list(takewhile(lambda each: each[1] <= heard, self._gone.items())):
             del self._gone[save], self._changes[save]
             self._last_forgotten = number

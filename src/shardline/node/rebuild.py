@@ -25,7 +25,7 @@ _SECTIONS_AT_ONCE, _READS_AT_ONCE = 3, 2
 _BRISK_SECONDS = 1.0
 """If a read takes longer, a second one at the same time would only fill the link's queue, and delay heartbeats."""
 _BUSY_BYTES_PER_SECOND = 32 * MIB
-"""What a node reads for repair. It is never zero, or a job that saves back to back would never be repaired."""
+"""How fast a node reads for repair while the store is busy. At zero, constant saves would stop repair for good."""
 _BUSY_PAUSE_RATIO, _PAUSE_SECONDS_MAX = 4, 30.0
 
 

@@ -1,6 +1,6 @@
 """Reads all that a node holds, over and over, to find rot while the other fragments can still mend it.
 
-A pass takes days, so a bookmark on the disk says how far it has come. Only one save's files are listed at a time. Each
+A pass takes days, so a cursor on the disk says how far it has come. Only one save's files are listed at a time. Each
 run is read from its newest save to its oldest, so that saves which arrive meanwhile cannot make a pass longer.
 """
 

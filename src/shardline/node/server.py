@@ -38,10 +38,10 @@ Request = JobRequest | _OfNotes | api.Rebuild | api.DropOrphans | api.DropDuplic
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
-"""Between two sections. The writer may be in a long queue at another node, or its machine may have lost power."""
+"""The longest wait between two sections. The writer may be queued at another node, or may have lost power."""
 _ANNOUNCE_SECONDS, _ANNOUNCE_SECONDS_MAX = 0.5, 1.5
 _ANNOUNCEMENTS_PER_SECOND = 256
-"""Of all nodes together, to a leader that has heard of them."""
+"""The rate of heartbeats that all nodes together aim for, once the leader knows them."""
 _SWEEP_SECONDS = 2.0
 _PROBE_SECONDS_WELL, _PROBE_SECONDS_SICK = 10, 1
 
@@ -130,7 +130,7 @@ class Node:
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
-        """Each section waits for a turn of its own, so a stream that waits for other nodes keeps nobody out here."""
+        """Each section takes its own permit, so a stream that waits for other nodes blocks nobody here."""
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
         self._traffic.data_requests += 1
@@ -184,10 +184,10 @@ class Node:
         return True
 
     async def _drop_surplus(self, request: api.DropDuplicates) -> None:
-        """This is safe however late the request comes, and whatever another leader asks of the twin meanwhile.
+        """Delete a duplicate fragment, but never the last copy, however late the request comes and whoever else leads.
 
-        A node marks its copy before it asks the twin, and vouches for no copy that it has marked. So of two nodes that
-        are each asked to rely on the other, at least one is refused.
+        A node marks its copy before it asks the other node, and vouches for no copy that it has marked. So of two nodes
+        that are each asked to rely on the other, at least one is refused.
         """
         self._require_not_dropping(fragment := request.fragment)
         self._dropping.add(fragment)
@@ -246,7 +246,7 @@ class Node:
         )
 
     async def _announce(self, coordinator: str, coordinators: list[str], address: str) -> None:
-        """Over and over, since a coordinator that has lost its catalog knows of no nodes."""
+        """Send heartbeats even after the leader has answered, since one that has lost its catalog knows of no nodes."""
         said = ""
         while True:
             pause = _ANNOUNCE_SECONDS
