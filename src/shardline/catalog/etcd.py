@@ -48,8 +48,8 @@ class EtcdCatalog:
             "compare": [_comparison(key, revision) for key, revision in expect.items()],
             "success": [_operation(key, value) for key, value in write.items()],
         }
-        # A member that has yet to notice that its leader is gone would lose the write and keep us waiting for it, but
-        # answers a read as soon as there is a new one. On a slow disk, this also keeps writes from piling up.
+        # Read first. A member that has not noticed the loss of its leader would drop a write and keep us waiting, but
+        # it answers a read as soon as there is a new leader. On a slow disk, the read also keeps writes from piling up.
         self.get(_PROBE_KEY)
         # Sent again, a transaction that had succeeded would fail its own expectations and report None.
         reply = self._call("kv/txn", request, repeatable=False)

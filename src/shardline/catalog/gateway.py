@@ -24,7 +24,7 @@ CALL_SECONDS = 8.0
 GRPC_INVALID_ARGUMENT = 3
 
 CHALLENGE_HEADER, PROOF_HEADER = "Shardline-Challenge", "Shardline-Proof"
-"""Our own members set each connection a challenge. Somebody else's etcd sets none, and is sent no proof."""
+"""Members that Shardline runs send a challenge on each connection. Any other etcd sends none, and gets no proof."""
 
 
 class Gateway:
@@ -84,7 +84,7 @@ class Gateway:
 
 
 def prove(token: str, challenge: str) -> str:
-    # The prefix keeps a false member from having us compute any of the token's other uses.
+    # Without the prefix, an impostor could choose a challenge whose answer is the job token or a handshake's proof.
     return hmac.digest(token.encode(), b"etcd client " + challenge.encode(), "sha256").hex()
 
 
