@@ -1,4 +1,4 @@
-"""Loads the compiled kernels, and ISA-L for those who code stripes."""
+"""Loads the compiled kernels, and ISA-L for the processes that need erasure coding or CRC-64."""
 
 import ctypes
 import ctypes.util
