@@ -48,7 +48,7 @@ class Buffers:
     def _allocate(self) -> memoryview:
         memory = mmap.mmap(-1, self._size, mmap.MAP_PRIVATE)
         with contextlib.suppress(OSError, ValueError):  # no huge pages, or a buffer that is smaller than one
-            memory.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)  # from there on, so that small uses stay small
+            memory.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)  # skip the first, so that small uses stay small
         return memoryview(memory)
 
 

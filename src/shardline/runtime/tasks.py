@@ -1,4 +1,4 @@
-"""The few asyncio habits that every server shares."""
+"""The asyncio helpers that all servers share."""
 
 import asyncio
 import contextlib
@@ -51,7 +51,7 @@ async def _outlast(futures: Iterable[asyncio.Future[Any]]) -> bool:
             except asyncio.CancelledError:
                 cancelled = True
         if not future.cancelled():
-            future.exception()  # nobody wants it any more
+            future.exception()  # mark it as retrieved, or asyncio would log it
     return cancelled
 
 
