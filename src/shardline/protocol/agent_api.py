@@ -33,7 +33,7 @@ class Staged(Message):
     layout: bytes
     samples: bytes
     deadline: float
-    """On the host's monotonic clock."""
+    """The save's deadline, on the host's monotonic clock."""
     late: bool
     resumed: tuple[ResumePoint, ...]
     repeated: bool = False
@@ -43,7 +43,7 @@ class Staged(Message):
     sequence: Natural = 0
     """How many saves and snapshots this rank has begun, this one included."""
     generation: int = 0
-    """The arena's, after the copy. It moves on if a `save` finds no free arena and takes a snapshot's."""
+    """The arena's generation after the copy. It rises if a `save` finds no free arena and takes a snapshot's."""
     status: SnapshotStatus | None = None
     """What an earlier agent has said of this snapshot."""
     stall_seconds: float = 0
@@ -81,16 +81,17 @@ class Resolve(Ask):
 
 
 class Read(Ask):
-    """Answered by any number of `RestorePlan`s, each followed by the `BlocksReady`s that it is for, and then by
-    `BlocksCopied`.
-    """
+    """The agent answers with `RestorePlan`s, each followed by its `BlocksReady`s, and ends with `BlocksCopied`."""
 
     number: int
     serial: int
     layout: bytes
     timeout: float
     copied: list[tuple[int, int]] = []
-    """The `runs` of all fills that the worker has copied. If its agent dies, the next one fetches only the rest."""
+    """The `runs` of each `BlocksReady` that the worker has copied.
+
+    After an agent dies, the next fetches only the rest.
+    """
 
 
 class AskSteps(Ask):
@@ -103,7 +104,7 @@ class AskContents(Ask):
 
 
 class EvictWarmCache(Ask):
-    """The worker is short of memory, so the agent should not keep saves whose workers have gone."""
+    """The worker is short of memory, so the agent should evict the cached saves of launches that have ended."""
 
 
 class Copied(Message):
@@ -200,7 +201,7 @@ class GetTraffic(Message):
 
 
 class AgentTraffic(Message):
-    """Of restores: in from nodes and peers, and out to peers."""
+    """The bytes that restores have received from nodes and peers, and sent to peers."""
 
     bytes_in: int = 0
     bytes_out: int = 0

@@ -1,7 +1,7 @@
 """What the coordinator can be asked.
 
-For each launch, an agent `HostStatus`s all that is true on its host, and `Watch`es all that has been decided.
-Neither is a stream of events, so a lost message or a new leader needs no care: the agent tells it again.
+For each launch, an agent sends the whole state of its host in `HostStatus`, and long-polls the leader's decisions with
+`Watch`. Both carry state and not events, so after a lost message or a change of leader the agent just repeats it.
 """
 
 import enum
@@ -20,7 +20,7 @@ from shardline.protocol.node_api import Origin
 Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
 WorldSize = Annotated[int, msgspec.Meta(ge=1, le=WORLD_SIZE_MAX)]
 Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
-"""Which also keeps out NaN, on which no timer would ever fire."""
+"""The bounds also reject NaN, on which no timer would ever fire."""
 PeerAddress = Annotated[str, msgspec.Meta(max_length=300)]
 
 
@@ -46,14 +46,14 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     keep_daily: Natural | None = None
     overwrite: bool = False
     is_import: bool = False
-    """An import is no job: it has a check of its own, retires nothing and leaves the run's retention alone."""
+    """An import has its own check in `require_continuation`. It retires nothing and leaves retention alone."""
     commit_every: Seconds = 1200
     save_deadline: Seconds = 600
     mirror: bool = True
     is_closing: bool = False
     """The worker waits for the newest snapshot to be committed, and will then leave."""
     restores_begun: int = 0
-    """As far as its agent has seen. A restore that raised before it asked anything shows only in `restores_done`."""
+    """Counted by the agent. A restore that raised before it asked the agent shows only in `restores_done`."""
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -71,14 +71,14 @@ class UploadResult(msgspec.Struct):
     segments: list[Segment]
     samples: bytes
     keeper: PeerAddress
-    """Where the host will serve them from memory, if it will."""
+    """The address at which the host serves these segments from its warm cache. Empty if it does not."""
 
 
 SnapshotOutcome = Literal["held", "staged"]
 
 
 class SnapshotStatus(msgspec.Struct, frozen=True, array_like=True):
-    """A leader has found this snapshot whole. Hosts and workers remember that, and tell it to the next leader."""
+    """Every rank has staged this snapshot. Hosts and workers remember that, and repeat it to the next leader."""
 
     attempt: Attempt
     sequence: Natural
@@ -100,7 +100,7 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """Those that have staged it."""
     seconds_left: Seconds
     latecomers: int
-    """How many of them missed the attempt before. They may be alone in this one."""
+    """How many of them missed the previous attempt. The other ranks may never join them in this one."""
     resumed: Annotated[list[tuple[ResumePoint, ...]], msgspec.Meta(min_length=1)]
     """What each of them has resumed from, without repeats."""
     layout_digest: bytes | None = None
@@ -108,13 +108,13 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     report: UploadResult | None = None
     account: HostTrace | None = None
     renews: bool = False
-    """Whether `seconds_left` may also put the deadline off."""
+    """Whether `seconds_left` may extend the deadline. Otherwise it can only shorten it."""
     sequence: Natural = 0
     """How many saves and snapshots the first of the ranks had begun, this one included."""
     failure: PartFailure | None = None
     status: SnapshotStatus | None = None
     is_mirror: bool = False
-    """The ranks are another host's, whose partner this one is."""
+    """Whether the ranks belong to another host, and this host only holds a mirror of their part."""
     has_mirror_failed: bool = False
     is_urgent: bool = False
     """The agent has been told to stop, and waits for this save or snapshot to be committed."""
@@ -152,7 +152,7 @@ class HostStatus(Message):
     old_refusals: Natural = 0
     """How many of the first `refusals` an earlier leader has heard, and so has already logged and counted."""
     seconds_since_commit: Seconds = 0
-    """Or since the launch began here. A new leader goes on from that to the next commit by the clock."""
+    """Before the first commit, since the launch began here. A new leader times the next commit from this."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]
@@ -165,7 +165,7 @@ class HostStatusReply(Message):
     epoch: int
     admitted: list[int] = []
     refused: dict[int, Failure] = {}
-    """Both by nonce."""
+    """The workers in `admitted` and `refused` are named by their nonces."""
     absent: str = ""
     """The ranks that have yet to join."""
     unknown_layouts: list[bytes] = []
@@ -243,7 +243,7 @@ class Successor(msgspec.Struct, frozen=True):
 
 class LaunchView(msgspec.Struct):
     session: int
-    """Changes when the coordinator has forgotten what it was told."""
+    """A random id of the leader's `LaunchState`. When it changes, the host must send its status again."""
     version: int
     joining_is_over: bool
     fenced: str
@@ -257,10 +257,10 @@ class LaunchView(msgspec.Struct):
     awaits_upload: bool
     """The launch's next restore is waiting for another launch's save, which is making progress."""
     snapshots: list[SnapshotStatus] = []
-    """Those that the hosts must keep. When one is no longer needed, its outcome moves to `outcomes`."""
+    """The snapshots that hosts must keep. When one is no longer needed, its outcome moves to `outcomes`."""
     mirroring: Attempt | None = None
     fallbacks: list[bytes] = []
-    """The layouts' digests of the parts of `upload` that a partner must upload, since their own host does not."""
+    """The parts of `upload`, by layout digest, that a partner must upload because their own host is not doing so."""
     snapshot_commit: SaveOutcome | None = None
     """The launch's last commit, if that was of a snapshot."""
     commit_failure: CommitFailure | None = None
@@ -271,7 +271,7 @@ class Watched(Message):
     view: LaunchView | None
     """None if nothing has changed."""
     partner: str = ""
-    """Where this host must send its part of the snapshot that the view has `mirroring`."""
+    """The address to which this host must send its part of the snapshot named in `view.mirroring`."""
 
 
 class GetUploadAssignment(Message):
@@ -282,14 +282,14 @@ class GetUploadAssignment(Message):
 
 class UploadAssignmentReply(Message):
     uploads: bytes
-    """A bit for each box of the host's layout."""
+    """A bit for each box of the host's layout, which is set if the host must upload that box."""
     hashes: bytes
     """The same, for the boxes that the agent must hash because they have copies."""
     first_segment: int
 
 
 class GetManifestHeader(Message):
-    """Of a manifest."""
+    """Answered by `ManifestHeaderReply`."""
 
     save: SaveId
 
@@ -316,7 +316,7 @@ class Pages(Message):
 
 
 class Locate(Message):
-    """Answered by `Placements`, of the segments that have these sections, in order of address."""
+    """Answered by the `Placements` of the segments that contain these sections, in order of address."""
 
     save: SaveId
     sections: list[tuple[Natural, Natural]]
@@ -330,7 +330,7 @@ class Placement(msgspec.Struct, array_like=True):
     keeper: str = ""
     """An agent that had the segment in memory a moment ago."""
     is_complete: bool = True
-    """Not so while a node is silent, since it may hold more than the leader knows."""
+    """False while a node is silent, since that node may hold fragments which are not listed here."""
 
 
 class Placements(Message):
@@ -354,28 +354,26 @@ class Demand(Message):
     address: PeerAddress
     """Where the host serves its peers. Empty if it takes no part."""
     runs: bytes | None
-    """None while the host is still working them out. The others then wait for it a little longer."""
+    """The packed `Wants`. None while the host is still planning, which makes the others wait a little longer."""
     hold_seconds: Seconds
 
 
 class Homes(Message):
-    """For the partitions that the host wants some of, or is the home of. It reads everything else from storage
-    itself.
-    """
+    """The partitions that a host reads from or owns, with their owners. The host reads all else from storage."""
 
     is_ready: bool
     partitions: bytes = b""
     candidates: bytes = b""
-    """For each row of the partitions, its home and then its stand-ins, as positions in `addresses`."""
+    """For each row of the partitions, its owner and then its fallbacks, as positions in `addresses`."""
     addresses: list[str] = []
     is_resumed: bool = False
-    """These ranks were given the same partitions before, and the homes may already have counted them as readers."""
+    """These ranks were given the same partitions before, and the owners may already have counted them as readers."""
 
 
 class Progress(Message):
     """These ranks have fetched all their partitions that are due until `position`. Answered by `Watermark`.
 
-    The leader holds its answer until every rank has got that far. A home that only wants to know names no ranks.
+    The leader holds its answer until every rank has got that far. An owner that is only asking names no ranks.
     """
 
     restore: RestoreId
@@ -386,7 +384,7 @@ class Progress(Message):
 
 class Watermark(Message):
     position: int
-    """That of the slowest rank which is still heard from. Nobody will ask for a partition that is due until then."""
+    """The position of the slowest rank that is not silent. Nobody will ask again for a partition due by then."""
 
 
 class ListSteps(Message):
@@ -415,9 +413,9 @@ class OperationId(msgspec.Struct, frozen=True, array_like=True):
     kind: Kind
     step: int
     number: int
-    """Of the attempt, or of the restore."""
+    """The number of the save's attempt, or of the restore."""
     restores: int = 0
-    """Of the attempt."""
+    """For a save, `Attempt.restores`."""
 
 
 class PutTrace(Message):
@@ -464,7 +462,7 @@ class NodeHeartbeatReply(Message):
     is_drained: bool | None
     """None while the leader cannot know."""
     nodes: int = 0
-    """How many the leader has. Where they are many, each calls less often."""
+    """How many nodes the leader has. In a large store, each node sends its heartbeats less often."""
 
 
 class Heartbeat(Message):
@@ -502,7 +500,7 @@ class CandidateInfo(msgspec.Struct):
 
 
 class IsLeading(Message):
-    """From a standby. Answered by `Done`, unless the leader gives way to it."""
+    """From a standby. Answered by `Done`, unless the leader steps down in its favour."""
 
     standby: CandidateInfo | None = None
 
@@ -526,11 +524,11 @@ class CheckpointInfo(msgspec.Struct, omit_defaults=True):
     bytes: int
     world_size: int
     tolerates: int | None
-    """None while a leader that has just begun has yet to count it."""
+    """How many failure domains the checkpoint can lose. None until a new leader has worked that out."""
     kept: bool = False
     rescued: bool = False
     reasons: list[str] | None = None
-    """Why it stays, unless that is `keep_last` alone. With an empty list, it goes at a job's next commit."""
+    """Why retention keeps it, or None if only `keep_last` does. With an empty list, a job's next commit retires it."""
 
 
 class Checkpoints(Message):

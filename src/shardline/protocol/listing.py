@@ -9,14 +9,14 @@ from numpy.typing import NDArray
 from shardline.plan.boxes import Ints
 
 Bits = NDArray[np.uint32]
-"""Of a segment: bit i is set if fragment i is there and intact, and bit DAMAGED + i if it is there and damaged."""
+"""One segment's fragments. Bit i is set if fragment i is intact, and bit DAMAGED + i if it is there but damaged."""
 DAMAGED = 16
 
 _ROW = np.dtype([("segment", "<i8"), ("bits", "<u4")])
 
 
 def pack_holding(fragments: Iterable[tuple[int, int, bool]]) -> bytes:
-    """Each is a segment's id, an index, and whether it is intact."""
+    """Each fragment is given as its segment's id, its index, and whether it is intact."""
     bits: defaultdict[int, int] = defaultdict(int)
     for segment_id, index, is_intact in fragments:
         bits[segment_id] |= 1 << (index if is_intact else DAMAGED + index)
@@ -24,7 +24,7 @@ def pack_holding(fragments: Iterable[tuple[int, int, bool]]) -> bytes:
 
 
 def unpack_holdings(holdings: Sequence[bytes]) -> tuple[Ints, Ints, Bits]:
-    """Return the rows of all, as three columns: which holding the row is from, a segment's id, and its bits."""
+    """Return all rows as three columns: which listing the row is from, a segment's id, and its bits."""
     rows = np.frombuffer(b"".join(holdings), _ROW)
     counts = np.fromiter(map(len, holdings), np.int64, len(holdings)) // _ROW.itemsize
     return np.repeat(np.arange(len(holdings)), counts), rows["segment"], rows["bits"]

@@ -21,7 +21,7 @@ class Done(Message):
 
 
 class Queued(Message):
-    """Not yet the reply: the server is alive, and the request waits for something other than the server itself."""
+    """A keepalive before the reply. The server is alive, and the request is waiting for something else."""
 
 
 class Proceed(Message):
@@ -56,7 +56,7 @@ class Failure(Message):
 
 
 def as_shardline_error(error: Exception, role: str) -> ShardlineError:
-    """Return an error that can be sent to whoever waits, so that they do not wait for work that has crashed."""
+    """Return an error that can be sent to a waiting client, so that it does not wait for work that has crashed."""
     if isinstance(error, ShardlineError):
         return error
     log.error("An unexpected error", exc_info=error)

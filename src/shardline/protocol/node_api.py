@@ -21,7 +21,7 @@ class Fragment(msgspec.Struct, frozen=True, array_like=True):
 class PutFragment(Message):
     """The payload is the fragment, streamed a section at a time. `Done` means that it is intact and on disk.
 
-    If the client ends the stream early, the node keeps it as the fragment of a segment that is sealed at that section.
+    If the client ends the stream early, the node keeps it as the fragment of a shorter segment that ends there.
     """
 
     fragment: Fragment
@@ -56,13 +56,13 @@ class Rebuild(Message):
 
 
 class PutRecordCopies(Message):
-    """Keep these durably, in order, and delete the saves that they declare dead."""
+    """Store these record copies durably and in order, and delete the saves that they declare dead."""
 
     notes: list[RecordCopy]
 
 
 class DropRecordCopies(Message):
-    """Delete the notes that these terms wrote, and count as emptied until the leader has sent its own."""
+    """Delete the record copies that these terms wrote. The node counts as empty until the leader has sent its own."""
 
     terms: list[Term]
 
@@ -70,7 +70,8 @@ class DropRecordCopies(Message):
 class DropOrphans(Message):
     """Delete these segments of a committed save, which its manifest does not name.
 
-    The node refuses unless it has the same note of the run as the leader, and that note has the save as committed.
+    The node refuses unless it has the same version of the run's record as the leader, and that lists the save as
+    committed.
     """
 
     save: SaveId
@@ -80,9 +81,9 @@ class DropOrphans(Message):
 
 
 class DropDuplicates(Message):
-    """Delete this fragment, if the node at `twin` finds its own copy intact, and is keeping it.
+    """Delete this fragment if the node at `twin` has an intact copy, and is not about to delete that.
 
-    The note is as in `DropOrphans`.
+    The node checks `note_version` and `term_id` as it does for `DropOrphans`.
     """
 
     fragment: Fragment
@@ -108,7 +109,7 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True):
 
     index_id: int
     began: int
-    """The number of the last change when the first page was made. Saves that had gone by then were never told of."""
+    """The number of the last change when the first page was made. The leader never heard of earlier deletions."""
     heard: int
 
 
@@ -118,11 +119,11 @@ class PollNode(Message):
     cursor: Cursor | None = None
     """From the last page that the caller has taken in."""
     uploading: list[SaveId] = []
-    """These are in the page, but are not listed anew. Doing so each time one has grown would cost its size squared."""
+    """The page includes these saves as last listed. Listing a growing save at every poll would take quadratic time."""
     wanted: list[SaveId] = []
-    """These are in the page, as they are on the disk now, whether or not it is their turn."""
+    """The page includes these saves as they are on the disk now, even if the node would not have listed them yet."""
     is_store_busy: bool = False
-    """Some save or restore is under way, so rebuilds must make way, also those that have begun."""
+    """A save or a restore is under way, so the node must throttle its rebuilds, including those that have begun."""
 
 
 class SaveListing(msgspec.Struct, array_like=True, gc=False):
@@ -130,7 +131,7 @@ class SaveListing(msgspec.Struct, array_like=True, gc=False):
 
     save: SaveId
     holding: bytes | None
-    """As `storage.holding` packs it. None if the node has no folder for the save."""
+    """As `protocol.listing` packs it. None if the node has no folder for the save."""
 
 
 class Page(msgspec.Struct):

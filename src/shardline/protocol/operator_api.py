@@ -52,7 +52,7 @@ class Diagnose(Message):
 class Diagnosis(Message):
     role: Literal["leader", "standby", "refused"]
     leader: str
-    """As the catalog last named it. Empty if this coordinator has never read that."""
+    """The leader that the catalog last named. Empty if this coordinator has never read that entry."""
     problems: list[Problem]
 
 
@@ -73,7 +73,7 @@ class NodeInfo(msgspec.Struct):
     domain: str
     disk_fault: DiskFault | None = None
     is_witness: bool = False
-    """Whether commits and a new leader count on its notes."""
+    """Whether commits and a new leader rely on its copies of the records."""
     health: str = "healthy"
     """Or suspect, slow_disk, read_only, late, hung or down."""
     health_reason: str = ""
@@ -87,11 +87,11 @@ class SaveInfo(msgspec.Struct):
 
 
 class RunInfo(msgspec.Struct):
-    """Whatever the leader has not seen in its own term is None, but for the committed step and its age."""
+    """A figure is None unless the leader has seen it in its own term. The committed step and its age are exceptions."""
 
     run: str
     held_step: int | None
-    """Of the newest snapshot that the hosts hold. They let it go once it is committed."""
+    """The step of the newest snapshot that the hosts hold. They release it once it is committed."""
     held_age_seconds: float | None
     committed_step: int | None
     committed_age_seconds: float | None
@@ -150,7 +150,7 @@ class Deletion(msgspec.Struct, frozen=True, order=True):
 
 
 class Recover(Message):
-    """Rebuild the catalog from the nodes' notes. Answered by `Recovered`."""
+    """Rebuild the catalog from the nodes' record copies. Answered by `Recovered`."""
 
     force: bool
     is_dry_run: bool = False
@@ -166,11 +166,11 @@ class Recovered(Message):
     """If not, this is only the plan."""
     deletions: list[Deletion] = []
     left_out: list[str] = []
-    """The nodes whose notes were not believed."""
+    """The nodes whose record copies recovery did not use."""
 
 
 class Remove(Message):
-    """By serial, so that a repeat cannot hit a step that was committed again."""
+    """Delete checkpoints. They are named by serial, so that a retry cannot delete a step that was committed again."""
 
     run: str
     serials: list[int]
@@ -208,7 +208,7 @@ class Flushed(Message):
     is_done: bool
     target: tuple[str, int] | None = None
     step: int | None = None
-    """The run's latest, once that is done."""
+    """The run's latest step, once `is_done` is set."""
     failures: int = 0
     """How often this leader has failed to commit a snapshot of the launch, and why it last did."""
     reason: str = ""

@@ -1,4 +1,4 @@
-"""What one agent can ask of another. A request says all that is needed, so any agent can stand in for any home."""
+"""What one agent can ask of another. A request says all that is needed, so any agent can replace an owner."""
 
 from bisect import bisect_right
 from collections.abc import Sequence
@@ -18,14 +18,14 @@ RunList = Annotated[tuple[Run, ...], msgspec.Meta(min_length=1, max_length=1 << 
 
 
 class Partition(msgspec.Struct, frozen=True, array_like=True):
-    """Blocks that a home reads once, and holds until all their readers have been served."""
+    """Blocks that their owner reads from storage once, and caches until all their readers have been served."""
 
     runs: RunList
     readers: int
     due: int = 0
-    """Readers ask for a home's partitions in the order of this."""
+    """Readers ask for an owner's partitions in rising order of this value."""
     patience: Seconds = 0.0
-    """How long a home that is out of room waits for the partition's next reader."""
+    """How long an owner whose cache is full waits for the partition's next reader."""
     due_until: Natural = 0
     restore: RestoreId | None = None
     """Once the `Watermark` of this restore has reached `due_until`, the partition has no more readers."""
@@ -60,23 +60,23 @@ class Segments(msgspec.Struct, array_like=True):
 
 
 class GetBlocks(Message):
-    """Answered by `Queued` while the home waits for storage, and then by `Served` with the bytes as its payload."""
+    """Answered by `Queued` while the owner waits for storage, and then by `Served` with the bytes as its payload."""
 
     save: SaveId
     segments: Segments
-    """At least those with wanted blocks."""
+    """At least the segments that contain the wanted blocks."""
     partition: Partition
     wanted: RunList
-    """Of the partition. They are in one section, unless there are `strips`."""
+    """The runs of the partition to send. They are in one section, unless there are `strips`."""
     portion: float
-    """This request's part in all that its reader asks of the partition. A reader's portions add up to 1."""
+    """What fraction this request is of all that its reader asks of the partition. A reader's portions add up to 1."""
     strips: bytes | None = None
     """If given, only their bytes in the wanted runs are sent, end to end."""
 
 
 class Served(Message):
     checksums: bytes
-    """The writer's for each block, or the home's for the strips."""
+    """For whole blocks, the checksums that their writer made. For strips, one that the owner has made."""
 
 
 class BeginMirror(Message):
