@@ -39,7 +39,7 @@ log = logging.getLogger(__name__)
 _IDLE_CONNECTIONS_MAX = 16
 _NOTHING = memoryview(b"")
 _HOP_SECONDS = 0.5
-"""So that a standby tells of a silent leader before it is taken for silent itself."""
+"""Extra time for a relayed call, so that the standby can report a silent leader before the client times out."""
 _COMPARE_SECONDS = 0.5
 """How long a client waits for the other coordinators to say which store they serve, once one has."""
 
@@ -110,7 +110,10 @@ class Client:
             idle.append((connection, clock.now()))
 
     def as_job(self) -> "Client":
-        """For agents. They hold only the job token, and their addresses are a job's word."""
+        """Return a client for calling agents.
+
+        They hold only the job token, and their addresses come from untrusted jobs.
+        """
         return Client(job_token(self._token))
 
     def close(self) -> None:
@@ -208,7 +211,7 @@ class LeaderClient:
             await asyncio.sleep(RETRY_SECONDS)
 
     async def send_heartbeats(self, pause_seconds: Callable[[], float]) -> None:
-        """Let each coordinator count this host, so that a leader can give way to a standby that more hosts reach."""
+        """Let each coordinator count this host, so that a leader can step down for a standby that more hosts reach."""
 
         async def beat(address: str) -> None:
             while True:
@@ -234,7 +237,10 @@ class LeaderClient:
         self._addresses.sort(key=address.__ne__)
 
     def _raise_lasting(self, troubles: list[ShardlineError]) -> None:
-        """A coordinator that refuses our token or release is the odd one out, if another has accepted them."""
+        """Raise an error that no retry can cure.
+
+        Ignore one coordinator's refusal of our token or release if another accepts.
+        """
         lasting = [trouble for trouble in troubles if not isinstance(trouble, UnavailableError)]
         if lost := [trouble for trouble in lasting if isinstance(trouble, CatalogLostError)]:
             raise lost[0]
@@ -243,7 +249,7 @@ class LeaderClient:
 
 
 class _OneStore:
-    """Keeps a client to one store, though its list may name another's coordinator, which would say "no checkpoint"."""
+    """Keeps a client to one store. If its list named another store's coordinator, that would answer "no checkpoint"."""
 
     def __init__(self, client: Client, store: str, silence_seconds: float) -> None:
         self.has_had_an_answer = False

@@ -70,7 +70,7 @@ class Connection:
 
     async def start_tls(self, context: ssl.SSLContext) -> bytes:
         """Return the peer's certificate."""
-        if self._ahead:  # it would pass for having come through TLS
+        if self._ahead:  # these plain bytes would be mistaken for ones that came through TLS
             raise ConnectionError("the peer spoke out of turn")
         self._stop_listening()
         self._stream = stream = TlsStream(self._stream.socket, context)

@@ -64,7 +64,7 @@ class SharedMemory:
 
 
 class Arena(SharedMemory):
-    """Where a worker stages. Its last bytes count the copies begun, so that an agent can tell what it still holds."""
+    """Where a worker stages. Its last bytes count the copies begun, so that an agent notices an overwrite."""
 
     @classmethod
     def of(cls, memory: SharedMemory) -> Self:

@@ -23,7 +23,7 @@ T = TypeVar("T")
 
 _LOOKS_MAX = 10
 KEYS_AT_ONCE = 1 << 18
-"""A host that reads columns of rows wants every bucket, which can be more than a job may send in one request."""
+"""A host that restores by columns what was saved by rows wants every bucket, which may not fit in one request."""
 
 
 async def look_at(

@@ -43,7 +43,7 @@ def render(metrics: Iterable[Metric]) -> bytes:
 
 
 async def serve_metrics(listener: socket.socket, describe: Callable[[], Iterable[Metric]]) -> NoReturn:
-    """The library's own server would give each idle connection a thread, for ever."""
+    """We serve HTTP ourselves, since prometheus_client would give each idle connection a thread, for ever."""
 
     async def serve_one(sock: socket.socket) -> None:
         loop, request = asyncio.get_running_loop(), b""

@@ -36,7 +36,7 @@ _STRANGERS_MAX = 8192
 """Well above the 3,072 honest hosts that may connect at once."""
 
 _strangers: OrderedDict[asyncio.Task[Any] | None, asyncio.Timeout] = OrderedDict()
-"""The connections that have proved nothing yet. All listeners count together, as they share the descriptors."""
+"""The connections that are not authenticated yet. All listeners count together, as they share the descriptors."""
 
 
 def listen(address: str) -> socket.socket:
@@ -48,7 +48,7 @@ def listen(address: str) -> socket.socket:
 
 
 async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.socket], Awaitable[None]]) -> NoReturn:
-    """Until `serve_one` calls `admit`, its client is a stranger: it has little time, and newer ones push it out."""
+    """Until `serve_one` calls `admit`, its client has a short timeout, and a flood of newer clients evicts it."""
     strangers_max = min(_STRANGERS_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
 
     async def serve_and_close(sock: socket.socket) -> None:
@@ -119,7 +119,7 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
 
 @contextlib.asynccontextmanager
 async def reassuring(connection: Connection, seconds: float = QUEUED_SECONDS) -> AsyncIterator[None]:
-    """Tell the client now and then that its request is not forgotten."""
+    """Send `Queued` as a keepalive, so that the client does not time out while its request waits."""
 
     async def keep_telling() -> None:
         await asyncio.sleep(seconds / 8)

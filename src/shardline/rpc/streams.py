@@ -45,7 +45,7 @@ class TlsStream:
 
     @property
     def pending(self) -> int:
-        """Bytes that are decrypted already. The kernel knows nothing of them, so they wake nobody."""
+        """Bytes that are decrypted already. The kernel knows nothing of them, so polling the socket misses them."""
         return self.socket.pending()
 
     def send(self, parts: Sequence[memoryview], patient: bool) -> int:

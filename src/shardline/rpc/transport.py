@@ -9,7 +9,7 @@ from shardline.rpc.connection import Connection
 
 
 class Transport(Protocol):
-    """Both calls include the handshake. tests/contract holds a transport to what TCP does."""
+    """Both calls include the handshake. tests/contract checks that a transport behaves as TCP does."""
 
     async def connect(self, address: str, token: str, silence_seconds: float) -> Connection: ...
 

@@ -1,7 +1,7 @@
 """Both ends prove that they hold the same token, which itself is never sent.
 
-The server's greeting says whether it uses TLS, so that a mismatch has a name. If it does, all starts over inside TLS.
-The client's greeting says which of the two tokens it holds.
+The server's greeting says whether it uses TLS, so that the client can explain a mismatch. If it does, the handshake
+starts again inside TLS. The client's greeting says which of the two tokens it holds.
 """
 
 import hmac
@@ -57,7 +57,7 @@ async def greet_client(connection: Connection, token: str, tls: Tls | None) -> N
     # With our certificate in it, a proof is no use to a man in the middle who has another from the same authority.
     token, said = job_token(token) if is_job else token, ours + theirs + (tls.certificate if tls else b"")
     is_known = hmac.compare_digest(proof, _proof(token, b"client", said))
-    # A stranger gets nothing that depends on the token, so it has nothing to guess against.
+    # A client with a wrong proof gets nothing derived from the token, so it cannot test guesses offline.
     await connection.write(memoryview(_proof(token, b"server", said) if is_known else bytes(_PROOF_BYTES)))
     if not is_known:
         raise ConnectionRefusedError("wrong token")

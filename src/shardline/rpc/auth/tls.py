@@ -47,7 +47,7 @@ def _between_roles(folder: Path) -> Tls:
     client, server = _load(folder, ssl.PROTOCOL_TLS_CLIENT), _load(folder, ssl.PROTOCOL_TLS_SERVER)
     client.minimum_version = server.minimum_version = ssl.TLSVersion.TLSv1_3
     client.check_hostname = False  # agents' addresses come and go; the token's proof is bound to the certificate
-    server.num_tickets = 0  # one that arrived unasked would make an idle connection look hung up
+    server.num_tickets = 0  # a session ticket that arrived unasked would make an idle connection look hung up
     chain = re.findall(r"-+BEGIN CERTIFICATE-+.*?-+END CERTIFICATE-+", (folder / "cert.pem").read_text(), re.DOTALL)
     return Tls(client, server, ssl.PEM_cert_to_DER_cert(chain[0]))
 

@@ -13,7 +13,7 @@ def is_job_token(token: str) -> bool:
 
 
 def job_token(token: str) -> str:
-    """From either token. There is no way back to the operator's."""
+    """Derive the job token from either token. The operator's token cannot be worked out from it."""
     return token if is_job_token(token) else _JOB_PREFIX + hmac.digest(token.encode(), b"job token", "sha256").hex()
 
 
