@@ -1,12 +1,12 @@
-"""Tells this store's history from that of a copy of it. Pure.
+"""Tells this store's history from that of a clone of it. Pure.
 
-A copy of a store's disks has the same store id, the same names and the same version numbers. But it can write nothing
-until a leader has begun a term in it, and each term has a random id. Every note names the term that wrote it, and the
-store's note lists the terms so far: that list is the store's lineage.
+A clone of a store's disks has the same store id, names and version numbers. But it can write nothing until a leader has
+begun a term in it, and each term has a random id. Every record names the term that wrote it, and the store's record
+lists the terms so far. That list is the store's lineage.
 
-A note from a term outside the catalog's lineage has two explanations: the node comes from a copy, or the catalog was
-rolled back to before that term. The other nodes decide which. No term commits until half of the witnesses hold its note
-of the store, so a term that more than half of them have never heard of has committed nothing in this store.
+If a node has a record from a term outside the catalog's lineage, either the node comes from a clone, or the catalog was
+rolled back to before that term. The other nodes decide which. No term commits until half of the witnesses hold the
+store record that it wrote, so a term that most of them have never heard of has committed nothing in this store.
 """
 
 from collections.abc import Iterable, Sequence
@@ -14,7 +14,7 @@ from collections.abc import Iterable, Sequence
 from shardline.format.records import Term
 
 TERMS_MAX = 1024
-"""A store forgets older terms, which keeps its note under 16 KiB."""
+"""A store forgets older terms, which keeps its record under 16 KiB."""
 
 
 def extend(lineage: Sequence[Term], term: Term) -> tuple[Term, ...]:

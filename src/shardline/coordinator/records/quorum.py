@@ -1,13 +1,13 @@
-"""Which nodes must have a note of a change, and which a new leader must hear from to be sure of meeting one. Pure.
+"""Says which nodes must hold a copy of a commit, and which nodes a new leader must hear from. Pure.
 
-The store's record has a `Quorum`: some nodes, called witnesses, of which a commit needs `needed` failure domains. A new
-leader may do without fewer domains than that. So if its catalog lacks a commit, it meets a node that has it.
+The store's record has a `Quorum`, which lists the nodes that are witnesses. A commit must be copied to witnesses in
+`needed` failure domains, and a new leader may leave fewer domains than that unheard. So if its catalog lacks a commit,
+it hears from a node that has it.
 
-The leader takes dead nodes out of the quorum, and puts them back when they return. That is a change like any other, and
-a rollback can undo it. So until the former quorum has witnessed its own replacement, commits need both. Whichever
-quorum an old catalog has, the next change after it is then on enough of that quorum's nodes.
-
-journal/witnesses.md has the whole argument.
+The leader takes dead nodes out of the quorum, and puts them back when they return. A rollback of the catalog can undo
+that change like any other. So commits need both quorums until enough of the former one's nodes hold the record that
+replaces it. Whichever quorum an old catalog names, enough of its nodes then hold the next change. journal/witnesses.md
+has the whole argument.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -19,15 +19,15 @@ from shardline.format.records import STORE_KEY, Quorum, RecordCopy, Store, Term
 WITNESSES_MIN = 2
 
 _DOMAINS_KEPT = 3
-"""A quorum shrinks no further. With two, the loss of either would stop commits for good, whoever else came back."""
+"""The fewest domains that a quorum shrinks to. With two, the loss of either would stop commits for good."""
 _SMALL_STORE_DOMAINS = 6
-"""Up to this many, any two domains may commit. A new leader can then do without only one."""
+"""In a store of up to this many domains, a commit needs any two. A new leader may then leave only one unheard."""
 
 Nodes = Collection[NodeState]
 
 
 def quorum_of(nodes: Nodes) -> Quorum:
-    """In a larger store, a leader meets two witnesses of every commit, so one of them may have an old disk."""
+    """In a larger store, a new leader hears two witnesses of every commit, in case one of them has an old disk."""
     count = count_domains(nodes)
     if count < WITNESSES_MIN:  # such a store commits no save, but a new leader must still hear from its nodes
         needed = min(WITNESSES_MIN, len(nodes))
@@ -40,7 +40,10 @@ def quorum_of(nodes: Nodes) -> Quorum:
 
 
 def is_enough(store: Store, holders: Nodes, nodes: Nodes) -> bool:
-    """Whether these holders witness a commit. They must be in two domains by what they say now, too."""
+    """Whether copies on `holders` suffice for a commit.
+
+    They must also span two of the domains that nodes now report.
+    """
     is_spread = count_domains(holders) >= min(WITNESSES_MIN, count_domains(each for each in nodes if each.node_report))
     return is_spread and all(_count(quorum, holders) >= quorum.needed for quorum in store.quorums)
 
@@ -50,7 +53,7 @@ def is_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
 
 
 def is_inherited_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
-    """This is the same, except that a store of two domains must be able to begin with one of them down."""
+    """Like `is_commit_witnessed`, but a leader must be able to start in a store of two domains with one down."""
     holders, up = _holders(note, nodes), [node for node in nodes if node.up]
     return _is_all_that_can_be(store, holders, up) and all(
         _count(quorum, holders) >= min(quorum.needed, len(set(quorum.witnesses.values())) - quorum.silent_max)
@@ -59,13 +62,16 @@ def is_inherited_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) 
 
 
 def is_witnessed_as_far_as_possible(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
-    """Asks nothing of nodes that are down or cannot write, since restores must work with fewer than a commit."""
+    """Do not count on nodes that are down or cannot write, since restores must work with fewer nodes than commits."""
     willing = [node for node in nodes if node.up and not node.has_refused(note)]
     return _is_all_that_can_be(store, _holders(note, nodes), willing)
 
 
 def meets_every_witness(store: Store, heard: Nodes) -> bool:
-    """Emptied nodes know nothing, so they do not count. But if all have answered, waiting can teach no more."""
+    """Whether a new leader has heard from a witness of every commit.
+
+    A node with an empty disk knows nothing, so it does not count. But once all have answered, waiting cannot help.
+    """
     unknown = {store.quorum.witnesses[name] for name in unheard(store, heard)}
     return len(unknown) <= store.quorum.silent_max or store.nodes.keys() <= {node.name for node in heard}
 
@@ -75,7 +81,7 @@ def unheard(store: Store, heard: Nodes) -> list[str]:
 
 
 def next_quorums(store: Store, notes: Mapping[str, RecordCopy], nodes: Nodes) -> tuple[Quorum, Quorum | None]:
-    """Return what the record should have as its quorum, and as its former quorum. Mostly that is what it has."""
+    """Return what the record should have as its quorum, and as its former quorum. Usually neither changes."""
     current, former = store.quorum, store.former_quorum
     members = [node for node in nodes if node.name in store.nodes and not node.is_leaving]
     if not current.witnesses:
@@ -91,7 +97,7 @@ def next_quorums(store: Store, notes: Mapping[str, RecordCopy], nodes: Nodes) ->
 
 
 def forced_quorum(store: Store, store_note: RecordCopy, nodes: Nodes) -> Quorum | None:
-    """For `recover --force` on a store that serves. None unless that helps, and the leader could not do it safely."""
+    """The quorum for `recover --force` in a serving store. None if it would not help, or the leader needs no help."""
     ready = [node for node in _ready(store_note, nodes) if node.name in store.nodes]
     return quorum_of(ready) if _is_stuck(store, nodes) and count_domains(ready) >= WITNESSES_MIN else None
 
@@ -102,9 +108,9 @@ def can_witness(store: Store, nodes: Nodes) -> bool:
 
 
 def could_outvote(store: Store, term: Term, nodes: Nodes, soon: bool = False) -> list[str]:
-    """The witnesses that have no note of the term, if they are so many that they could take it for a copy's.
+    """Name the witnesses that do not know the term, if they are enough to vote that it ran in a cloned store.
 
-    With `soon`, those that can be expected to take the note count as having it.
+    With `soon`, a node that can take record copies counts as knowing the term already.
     """
     aware = [node for node in nodes if node.knows(term)] + (_able(nodes) if soon else [])
     return next((_missing(quorum, aware) for quorum in store.quorums if not _is_half(quorum, aware)), [])
@@ -137,7 +143,7 @@ def _is_stuck(store: Store, nodes: Nodes) -> bool:
 
 
 def _can_replace(quorum: Quorum, holders: Nodes) -> bool:
-    """It also takes half of the witnesses, or after a rollback the others could outvote these as a copy's disks."""
+    """This takes half of the witnesses too, or after a rollback the rest could outvote them as a clone's nodes."""
     return _is_half(quorum, holders) and _count(quorum, holders) >= quorum.needed
 
 
@@ -160,7 +166,7 @@ def _able(nodes: Nodes) -> list[NodeState]:
 
 
 def _ready(store_note: RecordCopy, nodes: Nodes) -> list[NodeState]:
-    """The store's note is sent last, so whoever holds it has caught up."""
+    """The leader sends the store's record last, so a node that holds it has caught up."""
     return _holders(store_note, _able(nodes))
 
 
@@ -169,5 +175,5 @@ def _missing(quorum: Quorum, nodes: Iterable[NodeState]) -> list[str]:
 
 
 def _count(quorum: Quorum, nodes: Iterable[NodeState]) -> int:
-    """In domains as the record has them, since that is how a later leader must judge the nodes that are silent."""
+    """Count the domains as the record lists them, since a later leader has nothing else to judge silent nodes by."""
     return len({quorum.witnesses[node.name] for node in nodes if node.name in quorum.witnesses})

@@ -1,8 +1,8 @@
-"""Works out what `shardline recover` would do, from the notes of the catalog and of the nodes. Pure.
+"""Works out what `shardline recover` would do, from the record copies in the catalog and on the nodes. Pure.
 
-The nodes may hold more than one history: one of them can come from another store, or from a copy of this one. So the
-highest version is not enough to choose a note by. Recovery first picks the history that most nodes share, and only then
-the newest note of each record within it.
+The nodes may hold more than one history, since a node can come from another store or from a clone of this one. So the
+highest version of a record need not be the right one. Recovery first picks the history that most nodes share, and then
+the newest copy of each record within it.
 """
 
 from collections import Counter
@@ -31,14 +31,14 @@ class RecordHolder(NamedTuple):
 @dataclass(frozen=True)
 class RecoveryPlan:
     store: Store | None
-    """None if nobody has a note of the store."""
+    """None if nobody has a copy of the store's record."""
     changes: list[RecordCopy]
-    """What to write to the catalog. The store's note is last, so that a recovery that is cut short shows as such."""
+    """What to write to the catalog. The store's record comes last, so that an interrupted recovery can be noticed."""
     deletions: list[Deletion]
     believed: list[RecordHolder]
     left_out: list[RecordHolder]
     heard: list[RecordHolder]
-    """The nodes that can hide no commit from this plan: those believed, and those left out that have nothing to add."""
+    """The nodes that count as having answered: those believed, and those left out that know of no further commit."""
 
     @property
     def runs(self) -> list[str]:
@@ -79,10 +79,11 @@ def lists_nothing_new(note: RecordCopy, known: Notes) -> bool:
 
 
 def _adds_nothing(holder: RecordHolder, store: Store, newest: Notes) -> bool:
-    """Whether one of the store's own nodes knows of no checkpoint that the plan lacks, whatever terms it has heard of.
+    """Whether this is one of the store's own nodes, and knows of no checkpoint that the plan lacks.
 
-    A leader that reached only a few nodes before its catalog was lost leaves them like that. None of their notes is
-    used, since a copy's disk looks the same. But recovery would wait for them for ever if they counted as silent.
+    If a leader reached only a few nodes before its catalog was lost, those nodes know a term that the others do not.
+    Recovery uses none of their records, since a clone's disk looks the same. But it must count them as having answered,
+    or it would wait for them for ever.
     """
 
     def is_covered(note: RecordCopy) -> bool:
@@ -95,9 +96,9 @@ def _adds_nothing(holder: RecordHolder, store: Store, newest: Notes) -> bool:
 
 
 def _choose_source(catalog: Notes, holders: Sequence[RecordHolder], force: bool) -> Notes | None:
-    """Return the notes, a node's or the catalog's, whose history most nodes fit."""
+    """Return the records, of one node or of the catalog, whose history agrees with the most nodes."""
     voters = [each for each in holders if STORE_KEY in each.notes]
-    # A node that its own notes do not list is no witness, so no commit rests on it. It may be a copy's.
+    # A node that its own store record does not list is no witness, so no commit relies on it. It may be from a clone.
     listed = [each for each in voters if each.name in _store_of(each.notes[STORE_KEY]).nodes]
     candidates = listed if listed or STORE_KEY in catalog else voters
     distinct = {frozenset(each.notes.values()): each.notes for each in candidates}.values()
@@ -121,9 +122,9 @@ def _choose_source(catalog: Notes, holders: Sequence[RecordHolder], force: bool)
 
 
 def _may_replace(catalog: Notes, notes: Notes, voters: Sequence[RecordHolder]) -> bool:
-    """A history that has parted from the catalog's needs most of the catalog's witnesses behind it, even with `force`.
+    """A history that diverges from the catalog's needs most of the catalog's witnesses behind it, even with `force`.
 
-    Otherwise one node of a copy would replace an intact catalog whenever the real nodes are down.
+    Otherwise one node of a cloned store would replace an intact catalog whenever the real nodes are down.
     """
     if _fits(notes, catalog) or _fits(catalog, notes):
         return True
@@ -141,14 +142,14 @@ def _undecidable(voters: Sequence[RecordHolder]) -> RefusedError:
 
 
 def _is_outvoted(store_note: RecordCopy, voters: Sequence[RecordHolder], force: bool) -> bool:
-    """Whether most of the witnesses have never heard of the note's term. With `force`, most of those heard."""
+    """Whether most of the witnesses have never heard of this record's term. With `force`, most nodes that answered."""
     electorate = {each.name for each in voters} if force else _store_of(store_note).quorum.witnesses.keys()
     against = {each.name for each in voters if not _is_of(each.notes[STORE_KEY], store_note)}
     return lineage.is_majority(len(electorate & against), len(electorate))
 
 
 def _fits(source: Notes, other: Notes) -> bool:
-    """Whether the other notes come from the source's history, be they older or newer."""
+    """Whether the other records come from the source's history. They may be older or newer."""
     return all(
         _is_of(source[STORE_KEY], note) and not (key in source and _have_diverged(source[key], note))
         for key, note in other.items()
@@ -181,7 +182,7 @@ def _have_diverged(one: RecordCopy, other: RecordCopy) -> bool:
 def _deletions(
     old: RecordCopy, newest: Notes, catalog: Notes, believed: Collection[RecordHolder]
 ) -> Iterator[Deletion]:
-    """The checkpoints of an older note that recovery gives up, but not those that the store itself had retired."""
+    """The checkpoints of an older record that recovery gives up, but not those that the store itself had retired."""
     if old.key == STORE_KEY:
         return
     new = newest[old.key]
@@ -193,7 +194,7 @@ def _deletions(
 
 
 def _is_corroborated(new: RecordCopy, old: RecordCopy, catalog: Notes, believed: Collection[RecordHolder]) -> bool:
-    """A term that only one node has heard of may be a copy's, and then so are the retirements that it made."""
+    """Whether to trust what `new` has retired. A term that only one node knows may have run in a cloned store."""
     store_notes = [each.notes[STORE_KEY] for each in believed if STORE_KEY in each.notes]
     is_in_catalog = STORE_KEY in catalog and _is_of(catalog[STORE_KEY], new)
     return new.term == old.term or is_in_catalog or sum(_is_of(each, new) for each in store_notes) > 1

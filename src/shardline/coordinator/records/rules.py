@@ -36,11 +36,11 @@ _PINS_MAX = 64
 _REWINDS_KEPT = 64
 _TURNS_KEPT = 16
 _KEPT_STEPS_MAX = 1000
-"""Each is part of its run's record, and etcd takes 1.5 MiB at most."""
+"""The kept steps are listed in the run's record, and etcd takes at most 1.5 MiB in one write."""
 
 
 class Intent(NamedTuple):
-    """What the ranks of a launch bring to a save."""
+    """What the ranks of a launch have resumed from, and the options with which they save."""
 
     resumed: Collection[tuple[ResumePoint, ...]] = ((),)
     """What each rank has resumed from. Ranks that agree need only one entry."""
@@ -78,7 +78,10 @@ def why_fenced(run: Run, launch: Launch | None) -> str:
 
 
 def why_undone(launch: Launch, attempt: Attempt) -> str:
-    """A launch's own restore is a rollback. It discards the launch's snapshots, and a rewind aborts its saves too."""
+    """Say why a restore by the same launch has cancelled this attempt, or return "".
+
+    Any restore discards the launch's earlier snapshots. A rewind aborts its earlier saves too.
+    """
     if attempt.restores < launch.rewound:
         return f"The launch rewound the run before step {attempt.step} had committed."
     if attempt.is_snapshot and attempt.restores < launch.restores:
@@ -132,13 +135,13 @@ def require_continuation(run: Run, launch: Launch, step: int, intent: Intent) ->
 def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
     """Let a save or a snapshot take the run over, or raise.
 
-    Return False if the launch has taken over the age of a job that is fenced. That is no exception, because the record
-    must keep it, so that the workers hear of the fence.
+    A launch joins the oldest job whose checkpoints its processes remember. Return False if that job is fenced. Raising
+    would discard the change to the record, and the workers would never hear of the fence.
     """
     launch = _unfenced(run, token)
     _require_not_undone(launch, attempt)
     if not launch.is_accepted:
-        # A checkpoint that a process remembers of a run which is empty now was of an earlier run with this name.
+        # If the run is empty, any checkpoint that a process remembers was of an earlier run with this name.
         points = (each for points in intent.resumed for each in points if run.checkpoints or not each.serial)
         launch.job = min([_job_of(launch), *(each.job for each in points if each.job)])
         if why_fenced(run, launch):
@@ -160,7 +163,7 @@ def open_save(
 ) -> int | None:
     """Let the upload of a save or a snapshot begin. Return the serial to store it under, or None as `accept` explains.
 
-    A launch has one open at a time, so this closes any other.
+    A launch has one open save at a time, so this aborts any other.
     """
     if not accept(run, token, attempt, intent):
         return None
@@ -183,7 +186,7 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
         raise LaunchError("The save was aborted before it could commit.")
     _require_not_undone(launch, launch.open.attempt)
     _require_replaceable(run, step := checkpoint.step, intent)
-    if run.checkpoints and run.checkpoints[-1].step < step:  # it was trained anew, so no rewind has been to it yet
+    if run.checkpoints and run.checkpoints[-1].step < step:  # the step was trained again, so forget the rewind to it
         run.rewinds.pop(step, None)
     if (replaced := find_step(run, step)) and not replaced.is_rescue:  # a rescue must not cost an ordinary checkpoint
         checkpoint = msgspec.structs.replace(checkpoint, is_rescue=False)
@@ -244,14 +247,17 @@ def set_ended(run: Run, token: str, has_ended: bool) -> None:
 
 
 def outcomes(launch: Launch) -> list[SaveOutcome]:
-    """Those of its saves. Only the last commit is needed: no later save can commit until every rank has heard of it."""
+    """The outcomes of the launch's saves.
+
+    One commit is enough: no later save commits until all ranks have heard of it.
+    """
     return [launch.last_commit, *launch.failures] if launch.last_commit else launch.failures
 
 
 def pin_restore(
     run: Run, token: str, number: int, step: int | None, rewinds: bool = False, overwrite: bool = False
 ) -> None:
-    """Answer a launch's n-th restore, once. A number is never answered again after its pin has gone."""
+    """Choose and pin the checkpoint for a launch's n-th restore. This happens once, even if the pin has since gone."""
     launch = find_launch(run, token)
     if launch is None or (number < launch.restores and number not in launch.unasked):
         return
@@ -281,7 +287,7 @@ def release_pins(run: Run, token: str, numbers: Collection[int]) -> None:
 
 
 def readable(run: Run) -> dict[int, Checkpoint]:
-    """By serial. A pin keeps a checkpoint for its readers even after retention has hidden it from new ones."""
+    """The checkpoints that may be read, by serial. A pinned one stays readable after retention has retired it."""
     pinned = (pin.checkpoint for launch in run.launches for pin in launch.pins if pin.checkpoint)
     return {checkpoint.serial: checkpoint for checkpoint in (*run.checkpoints, *pinned)}
 
@@ -354,12 +360,12 @@ def _seniority(launch: Launch) -> tuple[int, int]:
 
 
 def _turns(run: Run) -> list[Turn]:
-    """A run begins with no checkpoint, which has serial 0. Older records have only the order of their checkpoints."""
+    """List the run's latest checkpoints over time, from serial 0 for none. Older records lack `turns`, so derive it."""
     return run.turns if run.turns and run.checkpoints else [Turn(0), *(Turn(each.serial) for each in run.checkpoints)]
 
 
 def _note_turn(run: Run, turn: Turn) -> None:
-    """A script that rewinds to the latest step again and again must not push the other turns out."""
+    """Drop an equal turn first, so that a script which repeats one rewind does not push the others out of the list."""
     run.turns = [*(each for each in _turns(run) if each != turn), turn][-_TURNS_KEPT:]
 
 

@@ -1,10 +1,10 @@
-"""The catalog's records, as the leader sees them, and their witnesses on the nodes.
+"""The leader's view of the catalog's records, and their replication to the nodes.
 
-Every change goes to the catalog first and to the nodes second, and only then is it shown. A node that
-holds a newer note than the catalog therefore proves that the catalog was lost or rolled back.
+The leader writes every change to the catalog, then copies it to the nodes, and only then applies it to `Records.store`
+or `Records.runs`. So a node with a newer record than the catalog's proves that the catalog was lost or rolled back.
 
-A commit is written twice. Its first note deletes nothing. The second, written once the first has its witnesses, settles
-it: the nodes delete what it has retired, and a later leader need not wait for any node to take a note before it serves.
+A commit is written twice. The first version lets the nodes delete nothing. Once a quorum holds it, a second version
+marks it as settled. The nodes then delete what it has retired, and a later leader need not replicate it before serving.
 """
 
 import asyncio
@@ -66,7 +66,10 @@ class Records:
         self._admission = registry.admission
         self._term = Term(0, 0)
         self._newest_store = self.store
-        """Its quorums bind from the moment that the catalog may have it, which is before it is shown."""
+        """The newest store record that we have tried to write.
+
+        The catalog may hold it before `self.store` is updated, so a commit must already satisfy its quorums.
+        """
 
     @property
     def is_blank(self) -> bool:
@@ -82,7 +85,7 @@ class Records:
     async def load(self) -> None:
         for key, entry in (await in_thread(self._leadership.catalog.scan, RECORDS_PREFIX)).items():
             self._revisions[key.removeprefix(RECORDS_PREFIX)] = entry.revision
-            if body := unseal(entry.value):  # a rotten record is a lost one, which the nodes will show
+            if body := unseal(entry.value):  # a corrupt record counts as lost, and the nodes' copies reveal that
                 self._show(msgspec.msgpack.decode(body, type=RecordCopy))
         self._admission.inherited = self._notes
 
@@ -93,9 +96,9 @@ class Records:
         return any(key not in known or known[key].version < version for key, version in node.note_versions.items())
 
     def is_foreign(self) -> bool:
-        """Whether the catalog is a copy's: it says that most nodes know of a term, and none of these does.
+        """Whether the catalog is from a cloned store: it says that most nodes know some term, and none of ours does.
 
-        Sending them its notes would delete whatever the copy has retired, and forget what they have committed since.
+        If we sent them its records, they would delete what the clone has retired, and forget their own later commits.
         """
         last_known = max((note.term.number for note in self._notes.values() if note.is_term_known), default=0)
         heard = [node for node in self._registry.nodes.values() if node.node_report and node.name in self.store.nodes]
@@ -116,7 +119,7 @@ class Records:
         return [note for note in self._notes.values() if note.key != STORE_KEY and not note.is_settled]
 
     async def witness_inherited_commits(self, seconds: float) -> bool:
-        """The last leader may have died between a commit and its witnesses. Return whether all commits have theirs."""
+        """Replicate the commits that the last leader may have left unfinished. Return whether all have a quorum."""
 
         def are_witnessed() -> bool:
             return all(witnesses.is_inherited_commit_witnessed(each, self.store, self._nodes) for each in unsettled)
@@ -127,7 +130,7 @@ class Records:
         return await self._registry.changed.until(are_witnessed, seconds)
 
     def why_no_commit(self, soon: bool = False) -> Problem | None:
-        """With `soon`, notes that are only on their way do not count as a reason."""
+        """Say why no commit is possible now. With `soon`, record copies that are on their way count as delivered."""
         store, nodes = self._newest_store, self._nodes
         if not witnesses.can_witness(store, nodes):
             return problems.too_few_witnesses(
@@ -137,7 +140,10 @@ class Records:
         return problems.term_unknown(unaware) if unaware else None
 
     def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
-        """The same for a leader that reaches just these nodes. One that we have not heard is taken to have notes."""
+        """`has_heard_enough` for a leader that reaches only these nodes.
+
+        A node that we have not heard counts as not empty.
+        """
         if self.is_blank:
             return len(names) >= nodes_expected
         known = {name: node for name, node in self._registry.nodes.copy().items() if node.node_report}
@@ -173,7 +179,7 @@ class Records:
         return not self.store.is_witness(node.name)
 
     async def force_quorum(self) -> None:
-        """Give up on witnesses that are too many to be replaced safely."""
+        """Replace the quorum by force, when too many of its witnesses are lost to replace it safely."""
 
         def force(store: Store) -> None:
             if quorum := witnesses.forced_quorum(store, self._notes[STORE_KEY], self._nodes):
@@ -208,7 +214,8 @@ class Records:
     async def require_witnessed(self, name: str, frees_space: bool = False) -> None:
         """Call this before telling an operator that a change to the run is done.
 
-        A node that cannot write a note still deletes what it says. For a change that `frees_space`, that is enough.
+        A node that cannot store a record still deletes the saves that it declares dead. That is enough for
+        `frees_space`.
         """
 
         def is_witnessed() -> bool:
@@ -243,7 +250,7 @@ class Records:
     async def recover(self, plan: recovery.RecoveryPlan, force: bool) -> None:
         for node in plan.left_out:
             if node.name in self._registry.nodes and self._registry.nodes[node.name].address == node.address:
-                self._registry.dismiss(node.name)  # or the new term would send it notes
+                self._registry.dismiss(node.name)  # or the new term would send it record copies
         for note in plan.changes:
             await self._write(note)
             self._show(note)
@@ -262,7 +269,10 @@ class Records:
         store.quorum, store.former_quorum = witnesses.next_quorums(store, self._notes, self._nodes)
 
     async def _require_witnesses_at_hand(self) -> None:
-        """Once a commit is written, its run can do nothing else until it is witnessed. So rather fail it before."""
+        """Fail a commit before it is written if no quorum is in reach.
+
+        Once written, it blocks its run until replicated.
+        """
         if not await self._registry.changed.until(lambda: not self.why_no_commit(), _COMMIT_PATIENCE_SECONDS):
             raise RefusedError(str(self.why_no_commit()))
 
@@ -276,7 +286,7 @@ class Records:
         old, voters = old or note, self._newest_store.quorum.witnesses
         aware = sum(node.knows(self._term) for node in self._nodes if node.name in voters)
         live, committed = rules.live_serials(run), tuple(rules.readable(run))
-        if is_commit:  # if it is lost with the catalog before it has its witnesses, what it retires is needed again
+        if is_commit:  # keep what it retires, in case the catalog is lost before the commit is replicated
             live = tuple(sorted({*live, *old.live_serials}))
             committed = tuple(sorted({*committed, *old.committed_serials}))
         return msgspec.structs.replace(
@@ -293,7 +303,7 @@ class Records:
         try:
             await self._write_and_witness(note, is_commit)
         except Exception:
-            # The catalog may have a change that this leader has not shown. Going on, it could abort a committed save.
+            # The catalog may hold a change that we have not applied. If we went on, we could abort a committed save.
             self._leadership.end()
             raise
 
@@ -310,7 +320,7 @@ class Records:
         self._show(note)
 
     async def _settle(self, commit: RecordCopy) -> RecordCopy:
-        """Record that a commit has its witnesses. The nodes may then delete, and no later leader has to wait for it."""
+        """Record that a quorum holds the commit. Nodes may then delete what it retired, and no leader waits for it."""
         note = self._next_note(commit.key, commit.body, msgspec.msgpack.decode(commit.body, type=Run))
         await self._write(note)
         self._registry.publish(note)
