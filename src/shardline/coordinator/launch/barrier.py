@@ -15,7 +15,7 @@ from shardline.plan.ranks import name_absent, name_ranks
 from shardline.protocol.coordinator_api import HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
 
 LOST_HOST_SECONDS = 10.0
-"""A host that says nothing for this long is taken to be lost, by those who would otherwise wait for its upload."""
+"""A host that says nothing for this long is taken to be lost, so that nobody waits longer for its upload."""
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
 _RESTORED_SECONDS = 1.0
@@ -98,7 +98,10 @@ class SaveBarrier:
         return self._plan_digest
 
     def unreported(self, upload: UploadGrant | None) -> dict[bytes, Part]:
-        """With no upload granted yet, a host that has reported to an earlier leader may still owe us its layout."""
+        """The parts that have not reported this upload.
+
+        With None, all parts: a new leader may still need their layouts.
+        """
         return {digest: part for digest, part in self.parts.items() if not part.report or part.report.upload != upload}
 
     def reports(self, upload: UploadGrant) -> list[UploadResult] | None:
@@ -108,18 +111,19 @@ class SaveBarrier:
         return [report for digest in self.layout_digests() if (report := self.parts[digest].report)]
 
     def able_holders(self, part: Part, upload: UploadGrant | None = None) -> list[PartHolder]:
-        """Those whose copy is sound, and who have not already failed at this upload."""
+        """The holders whose copy is sound, and who have not already failed at this upload."""
         serials = (None, upload.serial) if upload else (None,)
         return [each for each in part.holders if each not in self.failures or self.failures[each].serial not in serials]
 
     def seconds_awaited(self, now: float) -> float:
-        """For how long the hosts have had a leader to tell of this save."""
+        """How long the leader has waited for this save, leaving out the time for which it was stalled itself."""
         return now - self.began - (self._membership.stalled_seconds(now) - self._stalled_before)
 
     def silent_ranks(self, now: float, seconds: float, upload: UploadGrant | None = None) -> set[int]:
         """The ranks that are not uploaded yet, and of which no able holder has been heard for that many seconds.
 
-        A host's word is enough. Its writer gives a transfer up when no bytes move, and then reports a failure.
+        Any message from a host counts as progress, since its writer gives up a transfer when no bytes move, and then
+        reports a failure.
         """
         is_unheard = not self.is_complete and self.seconds_awaited(now) > seconds
         silent = set(range(self._world_size)) - self._part_of.keys() if is_unheard else set()
@@ -138,14 +142,14 @@ class SaveBarrier:
     def why_never_whole(
         self, now: float, restores: int, others: Sequence["SaveBarrier"], outcomes: Sequence[SaveOutcome]
     ) -> SaveOutcome | None:
-        """Say why the ranks that are missing will never stage this save. The launch has begun that many `restores`."""
+        """Say why the ranks that are missing will never stage this save. `restores` counts the launch's restores."""
         step = self.attempt.step
         if unequal := self._why_restores_differ(now, outcomes):
             return unequal
         if gone := self._membership.departed - self._staged:
             reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
             return SaveOutcome(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
-        # A rank numbers its tries at a step whichever call it makes, so no rank is in both of these.
+        # Saves and snapshots of a step share one count of attempts, so no rank is in both this attempt and `twin`.
         twin = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
         if twin in [each.attempt for each in others] + [each.attempt for each in outcomes]:
             reason = f"At step {step} some ranks called `snapshot`, and others `save` or `commit`. All must call alike."
@@ -194,7 +198,7 @@ class SaveBarrier:
         return [describe(*host) for host in list(hosts.items())[:_SLOW_HOSTS_MAX]]
 
     def _part(self, digest: bytes, ranks: list[int]) -> Part | None:
-        """An agent that replaces a dead one finds its workers one by one, so a part with more ranks replaces others."""
+        """A restarted agent finds its workers one by one, so a part replaces any that has only some of its ranks."""
         if digest not in self.parts:
             others = {self._part_of[rank] for rank in ranks if rank in self._part_of}
             if all(set(self.parts[other].ranks) < set(ranks) for other in others):
@@ -205,7 +209,7 @@ class SaveBarrier:
         return self.parts.get(digest)
 
     def _why_restores_differ(self, now: float, outcomes: Iterable[SaveOutcome]) -> SaveOutcome | None:
-        """Fail a save whose ranks have made another number of restores than the rest, since the two can never meet.
+        """Fail a save whose ranks have made more or fewer restores than the rest, since it can never be complete.
 
         The ranks that are behind are failed first. Those that are ahead may only be quicker than the others, so they
         are failed only if the others have saved this same step and still have not begun to restore.
@@ -232,17 +236,17 @@ class SaveBarrier:
         return SaveOutcome(self.attempt, "failed", reason, overdue=True, is_invalid=True, has_unequal_restores=True)
 
     def _ranks_gone_on_to(self, other: "SaveBarrier") -> Set[int]:
-        """The ranks that have left this save out, as far as the other one shows it."""
+        """The ranks that have skipped this save, as shown by their having staged the `other`."""
         mine, theirs = self.attempt, other.attempt
         if theirs.restores != mine.restores or other is self:
             return set()
         if theirs.step > mine.step and not self._staged <= other._staged:
-            # Each of the two waits for ranks that are in the other, so the ranks have not made the same calls. But a
-            # mirror speaks for ranks whose own host may have yet to tell a new leader of its save.
+            # Each save waits for ranks that are in the other, so the ranks have not made the same calls. A mirror
+            # proves no such thing, since the ranks' own host may not yet have reported its save to a new leader.
             is_mirrored = any(each.is_mirror for part in other.parts.values() for each in part.holders)
             is_unproven = other.is_complete or (is_mirrored and not mine.is_snapshot)
             return set() if is_unproven else other._staged - self._staged
-        # An agent tells of all its saves at once. So if a later one is complete, this one has been told of too.
+        # An agent reports all its saves at once. So once a later save is complete, no report of this one is still due.
         is_later = other.is_complete and any(other.sequences.get(at, 0) > own for at, own in self.sequences.items())
         is_told = is_later and all(any(not each.is_mirror for each in part.holders) for part in other.parts.values())
         return other._staged - self._staged if is_told else set()

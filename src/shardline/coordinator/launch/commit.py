@@ -62,7 +62,7 @@ async def commit(
 
 
 def _check_reports(plan: CachedPlan, reports: list[UploadResult], has_latecomers: bool) -> tuple[str, ...]:
-    """Raise unless each host has uploaded its share and the ranks' copies agree. Return the warnings."""
+    """Raise unless each host has uploaded its assignment and the ranks' copies agree. Return the warnings."""
     sizes = [share.size for share in plan.shares.values()]
     has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])
     if has_gaps or sizes != [sum(segment.size for segment in report.segments) for report in reports]:
@@ -72,13 +72,13 @@ def _check_reports(plan: CachedPlan, reports: list[UploadResult], has_latecomers
     samples = np.frombuffer(b"".join(report.samples for report in reports), np.uint64)
     warnings = tuple(compare_copies(plan.tensors, plan.twins, samples))
     if warnings and has_latecomers:
-        # A rank that missed the last try may in truth be making it only now, with the state of that time.
+        # A rank that missed the previous attempt may be making it only now, and so have staged older state.
         raise NotSavedError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")
     return warnings
 
 
 def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:
-    """Note which nodes the next save should go around, and return the timeline as the manifest stores it."""
+    """Record which nodes the next save should avoid, and return the timeline as the manifest stores it."""
     timeline, suspects = barrier.trace_builder.timeline(context.records.store.nodes), context.registry.suspects
     avoided = suspects.avoided()
     for lane in timeline.nodes:

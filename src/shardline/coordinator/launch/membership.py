@@ -1,4 +1,4 @@
-"""Who the workers of a launch are. Pure, and rebuilt from what agents tell after a change of leader."""
+"""Who the workers of a launch are. Pure, and rebuilt from the agents' status after a change of leader."""
 
 import math
 from collections.abc import Callable, Collection, Iterable
@@ -11,7 +11,7 @@ from shardline.protocol.coordinator_api import LaunchMember, Watch
 
 _STALL_SECONDS = 1.0
 _SILENT_WORKER_SECONDS = 3.0
-"""Beyond the time for which the leader may hold its agent's call. A worker that lives speaks every second."""
+"""This is added to the time for which the leader holds the agent's `Watch`. A live worker reports every second."""
 
 
 @dataclass
@@ -28,9 +28,12 @@ class Membership:
         """The name of each rank's host."""
         self.departed: set[int] = set()
         self.broken = ""
-        """A mistake among the first to join. There is no telling whose, so it fails them all."""
+        """Why the joining workers do not fit together.
+
+        The leader cannot tell which is wrong, so it refuses them all.
+        """
         self.digest: int | None = None
-        """Set once every rank is there. Nobody is dropped after that."""
+        """A digest of the members' nonces, set once every rank has joined. No member is removed after that."""
         self.closing: set[int] = set()
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self._agents: dict[int, _Agent] = {}
@@ -82,10 +85,10 @@ class Membership:
             self._workers_heard[rank] = now - watch.worker_silence[rank]
 
     def stalled_seconds(self, now: float) -> float:
-        """Return how long the leader has stood still in all. Its hosts' silence meanwhile says nothing of them.
+        """Return how long the leader has been stalled in all. That time must not count as the hosts' silence.
 
-        The launch's loop calls this in each round, so a long gap between two calls is such a stall. Everybody who
-        judges a silence calls it too, since after a stall another launch's loop may be the first to run.
+        The launch's loop calls this in each round, so a long gap between two calls is a stall. Code that measures a
+        silence calls it too, since after a stall another launch's loop may be the first to run.
         """
         last = now if self._last_look is None else self._last_look
         seconds, self._last_look = now - last, max(last, now)
@@ -103,7 +106,7 @@ class Membership:
         return self._agents[agent].address if agent in self._agents else ""
 
     def heard_ranks(self, since: float) -> set[int]:
-        """Those whose workers have shown since then that they are alive."""
+        """The ranks whose workers have shown since then that they are alive."""
         return {rank for rank, at in self._workers_heard.items() if at > since} - self.departed
 
     def are_workers_failing(self, world_size: int, now: float) -> bool:

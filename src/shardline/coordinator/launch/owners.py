@@ -1,6 +1,6 @@
-"""The one exchange of a restore: hosts say what they want, and learn the homes of what others want too.
+"""Assigns the owners of a restore's partitions. Hosts send their demand, and learn who owns the blocks that they share.
 
-They then report how far they have got, so that a home can learn which of its partitions nobody will ask for any more.
+The hosts then report their progress, so that an owner can evict the partitions that nobody will ask for again.
 """
 
 import asyncio
@@ -24,14 +24,17 @@ _HOMES_PER_PARTITION = 3
 _WANTS_BYTES_MAX = 64 * MIB
 _ANSWERS_SECONDS = 30.0
 _LINGERS_MAX = 6
-"""For hosts that say they are coming. One that wants strips and is left out may read the whole checkpoint alone."""
+"""How many lingers to wait for hosts that are still planning. One that is left out may read the whole checkpoint."""
 SILENT_SECONDS_MAX = 30.0
-"""How long homes keep their partitions for a host that has fallen silent. A restore ends with its slowest host, so the
-wait costs the job nothing, while a host that returns later has every partition that it missed read again."""
+"""How long owners keep their partitions for a host that has fallen silent.
+
+A restore ends with its slowest host, so the wait costs the job nothing. If the host returns later, every partition that
+it missed is read from storage again.
+"""
 
 
 def linger_seconds(world_size: int, checkpoint_size: int) -> float:
-    """How long the hosts that have asked wait for a further one. It is not worth much for a small checkpoint.
+    """How long the hosts that have asked wait for a further one. The wait is short for a small checkpoint.
 
     A host that is left out may have to read the whole checkpoint alone, which takes half an hour at 5 TB. So the wait
     grows with the checkpoint, by a second for every 80 GiB.
@@ -41,7 +44,10 @@ def linger_seconds(world_size: int, checkpoint_size: int) -> float:
 
 
 def answer(wants: Sequence[Demand]) -> dict[int, Homes]:
-    """By nonce. Hosts that do not share, or that talk nonsense, are left out of it altogether."""
+    """Return each host's answer by nonce.
+
+    A host that does not share, or sends a malformed demand, gets no partitions.
+    """
     sharers, tables = [], []
     for want in wants:
         with contextlib.suppress(InvalidInputError):
@@ -52,7 +58,7 @@ def answer(wants: Sequence[Demand]) -> dict[int, Homes]:
     if len(sharers) < 2:
         return answers
     partitions, rows_by_host = share_out(tables)
-    # Each partition has its own stand-ins, so the partitions of a lost home go to different hosts.
+    # Each partition has its own fallbacks, so the partitions of a lost owner go to different hosts.
     step = 1 + partitions.number * 0x9E3779B1 % (len(sharers) - 1)
     others = (step[:, None] - 1 + np.arange(min(_HOMES_PER_PARTITION, len(sharers)) - 1)) % (len(sharers) - 1) + 1
     homes = np.column_stack([partitions.home, (partitions.home[:, None] + others) % len(sharers)])
@@ -76,7 +82,7 @@ class _Batch:
 
 
 class OwnerAssignment:
-    """Hosts that come too late for one cohort form the next, so that a straggler holds nobody up."""
+    """Answers hosts in batches. Those that are too late for one batch form the next, so a straggler holds nobody up."""
 
     def __init__(self, world_size: int, linger: float, background: TaskScope) -> None:
         self._world_size = world_size
@@ -88,7 +94,7 @@ class OwnerAssignment:
         self._last_arrival = self._last_word = 0.0
         self._is_complete = Notifier()
         self._dealt: dict[int, Homes] = {}
-        """By rank, for ranks that come again because their agent was restarted."""
+        """The answer that each rank was given, in case it asks again because its agent was restarted."""
         self._positions = np.zeros(world_size, np.int64)
         # A new leader knows no positions. It must not release any partition before the hosts have had time to report.
         self._heard_at = np.full(world_size, clock.now())
@@ -130,7 +136,10 @@ class OwnerAssignment:
             self._has_risen.fire()
 
     def _unfinished_partitions(self, ranks: list[int]) -> Homes | None:
-        """In a cohort of its own, a host that wants a strip of everything would read the whole checkpoint alone."""
+        """Find these ranks' earlier answer.
+
+        In a new batch, a host that wants strips would read the whole checkpoint alone.
+        """
         unfinished = (rank for rank in ranks if rank in self._dealt and self._positions[rank] < DUE_MAX)
         return next((self._dealt[rank] for rank in unfinished), None)
 

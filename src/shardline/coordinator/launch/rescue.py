@@ -1,7 +1,7 @@
-"""A restart's wait for what the job had staged when it died, and an operator's flush.
+"""Makes a restart wait for the work that the failed job had staged, and serves an operator's flush.
 
-At the real size an upload takes most of a minute, and restoring before it commits would redo all the work since the
-checkpoint before. The wait costs only the launch that restores: a launch that is still running goes on undisturbed.
+At full size an upload takes most of a minute. A job that restored before it committed would redo all the work since the
+previous checkpoint. Only the launch that restores has to wait. A launch that is still running is not disturbed.
 """
 
 import asyncio
@@ -41,7 +41,7 @@ class Rescue:
 
 
 class _Wait:
-    """For one other launch."""
+    """A restore's wait for the saves and snapshots of one other launch."""
 
     def __init__(self, saves: Saves, step: int | None, is_read_only: bool, now: float) -> None:
         self._saves = saves
@@ -49,7 +49,10 @@ class _Wait:
         self._is_read_only = is_read_only
         self._began = now
         self._deadlines: dict[LeaderSave, float] | None = None
-        """Of the saves that were in flight when the wait began. An import puts its own off for as long as it runs."""
+        """The deadlines of the saves in flight when the wait began.
+
+        They are copied, since an import extends its own.
+        """
         self._failures_before: int | None = None
         """None until this wait has asked for a snapshot to be committed."""
 
@@ -81,7 +84,10 @@ class _Wait:
         return not silent
 
     def _awaits_snapshot(self, now: float) -> bool:
-        """A job that lives commits by its own clock, so the restore waits only until each worker has been heard."""
+        """Whether to wait on for a snapshot.
+
+        A live job commits on its own schedule, so stop once all its workers are heard.
+        """
         saves, membership, world_size = self._saves, self._saves.membership, self._saves.record.world_size
         wanted = [each for each in saves.uncommitted_snapshots() if self._step in (None, each.attempt.step)]
         if not wanted or len(membership.heard_ranks(self._began)) == world_size:

@@ -3,7 +3,7 @@
     COLLECTING -> STAGED -> UPLOADING -> COMMITTING -> RECORDING -> COMMITTED
 
 A save goes straight through. A snapshot stops at `STAGED`, and most are dropped there when a newer one replaces them.
-Its outcome, "held" or "staged", is apart from its state, so that a slow mirror never holds up a commit.
+Its outcome, "held" or "staged", is separate from its state, so that a slow mirror never holds up a commit.
 """
 
 import asyncio
@@ -29,13 +29,13 @@ class StateOnLeader(Enum):
     COLLECTING = auto()
     """Some ranks have staged it."""
     STAGED = auto()
-    """Every rank has staged it, and the layouts fit together. A new leader resumes here what its predecessor knew."""
+    """Every rank has staged it, and the layouts fit together. A new leader resumes inherited saves here."""
     UPLOADING = auto()
     """The save is open in the catalog, and the hosts write their segments."""
     COMMITTING = auto()
     """The leader compares copies, writes the manifest and asks the nodes what they hold."""
     RECORDING = auto()
-    """The commit is on its way to the catalog and to a quorum of nodes. Nothing but that write may decide it now."""
+    """The commit is on its way to the catalog and to a quorum of nodes. Only that write can decide the save now."""
     COMMITTED = auto()
     ENDED = auto()
     """It was aborted, or it is a snapshot that nobody needs any more. The hosts give its arenas back."""
@@ -44,7 +44,7 @@ class StateOnLeader(Enum):
 _NEXT = {
     StateOnLeader.COLLECTING: {StateOnLeader.STAGED, StateOnLeader.ENDED},
     StateOnLeader.STAGED: {StateOnLeader.UPLOADING, StateOnLeader.ENDED},
-    # A save goes back to be planned again. A snapshot also goes back when its commit fails or gives way to another.
+    # A save goes back to be planned again. A snapshot also goes back when its commit fails or is superseded.
     StateOnLeader.UPLOADING: {StateOnLeader.COMMITTING, StateOnLeader.STAGED, StateOnLeader.ENDED},
     StateOnLeader.COMMITTING: {StateOnLeader.RECORDING, StateOnLeader.STAGED, StateOnLeader.ENDED},
     StateOnLeader.RECORDING: {StateOnLeader.COMMITTED, StateOnLeader.STAGED, StateOnLeader.ENDED},
@@ -81,9 +81,9 @@ class LeaderSave:
     outcome: SnapshotOutcome | None = None
     has_mirror_failed: bool = False
     stopping_agents: set[int] = field(default_factory=set)
-    """Those that hold a part of it, and have been told to stop."""
+    """The agents that hold a part of it, and have been told to stop."""
     holds_up_since: float = math.inf
-    """Since when one of those has been in touch, and has been waiting for it."""
+    """Since when a stopping agent has been waiting for this save, while in contact with the leader."""
     is_given_up: bool = False
     """It is of no use any more, most often because a restart has gone ahead without it."""
 
@@ -118,14 +118,14 @@ class LeaderSave:
                 self.committing = None
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
-        """Those that have yet to be uploaded, and whose hosts are silent. A host whose upload failed can try again."""
+        """The ranks that are not uploaded yet and whose hosts are silent. A host whose upload failed can try again."""
         silent = self.barrier.silent_ranks(now, seconds)
         return silent and silent & self.barrier.silent_ranks(now, seconds, self.upload)
 
     def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
-        """A dead job's lost host may return with its part, but that is not worth holding up an agent that must stop.
+        """Fail a dead job's save if it waits for a silent host, and so holds up another agent that must stop.
 
-        The time counts only while that agent is heard, since otherwise it may be the leader that is cut off.
+        The time counts only while the leader hears the stopping agent. Otherwise the leader itself may be cut off.
         """
         is_awaited = any(membership.silence(each, now) < _IN_TOUCH_SECONDS for each in self.stopping_agents)
         self.holds_up_since = min(self.holds_up_since, now) if is_awaited and membership.departed else math.inf

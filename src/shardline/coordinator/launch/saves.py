@@ -70,7 +70,7 @@ class Saves:
         return rules.find_launch(self._records.run(self._launch.run), token) or Launch(token, 0, 0, False)
 
     def resume(self) -> None:
-        """Take over a launch that began under an earlier leader. Its hosts will tell the rest."""
+        """Take over a launch that began under an earlier leader. Its hosts will report what the catalog lacks."""
         now = clock.now()
         if rules.may_have_staged_work(self._records.run(self._launch.run), self.record):
             self._hosts_due = now + LOST_HOST_SECONDS
@@ -85,7 +85,7 @@ class Saves:
         """Return the digests of the layouts that the host must send."""
         now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self.record)}
         self._planner.layouts.update(tell.layouts)
-        if not self._is_accepted:  # a new leader goes on with its predecessor's clock
+        if not self._is_accepted:  # a new leader continues the old leader's schedule of commits
             self.schedule.last_commit = min(self.schedule.last_commit, now - tell.seconds_since_commit)
         for number, refusal in enumerate(map(SaveOutcome.abridged, tell.refusals)):
             if refusal.attempt in decided or refusal.attempt in self._endings:
@@ -110,12 +110,12 @@ class Saves:
         return is_early and len(self.membership.members) < self.record.world_size
 
     def in_flight(self) -> list[LeaderSave]:
-        """Those that are on their way to a commit."""
+        """The saves, and the snapshot that is open in the catalog, if there is one."""
         opened = self.opened()
         return [each for each in self.live.values() if not each.is_snapshot or each is opened]
 
     def snapshots(self) -> list[LeaderSave]:
-        """Those that are whole, oldest first."""
+        """The snapshots that every rank has staged, oldest first."""
         whole = (each for each in self.live.values() if each.is_snapshot and each.state is not StateOnLeader.COLLECTING)
         return sorted(whole, key=lambda each: each.sequence)
 
@@ -125,7 +125,7 @@ class Saves:
         return [each for each in newer if not (each.is_given_up or rules.why_undone(record, each.attempt))]
 
     def opened(self) -> LeaderSave | None:
-        """The one that is open in the catalog."""
+        """The save or snapshot that is open in the catalog."""
         return self.live.get(opened.attempt) if (opened := self.record.open) else None
 
     def statuses(self) -> list[SnapshotStatus]:
@@ -155,7 +155,7 @@ class Saves:
         save.has_mirror_failed |= told.has_mirror_failed
         if told.is_urgent:
             save.stopping_agents.add(agent)
-        if told.status and save.is_snapshot:  # an earlier leader may have said so
+        if told.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
                 save.sequence = told.status.sequence
                 save.move(StateOnLeader.STAGED)
@@ -181,12 +181,13 @@ class Saves:
                 return failure
         if (save.state is StateOnLeader.RECORDING and save.committing) or save.attempt not in self.live:
             return None
-        # If only some ranks have restored, every snapshot of the rest looks rolled back. The barrier tells which it is.
+        # If only some ranks have restored, the others' snapshots look rolled back. Let the barrier diagnose that case.
         lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
         if reason := fenced or ("" if lacks_ranks else rules.why_undone(self.record, save.attempt)):
             if not (fenced or save.is_snapshot):
                 return SaveOutcome(save.attempt, "failed", reason)
-            self._end(save, SaveOutcome(save.attempt, "failed", reason))  # the record that says so has also closed it
+            # the fence or restore has closed it in the catalog
+            self._end(save, SaveOutcome(save.attempt, "failed", reason))
         elif outcome := save.why_not_to_wait(self.membership, clock.now()):
             save.is_given_up = True
             return outcome
@@ -207,12 +208,12 @@ class Saves:
         if not await self._planner.plan(save, self.live.values()):
             others = [each.barrier for each in self.live.values()]
             return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
-        if save.is_snapshot and not self._is_accepted:  # this fences older launches, and later it would change nothing
+        if save.is_snapshot and not self._is_accepted:  # this fences older launches, and is needed only once
             token, intent = self._launch.token, self.membership.intent(barrier.resumed)
             if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
                 return None
             self._is_accepted = True
-        if save.state is StateOnLeader.COLLECTING:  # unless a host has said meanwhile that an earlier leader did this
+        if save.state is StateOnLeader.COLLECTING:  # a host's status may have moved it to STAGED during an await
             save.sequence = barrier.sequences.get(0, 0)
             save.move(StateOnLeader.STAGED)
         self._figures.stall_seconds = barrier.stall_seconds
@@ -291,7 +292,7 @@ class Saves:
             del self.live[save.attempt]
 
     def _give_way(self, save: LeaderSave) -> None:
-        """Another save has been opened in its place. If it is no snapshot, that has put its outcome in the catalog."""
+        """Another save was opened in its place. Unless this is a snapshot, the catalog already lists it as failed."""
         save.move(StateOnLeader.STAGED if save.is_snapshot else StateOnLeader.ENDED)
         if not save.is_snapshot:
             del self.live[save.attempt]
@@ -316,13 +317,13 @@ class Saves:
     async def _fail(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         """A failure that the leader decides is final only once the catalog has it, since we may have been deposed.
 
-        That is needless if a host has given the save up for good, or if it is a snapshot that was never whole: a host
-        reports such a one as failed only while it has the sole copy of its part, which it then drops.
+        Two failures need no write unless the save is open. One is a save that a host has aborted for good. The other is
+        a snapshot that was never complete: its hosts hold the only copies of their parts, and drop them when it fails.
         """
-        if save.state is StateOnLeader.COMMITTING:  # its task must not reach the catalog while we wait for that
+        if save.state is StateOnLeader.COMMITTING:  # cancel the commit, or it could succeed while we record the abort
             save.move(StateOnLeader.STAGED)
         if self._is_open(save) or not (save.is_snapshot or save.refusal):
-            # If a commit's own outcome was in doubt, the leadership has ended and this raises: nobody hears "failed".
+            # If the commit's write may have succeeded, we no longer lead and this raises. So no host hears "failed".
             await self._update(lambda run: rules.abort_save(run, self._launch.token, outcome))
         if not save.is_snapshot or save.state is StateOnLeader.COLLECTING:
             self._end(save, outcome)
@@ -336,7 +337,7 @@ class Saves:
         save.is_given_up |= outcome.is_invalid  # the same bytes would fail in the same way
 
     def _end(self, save: LeaderSave, outcome: SaveOutcome) -> None:
-        """A snapshot that was whole keeps its outcome, whatever ends it."""
+        """A snapshot that every rank has staged ends as "held" or "staged", whatever the reason for ending it."""
         if save.is_snapshot and save.state is not StateOnLeader.COLLECTING:
             outcome = SaveOutcome(save.attempt, save.outcome or "staged")
         elif outcome.status == "failed":

@@ -1,6 +1,6 @@
 """Decides what becomes of a launch's snapshots: which is mirrored, which are kept, and which is committed when.
 
-Nothing here does I/O, and the time is passed in. Each list of snapshots has those that are whole, oldest first.
+Nothing here does I/O, and the time is passed in. Lists of snapshots hold only fully staged ones, oldest first.
 """
 
 from collections import deque
@@ -17,9 +17,9 @@ FALLBACK_SECONDS = 2.0
 _MIRROR_SECONDS = 60.0
 """A snapshot that is not mirrored by then is only staged. A mirror takes about 10 s at 25 Gbit/s."""
 _SILENT_SECONDS = 5.0
-"""Nor does its outcome wait any longer for a host that has fallen silent."""
+"""A snapshot also gets the outcome "staged" once a host that should mirror it has been silent for this long."""
 _HUNG_SECONDS_MIN, _HUNG_GAPS = 30.0, 4
-"""A job is taken to hang when it has made no snapshot for that long, and for that many of its longest recent gaps."""
+"""A job counts as hung after no snapshot for that many seconds, and for that many times its longest recent gap."""
 _RETRY_SECONDS_MAX = 300.0
 
 
@@ -85,9 +85,9 @@ class Schedule:
         self.last_commit = now
         """When the launch's last commit began its upload. Before the first, when the launch began."""
         self.is_rescue = False
-        """Whether the commit that was asked for follows a failure, of which the last step may have been the cause."""
+        """Whether the requested commit follows a failure. The step that it saves may have caused that failure."""
         self.failures = 0
-        """Of all the launch's background commits under this leader."""
+        """How many of the launch's background commits have failed under this leader."""
         self._membership = membership
         self._requested = 0
         self._failures_in_a_row = 0
@@ -129,7 +129,7 @@ class Schedule:
             and self._requested
             and opened.lost_ranks(now, FALLBACK_SECONDS)
         ):
-            # Its host was lost before the mirror was done. An older snapshot need not wait until that is certain.
+            # A host went silent before its part was mirrored. Commit another snapshot without waiting for it to return.
             others = [each for each in uncommitted if each is not opened and _is_at_hand(each, now)]
             return others[-1] if others else None
         if opened and (
@@ -138,7 +138,7 @@ class Schedule:
             return None
         if now < self._retry_at or not (self._requested or now >= self.last_commit + self._membership.commit_every):
             return None
-        # An upload gives way to a newer snapshot that was asked for, since a grace period may outlast only one.
+        # A newer snapshot that was requested replaces a running upload, since there may be time for only one.
         newer = [each for each in uncommitted if opened is None or each.sequence > opened.sequence]
         return next((each for each in reversed(newer) if _is_at_hand(each, now)), None)
 
@@ -155,10 +155,11 @@ class Schedule:
 
 
 def needless(snapshots: Sequence[LeaderSave], committed_sequence: int) -> list[LeaderSave]:
-    """Return those whose arenas the workers can have back, unless they are being committed.
+    """Return the snapshots whose arenas the workers can have back, unless they are being committed.
 
-    The newest held snapshot stays until a newer one is held or committed, since the fifth promise rests on it. A newer
-    one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being made.
+    The newest held snapshot stays until a newer one is held or committed, so that the loss of a host cannot lose it. A
+    newer one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being
+    made.
     """
     useful = [each for each in snapshots if each.outcome and each.sequence > committed_sequence and each.is_sound]
     kept = [*[each for each in useful if each.outcome == "held"][-1:], *useful[-1:]]

@@ -1,4 +1,4 @@
-"""One launch, as the leader sees it. Nothing here is lost with the leader that agents cannot tell again."""
+"""One launch, as the leader sees it. A new leader rebuilds all this from the catalog and the agents' status."""
 
 import asyncio
 import contextlib
@@ -37,7 +37,7 @@ from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
 _TICK_SECONDS = 0.1
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
-"""A large launch pauses between rounds, or the leader would look all its ranks over once for each host's news."""
+"""A large launch pauses between rounds. Otherwise each host's status would make the leader scan all the ranks."""
 _IDLE_SECONDS = 60.0
 _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
@@ -218,7 +218,7 @@ class LaunchState:
         return self._rescue is not None
 
     def _absent(self, launch: Launch) -> str:
-        """Listing the ranks takes longer the more there are, and so many more hosts ask. So reuse the answer."""
+        """Cache the answer, since in a large launch it takes longer to work out and more hosts ask for it."""
         if clock.now() >= self._absent_until:
             self._absent_ranks = self._membership.absent(launch)
             self._absent_until = clock.now() + launch.world_size / _RANKS_LISTED_PER_SECOND

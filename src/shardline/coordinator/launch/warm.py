@@ -1,4 +1,7 @@
-"""Finds the agents that still have a save in memory. They are asked, since most of the time nobody cares."""
+"""Finds the agents that have a save in their warm cache.
+
+The leader asks on demand, since most saves are never restored.
+"""
 
 import asyncio
 import contextlib
@@ -48,7 +51,7 @@ class WarmLookup:
             self._background.spawn(self._expire(save))
 
     async def of(self, save: SaveId, segment_numbers: Sequence[int]) -> list[str]:
-        """Empty for the segments that nobody keeps."""
+        """Return for each segment the address of the agent that has it cached, or "" if none has."""
         if (poll := self._polls.get(save)) is None:
             return [""] * len(segment_numbers)
         while not poll.asking.done() and (left := poll.last_news + _ANSWER_SECONDS - clock.now()) > 0:
