@@ -1,4 +1,4 @@
-"""Checks that a host has room for snapshots before it is taken. The kernel would grant any size, and kill later."""
+"""Checks for free memory before snapshots allocate it. The kernel would grant any size, and kill a process later."""
 
 from shardline.errors import StagingError
 from shardline.limits import ARENAS, MIB

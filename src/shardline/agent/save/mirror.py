@@ -29,13 +29,13 @@ PIECE_BYTES = 128 * MIB
 _PIECES_AT_ONCE = 8
 _SILENCE_SECONDS = 2.5 * QUEUED_SECONDS
 _ROOM_SECONDS = 3.0
-"""How long a mirror waits for an older one to be dropped. Its partner may hear of that a moment later than it did."""
+"""How long a mirror waits for an older one to be dropped. The partner may hear of the drop after the sender does."""
 _SPARE_BYTES = MIB // 4
-"""Lets plain values grow."""
+"""Extra room in each arena, so that it can be reused when plain values grow a little."""
 
 
 async def send(client: Client, launch: LaunchId, part: HostSaveState, partner: str) -> None:
-    """The partner tells the leader when it has all, so nothing is returned."""
+    """Send the part to the partner. The partner itself tells the leader once it has every piece."""
     assert part.status and part.layout is not None
     arenas, pieces = part.arenas, _pieces(part.layout)
 
@@ -43,7 +43,7 @@ async def send(client: Client, launch: LaunchId, part: HostSaveState, partner: s
         data = _bytes_of(arenas[piece.rank], piece)
         if piece not in part.checksums:
             checksum = await maybe_in_thread(piece.size, crc64, data)
-            if part.is_overwritten:  # from here on, the partner's check would notice that
+            if part.is_overwritten:  # after this point, an overwrite would fail the partner's check
                 raise DataLossError("A save has taken its arena.")
             part.checksums[piece] = checksum
         request = PutMirror(launch, part.attempt, piece.rank, piece.offset, part.checksums[piece])

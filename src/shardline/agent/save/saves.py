@@ -1,4 +1,4 @@
-"""The saves and snapshots of one launch on this host. The leader decides, and this follows what its view says."""
+"""The saves and snapshots of one launch on this host. The leader decides, and the host obeys its `LaunchView`."""
 
 import logging
 from collections.abc import Callable
@@ -44,11 +44,11 @@ class HostSaves:
         members: Callable[[], list[LaunchMember]],
         tell: Callable[[bool], None],
     ) -> None:
-        """`members` lists the host's workers that have been admitted. `tell` has the leader told, urgently or not."""
+        """`members` lists the host's workers that have been admitted. `tell(urgently)` schedules a `HostStatus`."""
         self.own: dict[Attempt, HostSaveState] = {}
         self.mirrors = mirror.Mirrors()
         self.refusals: list[SaveOutcome] = []
-        """What this host or its workers have given up for good."""
+        """The outcomes of the attempts that this host or its workers have aborted for good."""
         self.is_draining = False
         """The agent wants to stop. It takes no new snapshots, and has the newest one committed."""
         self._launch = launch
@@ -109,12 +109,12 @@ class HostSaves:
         ]
 
     def conclude_saves(self, view: LaunchView) -> None:
-        """This comes before the news of a snapshot's commit, so that the workers hear of commits in their order."""
+        """Call this before sending the news of a snapshot's commit, so that the workers hear of commits in order."""
         self._conclude_decided(view, snapshots=False)
 
     def follow(self, view: LaunchView, partner: str) -> None:
         self._view = view
-        # Arenas go back before outcomes go out. A rank that has waited for an outcome then always has a free one.
+        # Return old arenas before announcing outcomes, so that a rank which waits for an outcome then has a free arena.
         self._conclude_decided(view, snapshots=True)
         statuses = {status.attempt: status for status in view.snapshots}
         for part in self.parts():
@@ -125,7 +125,10 @@ class HostSaves:
                 self._follow_mirror(part, view, partner)
 
     def give_up_unreported(self, reason: Callable[[Attempt], str]) -> None:
-        """For when the leader cannot be asked. `reason` returns "" for those that should go on waiting."""
+        """End saves and snapshots when the leader cannot be asked.
+
+        `reason` returns "" for those that should wait on.
+        """
         for part in list(self.own.values()):
             if not (why := reason(part.attempt)):
                 continue
@@ -147,7 +150,7 @@ class HostSaves:
             if part.upload != upload and (not part.is_mirror or part.layout.digest in view.fallbacks):
                 self._begin_upload(part, upload)
         elif part.attempt.is_snapshot and part.state is StateOnHost.UPLOADING and (upload or view.commit_failure):
-            part.move(StateOnHost.PACKED)  # its commit has failed, or has given way to another
+            part.move(StateOnHost.PACKED)  # its commit has failed, or another has replaced it
             part.upload = None
 
     def _begin_upload(self, part: HostSaveState, upload: UploadGrant) -> None:
@@ -189,7 +192,7 @@ class HostSaves:
             part.partner, part.mirroring = partner, self._background.spawn(run())
 
     def _require_room(self, part: HostSaveState) -> None:
-        """The workers take their other arenas, and the partner its mirror, only after a snapshot has passed this."""
+        """Check for memory at the first snapshot and when the state grows, before more arenas and mirrors take it."""
         assert part.layout is not None
         share = sum(part.layout.arena_sizes)
         if not part.attempt.is_snapshot or part.may_have_reported or share <= self._share_with_room:
@@ -212,7 +215,10 @@ class HostSaves:
         is_invalid: bool = False,
         serial: int | None = None,
     ) -> None:
-        """A save that may have been reported can commit, and a snapshot may have a mirror. The leader decides."""
+        """Abort a save here if that is safe, and otherwise report the failure and let the leader decide.
+
+        A save whose upload may have been reported can still commit, and so can a snapshot that has a mirror.
+        """
         outcome = SaveOutcome(part.attempt, status, reason, is_invalid=is_invalid).abridged()
         if part.attempt.is_snapshot or part.may_have_reported:
             part.failure = PartFailure(outcome, serial)

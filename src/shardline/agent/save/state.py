@@ -20,7 +20,7 @@ class StateOnHost(Enum):
     STAGING = auto()
     """Some of the host's workers have staged it. For a mirror, some of the bytes have arrived."""
     PACKED = auto()
-    """All have, and the leader knows the part by its layout. A snapshot waits here, most often for good."""
+    """All have staged it, and its layout is made. A snapshot waits here, and most are never uploaded."""
     UPLOADING = auto()
     REPORTED = auto()
     """The upload is durable, so the save may commit at any moment."""
@@ -67,10 +67,10 @@ class HostSaveState:
         self.failure: PartFailure | None = None
         self.span_recorder = SpanRecorder()
         self.may_have_reported = False
-        """Until then a save cannot commit, so this host may fail it without asking anyone."""
+        """Until an agent reports the upload, the save cannot commit, so this host may fail it without the leader."""
         self.status: SnapshotStatus | None = None
         self.checksums: dict[Piece, int] = {}
-        """Those made for the mirror, on the host that staged the bytes."""
+        """The checksums of the mirror's pieces. The host that staged the bytes makes them."""
         self.partner = ""
         self.mirroring: asyncio.Task[None] | None = None
         self.has_mirror_failed = False
@@ -124,7 +124,7 @@ class HostSaveState:
         return self.layout
 
     def learn(self, status: SnapshotStatus) -> None:
-        """The workers hear of it before the part is copied anywhere, so that they can tell our replacement."""
+        """Tell the workers the status before the part is copied anywhere, so that they can repeat it to a new agent."""
         if self.status is None or (status.outcome and not self.status.outcome):
             self.status = status
             for staging in self.stagings.values():
@@ -132,7 +132,7 @@ class HostSaveState:
                     staging.link.send(Whole(status))
 
     def account(self, host: str, ranks: set[int]) -> HostTrace | None:
-        """`ranks` are all those of the host, staged or not."""
+        """Return this host's trace of the save. `ranks` are all of its ranks, whether or not they have staged."""
         copies = [staging.staged.copied for staging in self.stagings.values() if staging.staged.copied]
         if not copies:
             return None

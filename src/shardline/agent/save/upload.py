@@ -57,7 +57,7 @@ class Uploader:
         return UploadResult(upload, list(stored), found.tobytes(), keeper)
 
     async def _share(self, request: GetUploadAssignment) -> UploadAssignmentReply:
-        """A host that stands in for its partner uploads two parts, so the last two answers are kept."""
+        """Cache the last two assignments, since a host that also uploads a mirror has two parts."""
         key = request.plan_digest, request.layout_digest
         while key not in self._shares:
             try:
@@ -71,7 +71,7 @@ class Uploader:
 async def _add_fingerprints(
     found: NDArray[np.uint64], layout: HostLayout, arenas: list[Arena], hashes: Mask, step: int
 ) -> None:
-    """To the workers' fingerprints, add those of the copies that nobody declared."""
+    """Add to `found` the fingerprints of the boxes that have copies, but are not declared as replicas."""
 
     async def add(rows: Ints) -> None:
         found[rows] = await maybe_in_thread(layout.size_of(rows), layout.fingerprints, arenas, rows, step)

@@ -20,7 +20,7 @@ from shardline.runtime.tasks import maybe_in_thread
 class StagedSegment(NamedTuple):
     spans: Ints
     checksums: NDArray[np.uint64]
-    """Those that were stored with its blocks."""
+    """The checksums that were stored with the segment's blocks."""
 
 
 @dataclass
@@ -36,7 +36,7 @@ class _Kept:
 
 
 class WarmCache:
-    """A save is kept from its upload on. Nobody asks for it unless it commits, so until then the last one stays."""
+    """Holds a save from its upload on. The previous save stays until the new one commits, since restores want it."""
 
     def __init__(self) -> None:
         self._kept: dict[SaveId, _Kept] = {}
@@ -44,13 +44,16 @@ class WarmCache:
     def keep(
         self, launch: LaunchId, save: SaveId, arenas: Sequence[Arena], segments: Mapping[Segment, StagedSegment]
     ) -> None:
-        """A host that has stood in for its partner keeps two parts of one save."""
+        """A host that has also uploaded a mirror adds two parts of one save."""
         kept = self._kept.setdefault(save, _Kept(launch, {}, {}))
         kept.generations |= {arena: arena.generation for arena in arenas}
         kept.segments = {**kept.segments, **segments}
 
     def settle(self, save: SaveId, outcome: SaveOutcome, has_successor: bool = False) -> None:
-        """A commit replaces the older saves, except the one before it while a newer job may be restoring that."""
+        """Evict a failed save, or those older than a committed one.
+
+        Spare the last of them if a newer job may read it.
+        """
         older = [each for each in self._kept if each.run == save.run and each.serial < save.serial]
         if has_successor and (intact := [each for each in older if self._kept[each].is_unchanged]):
             older.remove(max(intact, key=lambda each: each.serial))
@@ -67,11 +70,11 @@ class WarmCache:
             return None
         kept = self._kept[save]
         await maybe_in_thread(len(out), gather, segment, kept.segments[segment].spans, blocks, out)
-        # A worker does not ask before it begins its next save.
+        # A worker may have begun to overwrite the arena during the copy, so check again.
         return kept.segments[segment].checksums[list(blocks)].tobytes() if kept.is_unchanged else None
 
     def orphan(self, launch: LaunchId) -> None:
-        """While its workers lived, a save cost no memory. From now on it must not be what another launch lacks."""
+        """Mark the saves of a launch that has ended. Only the cache holds their memory now, so it may evict them."""
         for kept in self._kept.values():
             if kept.launch == launch:
                 kept.orphaned_at = clock.now()
