@@ -1,4 +1,4 @@
-"""Answers what a worker waits for. The worker keeps the time: each answer goes on until it gives up."""
+"""Answers a worker's blocking calls. The agent keeps trying, and the worker decides when a call has timed out."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -61,7 +61,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
                 call.still_waiting(None)
     finally:
         worker.restore = None
-    # The leader is about to fail a save that lacks a rank. A worker that had not heard so would skip its next one.
+    # The leader is about to fail any save that lacks a rank. Wait for that, or the worker would skip its next save.
     while not await launch.changed.until(lambda: not launch.has_unaccepted_save(worker), _LOOK_SECONDS):
         if trouble := _passing_trouble(launch):
             call.still_waiting(trouble)
@@ -100,7 +100,10 @@ async def _persist(call: Call, attempt: Callable[[], Awaitable[T]]) -> T:
 
 
 def _passing_trouble(launch: HostLaunch) -> ShardlineError | None:
-    """Raise trouble that waiting will not cure, such as a wrong token."""
+    """Return the last error from the leader if it may pass.
+
+    Raise one that waiting will not cure, such as a wrong token.
+    """
     if launch.trouble and not isinstance(launch.trouble, UnavailableError):
         raise launch.trouble
     return launch.trouble
@@ -133,7 +136,7 @@ class Batches:
         readers, span_recorder = self._forming[restore], SpanRecorder()
         span_recorder.begin("gathering")
         await self._grown.until(lambda: len(readers) >= len(launch.present()), _BATCH_SECONDS)
-        # A worker that has its step is on its way, however long it takes to describe a large state.
+        # A worker that knows its step is about to read, but may take long to describe a large state. So wait for it.
         give_up = clock.now() + _BATCH_SECONDS_MAX
         while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and clock.now() < give_up:
             for reader in readers:

@@ -36,7 +36,7 @@ class AgentContext:
         self._background = TaskScope()
 
     def recount(self, recount: PutTrace) -> None:
-        """If this is lost, a timeline lacks a host."""
+        """Send this host's trace to the leader. If the message is lost, the timeline merely lacks this host."""
         self.send_to_leader(recount, Done)
 
     def send_to_leader(self, request: Message, reply_type: type[Message]) -> None:

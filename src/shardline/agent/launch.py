@@ -26,7 +26,7 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
 _LINGER_SECONDS = 0.25
-"""How long news of some workers waits for the same news of the others, to go in one message."""
+"""How long the agent delays one worker's news, so that the others' can go in the same `HostStatus`."""
 _HOLD_SECONDS = 1.5
 _ALIVE_SECONDS = 3.0
 _REFUSALS_KEPT = 4096
@@ -44,7 +44,7 @@ class Worker:
     refusal: Failure | None = None
     fenced: str = ""
     news: LaunchNews = field(default_factory=LaunchNews)
-    """What it has been told of these two."""
+    """`fenced` and `news` are what the agent last sent to the worker."""
     restore: Resolve | None = None
     """The restore that it waits to have resolved."""
     last_resolved: int = -1
@@ -173,7 +173,7 @@ class HostLaunch:
             self.tell(urgently=True)
 
     def _note_trouble(self, error: Exception) -> None:
-        """An outage passes, so saves wait for it. An unexpected exception would only come again until the deadline."""
+        """Saves wait out an outage. An internal error would only repeat until their deadline, so it ends them now."""
         self.trouble = trouble = as_shardline_error(error, "agent")
         if isinstance(trouble, InternalError):
             self.saves.give_up_unreported(lambda attempt: f"Step {attempt.step} was given up. {trouble}")
@@ -224,7 +224,7 @@ class HostLaunch:
             self.changed.fire()
 
     def _hold_seconds(self) -> float:
-        """Large jobs hold longer, so that the coordinator's idle load stays the same."""
+        """Large jobs use longer polls, so that the coordinator's idle load stays the same."""
         return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
 
     def _must_tell_again(self, old: LaunchView | None) -> bool:

@@ -51,7 +51,7 @@ def claim_host(store: str, host: str, token: str, is_service: bool = False) -> s
             listener.close()
             kind = "a service agent" if is_service else "an agent"
             raise UnavailableError(f"Host {host!r} has {kind} for this store already.") from error
-    listener.listen(4096)  # even if inherited: this is what makes the kernel name us as the other end
+    listener.listen(4096)  # also for an inherited socket, so that the kernel reports this process as its peer
     return listener
 
 
@@ -112,14 +112,17 @@ class Agent:
             launch.set_draining(self._is_relieved or self._stop_by is not None)
 
     async def _take_host(self) -> None:
-        """A service listens at its own address from the start, and at the workers' usual one once that is free."""
+        """A service agent listens at its own address from the start.
+
+        This also takes the usual one, once that is free.
+        """
         while True:
             with contextlib.suppress(UnavailableError):
                 await accept_forever(claim_host(self._store, self._context.host, self._token), self._serve)
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _yield_to_service(self) -> None:
-        """A scheduler kills this agent with the job that started it, so the service's must do the uploading."""
+        """Hand the workers to a service agent that answers, since a scheduler kills this agent with its job."""
         address = service_address(self._store, self._context.host, self._token)
 
         async def move(launch: HostLaunch) -> None:
@@ -150,7 +153,7 @@ class Agent:
 
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(WorkerChannel(sock)) as link:
-            admit()  # the link has checked that this is our own user
+            admit()  # the channel has checked that this is our own user
             await self.attend(link)
 
     async def attend(self, link: WorkerChannel) -> None:
@@ -164,7 +167,7 @@ class Agent:
         elif isinstance(hello, api.Adopt) and attached:
             for outcome in hello.refusals:
                 self._launch(hello.hello.launch).saves.refuse(outcome)
-            link.close()  # the other agent has hung up, and a socket at its end is always readable
+            link.close()  # the other agent has hung up, and a closed socket would keep waking the loop
             with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(WorkerChannel(sock)) as adopted:
                 await self._converse(adopted, hello.hello, adopted.messages())
 
@@ -194,7 +197,7 @@ class Agent:
 
 
 class Conversation:
-    """With one worker, which has at most one question open."""
+    """The agent's exchange of messages with one worker, which has at most one question open."""
 
     def __init__(self, context: AgentContext, batches: calls.Batches, launch: HostLaunch, worker: Worker) -> None:
         self._context = context
@@ -202,7 +205,7 @@ class Conversation:
         self._launch = launch
         self._worker = worker
         self._arenas: deque[Arena] = deque(maxlen=ARENAS)
-        """The last that were used. A new mapping would fault every page again."""
+        """The arenas that the worker used last. They stay mapped, since a new mapping would fault every page again."""
         self._reader: Reader | None = None
         self._answering: asyncio.Task[None] | None = None
 

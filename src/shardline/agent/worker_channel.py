@@ -28,7 +28,7 @@ class WorkerChannel:
         self.is_open = True
 
     async def messages(self) -> Messages:
-        """Yield until the worker has gone, and all that it sent before is read, or until `close`."""
+        """Yield messages until `close` is called, or until the worker has gone and all that it sent has been read."""
         self._loop.add_reader(self.fd, self._readable.set)
         with contextlib.suppress(OSError, msgspec.DecodeError):
             while self.is_open:
