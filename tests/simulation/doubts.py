@@ -1,6 +1,6 @@
 """Decides whether a leader had cause to say that the catalog is lost.
 
-docs/promises.md allows three causes. Each excuses that answer from when it arises until it is gone and a leader has
+docs/limits.md allows three causes. Each excuses that answer from when it arises until it is gone and a leader has
 written a new record, which shows that it believes the catalog again.
 """
 

@@ -1,6 +1,6 @@
 """Checks that every commit would be found again if the catalog were lost, by looking at the notes on the disks.
 
-It uses none of the leader's own rules (coordinator/records/quorum.py), and takes its numbers from docs/promises.md.
+It uses none of the leader's own rules (coordinator/records/quorum.py), and takes its numbers from docs/limits.md.
 """
 
 import math
