@@ -46,7 +46,7 @@ JobRequest = _OfLaunch | _OfManifest | _Listing
 Request = JobRequest | _OfOperator
 
 _CRASHED_SECONDS = 3.0
-"""How long the hosts of a launch are told why its session has crashed, before a new session takes its place."""
+"""After a launch's `LaunchState` crashes, its hosts get the error for this long. Then a new one replaces it."""
 
 
 class Handlers:
@@ -69,16 +69,16 @@ class Handlers:
             return await self._serve_launch(request)
         if isinstance(request, _OfManifest):
             return await self._read_manifest(request)
-        await (
-            self._context.leadership.confirm()
-        )  # or a deposed leader would tell of a past that it takes for the present
+        await self._context.leadership.confirm()  # or a deposed leader would answer from outdated records
         return await (self._list(request) if isinstance(request, _Listing) else self._obey(request))
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:
             case api.HostStatus(launch, epoch):
                 if epoch and not rules.find_launch(self._records.run(launch.run), launch.token):
-                    await self._context.leadership.confirm()  # fenced as forgotten, unless it began under a successor
+                    # The host was admitted, but we have no record of its launch. Either it was pruned, or a newer
+                    # leader admitted it. So check that we still lead before we tell the host that it is fenced.
+                    await self._context.leadership.confirm()
                 return await self._launch_state(launch).tell(request)
             case api.Watch():
                 return await self._launch_state(request.launch).watch(request)
@@ -178,7 +178,7 @@ class Handlers:
 
     async def _run_launch_state(self, launch: api.LaunchId, launch_state: LaunchState) -> None:
         try:
-            with contextlib.suppress(UnavailableError):  # the leadership has ended, and the term is about to
+            with contextlib.suppress(UnavailableError):  # this coordinator no longer leads, and will soon stop
                 await launch_state.run()
         except Exception as error:
             self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
@@ -193,12 +193,15 @@ class Handlers:
 
 
 def _needs_watching(run: Run, launch: Launch) -> bool:
-    """Saves and pins must end in time even if no host ever asks again, and a restart must wait for hosts that may."""
+    """Whether a launch needs a `LaunchState` even if none of its hosts calls.
+
+    Its open saves and pins must still expire, and a restart must wait for hosts that may have work to rescue.
+    """
     return bool(launch.open or launch.pins) or rules.may_have_staged_work(run, launch)
 
 
 def _pick(parts: list[T], numbers: list[int]) -> list[T]:
-    """Each at most once, or a small request could ask for a reply of any size."""
+    """Return these parts. Repeats are refused, since a small request could then ask for a reply of any size."""
     if len(set(numbers)) < len(numbers) or max(numbers, default=-1) >= len(parts):
         raise NotFoundError("The manifest has no such part, or one was asked for twice.")
     return [parts[number] for number in numbers]

@@ -1,4 +1,4 @@
-"""One term as leader: when it may begin to serve, and when it ends. All that it knows is dropped with it."""
+"""One term as leader: when it may begin to serve, and when it ends. Its state in memory ends with the term."""
 
 import asyncio
 import contextlib
@@ -34,7 +34,7 @@ Request = handlers.Request | api.NodeHeartbeat | api.IsLeading | operator_api.Re
 _CUT_OFF_SECONDS = 5.0
 _FIRST_POLLS_SECONDS = 1.0
 _ONE_DOMAIN_SECONDS = 3.0
-"""How long a blank catalog waits for a second failure domain, before it serves only to say that it has one."""
+"""How long the leader of a blank catalog waits for a second failure domain. It then begins, but refuses saves."""
 _LOOK_SECONDS = 0.1
 _NODES_CHECKED_PER_SECOND = 1024
 
@@ -44,7 +44,10 @@ class LeaderSettings:
     address: str
     """Where the other coordinators reach this one."""
     nodes: int
-    """Bounds stripes. A blank catalog waits for this many, to learn whether the store is new or the catalog lost."""
+    """The planned number of nodes, which limits the width of stripes.
+
+    The leader of a blank catalog waits for this many, to learn whether the store is new or the catalog was lost.
+    """
     pin_seconds: float
     """How long a restore keeps its checkpoint after the last sign of its workers."""
     catalog: tuple[str, ...] = ("its etcd",)
@@ -116,7 +119,7 @@ class Leader:
         return await self._handlers.serve(request)
 
     def problems(self) -> list[operator_api.Problem]:
-        """Why this leader does not serve. It tells of a lost catalog only in `handle`, where it can make sure."""
+        """Why this leader does not serve. Only `handle` reports a lost catalog, since it can check that we lead."""
         nodes, refused, address = list(self._registry.nodes.values()), self._admission.refused(), self._settings.address
         if not self._is_loaded:
             return [problems.starting(address, "elected, and reads the catalog")]
@@ -182,7 +185,7 @@ class Leader:
         log.info("Leading, with %d of %d nodes up", len(self._registry.up()), len(self._registry.nodes))
 
     async def _recover(self, request: operator_api.Recover) -> operator_api.Recovered:
-        await asyncio.sleep(self._began + 2 * _FIRST_POLLS_SECONDS - clock.now())  # for all nodes to announce
+        await asyncio.sleep(self._began + 2 * _FIRST_POLLS_SECONDS - clock.now())  # let all nodes call first
         async with self._starting:
             await self._leadership.confirm()
             if self._is_serving:
@@ -203,7 +206,7 @@ class Leader:
             return operator_api.Recovered(plan.runs, True, plan.deletions, left_out)
 
     async def _collect_notes(self) -> list[recovery.RecordHolder]:
-        """Refused nodes are asked too: with no catalog to go by, a stray node may have taken a real one's name."""
+        """Get the nodes' record copies. Refused nodes are asked too, since a foreign one may have a real one's name."""
 
         async def ask(name: str, address: str) -> recovery.RecordHolder:
             reply = await self._client.call(address, GetRecordCopies(), RecordCopies)
@@ -245,13 +248,13 @@ class Leader:
         return any(map(self._records.is_behind, self._registry.nodes.values()))
 
     def _measure(self, nodes: Collection[str], hosts: int) -> Connections:
-        """Only the store's own nodes count. A drained one still calls the standbys."""
+        """Count only the store's own nodes, since a node that was drained still calls the standbys."""
         members = self._records.store.nodes
         names = [name for name in nodes if name in members or not members]
         return Connections(len(names), self._records.would_hear_enough(names, self._settings.nodes), hosts)
 
     def _measure_own(self) -> Connections:
-        """A leader also calls the nodes that cannot call it."""
+        """Measure the leader's own connections. It also counts the nodes that answer its polls but cannot call it."""
         oldest = clock.now() - NODE_SILENCE_SECONDS
         surveyed = {name for name, node in self._registry.nodes.copy().items() if node.up and node.last_seen > oldest}
         return self._measure(self._reach.nodes() | surveyed, self._reach.count_hosts())
