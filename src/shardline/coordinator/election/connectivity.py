@@ -1,6 +1,6 @@
 """Which storage nodes and hosts a coordinator is in touch with.
 
-The leader and its standbys measure this in the same way, so that their figures can be compared (succession.py). A node
+The leader and its standbys measure this in the same way, so that their figures can be compared (transfer.py). A node
 counts if it answers a ping, whatever the state of its disk, since another leader would find the same disk.
 """
 
@@ -21,7 +21,7 @@ _HOSTS_MAX = 1 << 16
 
 
 class Connectivity:
-    """Another thread may call `nodes` and `count_hosts`. If the event loop hangs, both come to find nobody."""
+    """Other threads may call `nodes` and `count_hosts`. If the event loop hangs, their results dwindle to none."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
@@ -58,7 +58,7 @@ class Connectivity:
             await self._background.close()
 
     async def _keep_pinging(self, name: str, address: str) -> None:
-        """That a node can call this coordinator does not show that this coordinator can call the node."""
+        """Ping a node for as long as it calls us. Its calls do not show that this coordinator can call it."""
         while clock.now() - self._announced_at[name, address] < NODE_SILENCE_SECONDS:
             with contextlib.suppress(ShardlineError):
                 await self._client.call(address, Ping(), Done)

@@ -73,9 +73,9 @@ class IdentityCheck:
         self._has_read_catalog = False
         self._store: tuple[str, Store] | None = None
         self._calls: dict[tuple[str, str], tuple[float, NodeHeartbeat]] = {}
-        """The last announcement of each node and its time, by the node's name and address."""
+        """The last heartbeat of each node and its time, by the node's name and address."""
         self._wrong_catalog = ""
-        """What `why_wrong_catalog` last said. It is too slow for every request of a large store."""
+        """The last result of `why_wrong_catalog`, which is too slow to call for every request in a large store."""
         self.set_leader(None)
 
     def set_leader(self, leader: Leader | None) -> None:

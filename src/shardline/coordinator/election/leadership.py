@@ -1,9 +1,9 @@
 """Which coordinator leads.
 
-The leader is whoever last wrote the leader key, and every transaction of its checks that key's revision.
-So timing decides only how soon a standby takes over, never what is safe. A healthy store writes nothing
-here: a standby that gets no answer posts a challenge, and takes over unless the leader removes it.
-The challenge says how well the standby is connected, and the leader leaves it if it gives way (succession.py).
+The leader is whoever last wrote the leader key, and each of its transactions checks that key's revision. So timing
+decides only how soon a standby takes over, never what is safe. A healthy store writes nothing here. A standby that gets
+no answer posts a challenge, and takes over unless the leader removes it. The challenge says how well the standby is
+connected, and the leader leaves it in place if it wants to step down (transfer.py).
 """
 
 import asyncio
@@ -29,7 +29,10 @@ _LEADER, _CHALLENGE = "leader", "leader-challenge"
 _LOOK_SECONDS = 0.5
 _CHALLENGE_SECONDS = 2.0
 _CATALOG_SILENCE_SECONDS, _CATALOG_MISSES = 10.0, 3
-"""A leader steps down after both. A miss takes 3 to 4 s if etcd is out of reach, and 7 s if it is only slow."""
+"""A leader steps down once it has not reached the catalog for this long, and this many tries in a row have failed.
+
+A try takes 3 to 4 s to fail if etcd is out of reach, and 7 s if it is only slow.
+"""
 _WRITE_SECONDS = 30.0
 """Long enough to find out what became of a write that a slow etcd gave up waiting for."""
 
@@ -50,8 +53,8 @@ class Leadership:
         expect = {_LEADER: self.revision, key: old_revision}
         while clock.now() < give_up and not self._ended.is_set():
             with contextlib.suppress(UnavailableError):
-                # Looking is cheaper than writing again, which would slow a slow etcd further. If the new try is
-                # refused, an earlier one may have got there in between.
+                # If a try got no answer, read the key before writing again, which would slow a slow etcd further. If
+                # the new try is refused, read once more, since an earlier try may have succeeded in between.
                 revision = (
                     (is_in_doubt and await self._revision_of(key, value))
                     or await in_thread(self.catalog.transact, expect, {key: value})
@@ -71,13 +74,13 @@ class Leadership:
         self._ended.set()
 
     async def confirm(self) -> None:
-        """Raise unless what this leader knows is still the newest."""
+        """Raise `UnavailableError` if another coordinator leads, or the catalog has lost this leader's last write."""
         await in_thread(self._confirm)
 
     async def defend(self, gives_way_to: Callable[[CandidateInfo], bool]) -> None:
         """Remove the challenges of all other standbys, and return when the leadership has ended.
 
-        On a thread of its own: when thousands of hosts join at once, a turn of the event loop can take a second.
+        This runs on its own thread, since the event loop can stall for a second when thousands of hosts join at once.
         """
         try:
             await asyncio.to_thread(self._defend, gives_way_to)
@@ -120,7 +123,7 @@ class KnownLeader:
 
     address: str = ""
     trouble: str = ""
-    """Why it did not say that it leads, if it did not."""
+    """Why the leader did not confirm that it leads, or "" if it did."""
 
 
 async def campaign(
@@ -141,7 +144,7 @@ async def campaign(
             claim = {_LEADER: address.encode(), _CHALLENGE: None}
             if expect and (revision := await in_thread(catalog.transact, expect, claim)):
                 return Leadership(catalog, revision)
-        except Exception as error:  # whatever the catalog answers, a standby is of more use alive
+        except Exception as error:  # a standby must survive any error of the catalog
             if last_trouble != str(error):
                 log.warning("The catalog is unavailable: %s", error, exc_info=not isinstance(error, ShardlineError))
             last_trouble = str(error)
@@ -164,8 +167,9 @@ async def _find_opening(
     try:
         await client.call(leader.value.decode(), IsLeading(me), Done, silence_seconds=2 * _LOOK_SECONDS)
     except ShardlineError as error:
-        # Two coordinators may advertise one address by mistake. If both took the key for their own, they would take
-        # turns. So it is ours only if no other process has shown itself, by its token or by a write since our term.
+        # The key may name our address because we wrote it, or because another coordinator advertises the same one by
+        # mistake. Two such would keep deposing each other. So we reclaim the key at once only if there is no sign of
+        # another process: the call's token was not refused, and nobody has written the key since our last term.
         is_another = isinstance(error, AuthenticationError) or (last is not None and last.revision != leader.revision)
         if leader.value == me.address.encode() and not is_another:
             return unchanged

@@ -22,7 +22,7 @@ class Relayer:
         self._as_operator, self._as_job = client, client.as_job()
 
     async def pass_on(self, relay: Relay, leader: str, is_operator: bool) -> Relayed:
-        """The standby uses the kind of token that its client has, so the leader allows no more than it would anyway."""
+        """Forward a request with the kind of token that its client has, so that relaying gains a client no rights."""
         if relay.is_passed_on:
             raise UnavailableError("the coordinator that was taken for the leader is standing by")
         self.count += 1
@@ -33,7 +33,7 @@ class Relayer:
 async def answer(
     relay: Relay, is_operator: bool, handle: Callable[[handlers.Request | Recover], Awaitable[Message]]
 ) -> Relayed:
-    """The leader's end."""
+    """Serve, as the leader, a request that a standby has passed on."""
     request = parse(_DECODER, relay.request)
     if not is_operator and not isinstance(request, handlers.JobRequest):
         raise AuthenticationError(NEEDS_OPERATOR)

@@ -1,8 +1,8 @@
 """When a leader that is alive lets a standby take over. It does no I/O. journal/giving-way.md has the reasons.
 
-The leader gives way only to a standby that is better connected, by measures that both take alike. The same comparison
-then speaks against the way back, so the lead does not bounce while the network stays as it is. Nothing here bears on
-what is safe: that is the leader key's job (election.py).
+The leader steps down only for a standby that is better connected, and both measure that in the same way. The same
+comparison then keeps the old leader from taking the lead back while the network stays as it is. Safety does not depend
+on any of this, but only on the leader key (leadership.py).
 
 Hosts count only if the standby cannot reach the leader. Otherwise it relays for them, which disturbs nobody (relay.py).
 """
@@ -18,13 +18,13 @@ from shardline.runtime import clock
 log = logging.getLogger(__name__)
 
 HOLD_OFF_SECONDS = 600.0
-"""For this long, a coordinator that has given way gets the lead back only if its successor is nearly cut off."""
+"""For this long, a coordinator that has stepped down gets the lead back only if its successor is nearly cut off."""
 _LASTING_SECONDS = 3.0
 """The standby must be better for this long, since two coordinators never notice a change at the same instant."""
 _IN_TOUCH_SECONDS = 5.0
-"""A leader that is only busy answers its standby too late, but still gets its calls."""
+"""A standby that has called within this time can relay, even if a busy leader answered it too late."""
 _GAP_SECONDS = 20.0
-"""A standby that says nothing for this long starts over. Its challenges are 3.5 s and two catalog writes apart."""
+"""After this long a silence, a standby must prove better afresh. Its challenges are 3.5 s and two writes apart."""
 
 
 class Connections(NamedTuple):
@@ -56,7 +56,7 @@ def why_give_way(ours: Connections, theirs: Connections, has_given_way_lately: b
 
 
 class LeadershipTransfer:
-    """One term's judgement of the standbys. Both the event loop and the thread that defends the term call it."""
+    """Decides whether to step down for a standby. Both the event loop and `Leadership.defend`'s thread call it."""
 
     def __init__(self, measure: Callable[[Collection[str], int], Connections], own: Callable[[], Connections]) -> None:
         self.gave_way_at: float | None = None
@@ -67,7 +67,7 @@ class LeadershipTransfer:
         self._called_at: dict[str, float] = {}
 
     def gives_way_to_caller(self, standby: CandidateInfo) -> bool:
-        """For a standby that has called the leader, and has not just posted a challenge."""
+        """Like `gives_way_to`, but also remember that this standby can reach the leader, and so can relay."""
         self._called_at[standby.address] = clock.now()
         return self.gives_way_to(standby)
 
