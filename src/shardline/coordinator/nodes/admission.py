@@ -1,6 +1,6 @@
 """Decides which nodes belong to this store, and remembers who was refused and why. It does no I/O.
 
-A refused node counts as silent: the leader sends it neither notes nor fragments, and believes nothing that it says.
+A refused node counts as silent. The leader sends it no record copies or fragments, and believes nothing that it says.
 """
 
 import logging
@@ -47,7 +47,7 @@ class Admission:
         self.nodes: Collection[str] = ()
         """The names of all nodes that the catalog lists, witnesses or not."""
         self.inherited: recovery.Notes | None = {}
-        """The catalog's notes, until the leader has heard a witness of every commit and begun its term."""
+        """The catalog's records. This is None once the leader has heard a witness of every commit and begun."""
         self._votes: dict[str, _Vote] = {}
         self._refusals: dict[tuple[str, str], _Refusal] = {}
 
@@ -56,7 +56,7 @@ class Admission:
         return [RefusedInfo(*who, refusal.reason) for who, refusal in sorted(self._refusals.items())]
 
     def refused_with_notes(self) -> list[RefusedInfo]:
-        """The refused nodes that can be asked for their notes at the address that they give."""
+        """The refused nodes that can be asked for their record copies at the address that they give."""
         return [each for each in self.refused() if self._refusals[each.name, each.address].has_notes]
 
     def count_vote(self, name: str, origin: Origin, has_caught_up: bool) -> None:
@@ -74,7 +74,8 @@ class Admission:
         if not self.unknown_terms(origin):
             return
         self._forget_stopped()
-        # A vote that is older than the suspicion does not count: this leader may have slept through a whole term.
+        # Only votes since the node's first refusal count. This leader may have been paused for a whole term of another,
+        # and the voters may have learnt of that term since their older votes.
         since = self._refusals[name, address].first_at if (name, address) in self._refusals else clock.now()
         votes = [self._votes.get(member) for member in self.members]
         against = sum(vote is not None and vote.agrees and vote.at > since for vote in votes)
@@ -88,27 +89,27 @@ class Admission:
                     " But if the catalog was rolled back, keep the folder: it may have the only notes of a commit."
                 )
             raise self.refuse(name, address, reason, is_outvoted=True)
-        # Witnesses that have lost their notes are no evidence against the catalog, and there may be only three
-        # witnesses. So unless half of them know more than the catalog, the other nodes may also vouch for it. The
-        # suspect then counts as silent, which is safe: a leader begins only if it hears a witness of every commit.
+        # Witnesses that have lost their record copies are no evidence against the catalog, and there may be only three.
+        # So unless half of them know more than the catalog, the other nodes may also vouch for it. This node then
+        # counts as silent, which is safe: a leader begins only if it hears a witness of every commit.
         is_uncontested = lineage.is_majority(sum(vote is None or not vote.knows_more for vote in votes), len(votes))
         if self._most_may_agree(self.members) or (is_uncontested and self._most_may_agree(self.nodes)):
             reason = "its disk has a history that the catalog does not know. It waits until more nodes have answered."
             raise self.refuse(name, address, reason)
 
     def may_start_over(self, name: str, address: str, origin: Origin) -> bool:
-        """Whether a refused node has only heard from a leader that committed nothing. See also `can_spare`.
+        """Whether a node was outvoted only for terms that committed nothing, so that it may drop their records.
 
-        A catalog that is rolled back just after a change of leader can leave one of its own nodes like that.
+        Rolling the catalog back just after a change of leader can leave a node like that. See also `can_spare`.
         """
         refusal = self._refusals.get((name, address))
         return bool(refusal and refusal.is_outvoted) and not lineage.outside(self.lineage, origin.commit_terms)
 
     def can_spare(self, notes: Iterable[RecordCopy]) -> bool:
-        """Whether a node that may start over can lose these notes, and the store lose no acknowledged commit by it.
+        """Whether a node that `may_start_over` can drop these record copies without losing an acknowledged commit.
 
-        A term that committed nothing still rewrites the notes of runs, and so passes on the commits of earlier terms.
-        The catalog may have lost those too. A leader that has begun without the node knows that it has not.
+        A term that committed nothing still rewrites the runs' records, and so passes on the commits of earlier terms.
+        The catalog may have lost those too. Once a leader has begun without this node, it knows that none was lost.
         """
         if self.inherited is None:
             return True

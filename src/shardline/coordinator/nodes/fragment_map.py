@@ -1,4 +1,4 @@
-"""Which of some nodes hold which fragments of some segments. Pure, and a snapshot: threads may work on it."""
+"""Which nodes hold which fragments of some segments. A map never changes and does no I/O, so threads may use it."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -23,9 +23,7 @@ Place = tuple[str, str]
 
 
 class _Sites:
-    """Where the nodes were when a fragment map was taken. A node itself may move while a thread works on the fragment
-    map.
-    """
+    """The nodes' addresses and domains when a map was made. A `NodeState` may change while a thread uses the map."""
 
     def __init__(self, places: tuple[tuple[NodeState, str, str], ...]) -> None:
         self.listed = places
@@ -39,7 +37,7 @@ class _Sites:
         self.limits = [fragments_per_domain(width, sizes.tolist()) for width in range(K_MAX + M_MAX + 1)]
 
     def mark(self, nodes: Collection[NodeState]) -> Mask:
-        """For each node, whether it is one of these. A last False stands for no node."""
+        """For each node, whether it is one of these. An extra False at the end serves the index -1, for no node."""
         return np.array([*map(set(nodes).__contains__, self.nodes), False])
 
 
@@ -61,7 +59,7 @@ class FragmentMap:
     segments: Sequence[Segment]
     _sites: _Sites
     _holders: NDArray[np.int16]
-    """Positions among the nodes that were counted at first, or -1."""
+    """Each holder's position in `_sites.nodes`, or -1 in a row that is left over."""
     _bits: Bits
     _is_same_domain: Mask
     """Whether the holder is in the domain of the one above it."""
@@ -91,15 +89,15 @@ class FragmentMap:
 
     @property
     def limits(self) -> Sequence[int]:
-        """By a stripe's width, how many of its fragments count as in place in one domain.
+        """For each stripe width, how many fragments of a stripe may count as well placed in one domain.
 
-        This follows from all the nodes that were counted at first. So a domain that is down or draining is not made up
-        for by crowding the others, which would add nothing to the number of domains that may be lost.
+        It is computed from all the nodes given to `take`, and `among` does not change it. So repair does not crowd the
+        other domains when one is down or draining, which would not let the store lose any more domains.
         """
         return self._sites.limits
 
     def is_outdated(self, nodes: Iterable[NodeState]) -> bool:
-        """Whether these are other nodes than were counted at first, or in other places."""
+        """Whether these nodes, or their addresses or domains, differ from those that were given to `take`."""
         return self._sites.listed != _list_places(nodes)
 
     def among(self, nodes: Collection[NodeState]) -> "FragmentMap":
@@ -112,7 +110,7 @@ class FragmentMap:
 
     @cached_property
     def domains(self) -> dict[str, str]:
-        """By address."""
+        """Each node's failure domain, by its address."""
         return dict(map(self.places.__getitem__, self.nodes))
 
     def tolerance(self) -> int:
@@ -168,7 +166,7 @@ class FragmentMap:
         return is_so
 
     def intact(self) -> list[dict[int, str]]:
-        """For each segment, node addresses by fragment index: one on a node, and no more in a domain than belong."""
+        """For each segment, node addresses by fragment index, with one fragment per node and `limits` per domain."""
         rows = zip(self.segments, self._list(self._bits & _INTACT_BITS), strict=True)
         return [well_placed(holders, self.domains, self.limits[segment.width]) for segment, holders in rows]
 
@@ -176,9 +174,10 @@ class FragmentMap:
         return list(map(dict, self._list(self._bits & ~_INTACT_BITS)))
 
     def copies(self, slow: Collection[NodeState] = ()) -> list[list[tuple[int, str]]]:
-        """All that are worth a try, the best first: damaged ones are intact in most blocks, and nodes come back.
+        """For each segment, the index and address of every known copy of a fragment, in the order to try them.
 
-        An intact fragment on a `slow` node comes after the other intact ones, and before any that is damaged.
+        Intact copies come first, and last among them those on `slow` nodes. Damaged ones follow, since most of their
+        blocks are good. Copies on nodes that are down come last, since the node may be back.
         """
         return self._list(self._bits, [node for node in self.nodes if not node.up], slow)
 
@@ -219,7 +218,7 @@ class FragmentMap:
 
 
 def _positions(ids: Ints, among: Ints) -> Ints:
-    """Where each id is, or -1."""
+    """The position of each id in `among`, or -1 if it is not there."""
     order = np.append(among.argsort(), -1)
     rising = np.append(among, -1)[order]
     places = rising[:-1].searchsorted(ids)

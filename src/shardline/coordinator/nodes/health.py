@@ -82,13 +82,13 @@ class NodeHealth(NamedTuple):
     reads: Use
     disk_trouble: str
     blame: str
-    """These two sentences are there whenever they apply, even if the node is in a worse state for another reason."""
+    """`disk_trouble` and `blame` are set whenever they apply, even if the node is in a worse state anyway."""
     has_gone_quiet: bool
     """Whether it has missed polls, be that its own fault or not. The leader writes manifests to others if it can."""
     is_worth_waiting_for: bool
     """Whether the leader can expect it to store a record at once."""
     can_free_space: bool
-    """Whether it may be asked to delete surplus copies. A full disk may, since that is how it gets room."""
+    """Whether it may be asked to delete duplicates. A full disk may, since that is how it gets room."""
 
 
 @lru_cache(4096)  # the leader asks many times a second, and the evidence seldom changes
@@ -138,26 +138,26 @@ class NodeState:
     why_down: str = ""
     is_draining: bool = False
     is_leaving: bool = False
-    """Its drain is over but for the notes: it is to be a witness no longer."""
+    """Its fragments have been drained, and it only has yet to be replaced as a witness."""
     last_seen: float = field(default_factory=clock.now)
     answer_seconds: deque[float] = field(default_factory=lambda: deque(maxlen=_ANSWERS_REMEMBERED))
     """How long its last answers to polls took."""
     node_report: NodeReport | None = None
     holdings: dict[SaveId, bytes] = field(default_factory=dict)
-    """As `storage.holding` packs them. A save that is not here is not on the node, if the node `has_listed` it."""
+    """Its fragments of each save, packed by protocol/listing.py. If it `has_listed` a save not here, it has none."""
     poll_seconds: float = POLL_SECONDS
     cursor: Cursor | None = None
     listed_so_far: set[SaveId] | None = None
-    """None once the node has told of all its saves. After a restart of either side, that takes several polls."""
+    """The saves that it has listed, or None once it has listed all. After a restart that takes several polls."""
     note_versions: dict[str, int] = field(default_factory=dict)
     takes_notes: bool = True
     refused_versions: dict[str, int] = field(default_factory=dict)
-    """Of the notes that its disk would not take at the last try."""
+    """The versions of the record copies that its disk refused at the last try."""
     surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
     tasks: list[asyncio.Task[None]] = field(default_factory=list)
     domain: str = ""
-    """What the node last said, or else what the catalog has. A node of which neither is known stands alone."""
+    """As the node last said, or else as the catalog has it. If neither is known, it is a domain by itself."""
     disk_fault: DiskFault | None = None
     troubled_at: float = -math.inf
     """When it was last found down, with a sick disk, or restarted."""
@@ -171,12 +171,12 @@ class NodeState:
 
     @property
     def is_hesitant(self) -> bool:
-        """Not down yet, but not worth waiting for either."""
+        """Whether it has missed several polls. It may still count as up, but is not worth waiting for."""
         return clock.now() - self.last_seen > _HESITANT_POLLS * self.poll_seconds
 
     @property
     def is_lagging(self) -> bool:
-        """It keeps answering so late that it may count as down at any moment."""
+        """Whether two of its last answers were so late that it may count as down at any moment."""
         return len(self.answer_seconds) >= 2 and sorted(self.answer_seconds)[-2] > _PROMPT_SECONDS
 
     @property
@@ -186,22 +186,18 @@ class NodeState:
 
     @property
     def evidence(self) -> Evidence:
-        """What is known from this node alone. `NodeRegistry.health` adds the hosts' blame, and how the other nodes
-        fare.
-        """
+        """What is known of this node alone. `NodeRegistry.health` adds the hosts' blame and the other nodes' state."""
         why_down = "" if self.up else self.why_down or "not asked yet"
         return Evidence(self.name, self.disk_fault, why_down, self.is_hesitant, self.is_lagging)
 
     @property
     def own_health(self) -> NodeHealth:
-        """This is never `SUSPECT` or `LATE`. Whoever chooses between nodes needs those too, and asks
-        `NodeRegistry.health`.
-        """
+        """This is never `SUSPECT` or `LATE`, so code that chooses between nodes should use `NodeRegistry.health`."""
         return conclude_health(self.evidence) if self.shows_trouble else HEALTHY
 
     @property
     def is_writable(self) -> bool:
-        return self.up and (self.disk_fault is None or self.own_health.repair != Use.NO)  # most need no look
+        return self.up and (self.disk_fault is None or self.own_health.repair != Use.NO)  # a shortcut
 
     @property
     def has_hung(self) -> bool:
@@ -213,12 +209,12 @@ class NodeState:
 
     @property
     def has_failed(self) -> bool:
-        """As a witness: it has not taken a note, or has been down for longer than a quick restart takes."""
+        """Whether it has failed as a witness: it takes no record copies, or is down for longer than a quick restart."""
         return not self.can_witness if self.up else self.is_hesitant
 
     @property
     def keeps_its_name(self) -> bool:
-        """Against a process at another address. Otherwise two live nodes of one name would take turns for ever."""
+        """Whether another process is denied this name. Otherwise two nodes of one name would take turns for ever."""
         if self.up and self.node_report:
             return self.node_report.address == self.address  # or else this same node has a new --advertise
         return not self.why_down  # it has yet to be asked

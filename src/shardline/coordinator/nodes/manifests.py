@@ -31,14 +31,14 @@ from shardline.storage.writer import SegmentWriter, coding_buffers
 
 _MANIFESTS_CACHED = 16
 _LOCATING_RATIO = 10
-"""A repair changes the holders all the time. Readers get the same list for this many times as long as it took."""
+"""Readers share a list of holders for this many times as long as it took to make, though repair keeps changing it."""
 
 
 @dataclass
 class _Summary:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     segments: Sequence[Segment] | None = None
-    """A tuple, which the garbage collector learns to skip. Walking a million segments stops the leader for 0.5 s."""
+    """A tuple, which Python's garbage collector learns to skip. Walking a million segments takes it 0.5 s."""
     fragment_map: FragmentMap | None = None
     version: int = 0
 
@@ -100,7 +100,7 @@ class ManifestStore:
             return opened.manifest
 
     async def segments(self, save: SaveId) -> Sequence[Segment]:
-        """Those of the manifest, and those of the data."""
+        """Return the segments that hold the manifest, followed by those that hold the data."""
         checkpoint = self._find(save)
         async with (summary := self._summary(save)).lock:
             if summary.segments is None:
@@ -112,7 +112,7 @@ class ManifestStore:
             return summary.segments
 
     async def fragment_map(self, save: SaveId) -> FragmentMap:
-        """Of all its `segments`, on all nodes. Unless the save `is_listed`, the nodes may hold more."""
+        """Map all of the save's `segments` on all nodes. Until the save `is_listed`, the nodes may hold more."""
         segments, nodes = await self.segments(save), self._registry.nodes.values()
         async with (summary := self._summary(save)).lock:
             version = self._registry.version_of(save)
@@ -121,7 +121,7 @@ class ManifestStore:
             return summary.fragment_map
 
     async def locate(self, save: SaveId, numbers: Sequence[int]) -> list[Placement]:
-        """Hundreds of hosts ask for some of the data's segments each, so all are looked up at once."""
+        """Say where these data segments are. Hundreds of hosts ask for a few each, so all are looked up and cached."""
         registry, segments = self._registry, (await self.manifest(save)).segments
         await registry.learn(save)
         async with (opened := self._open(save)).lock:
@@ -137,7 +137,7 @@ class ManifestStore:
         return [Placement(segments[each], opened.holders[each], "", opened.is_complete) for each in numbers]
 
     async def _read(self, save: SaveId, checkpoint: Checkpoint, size: int) -> bytearray:
-        """The manifest's first bytes."""
+        """Read the first `size` bytes of the manifest from the nodes."""
 
         async def read_part(number: int, placement: Placement) -> None:
             start = number * SECTION_BYTES

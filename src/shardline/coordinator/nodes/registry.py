@@ -3,8 +3,8 @@
 Where fragments are is never recorded. The nodes are asked what has changed, twice a second, so an emptied disk or a
 repair needs no bookkeeping, and the answer cannot disagree with the disks for long.
 
-After a restart the nodes tell of their saves in pages, and the store serves meanwhile. A save that `is_listed` is
-known. Any other is neither lost nor safe, and whoever cannot wait for its turn calls `learn`.
+After a restart the nodes list their saves in pages, and the store serves meanwhile. Until a save `is_listed`, the
+leader must not take it for lost or for safe. Code that cannot wait for that calls `learn`.
 """
 
 import asyncio
@@ -61,10 +61,10 @@ log = logging.getLogger(__name__)
 _STRAGGLER_SECONDS = 0.1
 _LEARN_SECONDS = 1.0
 _LARGE_NODES, _POLL_SECONDS_LARGE = 256, 1.0
-"""More nodes than this are surveyed less often, and not again for `ls`."""
+"""With more nodes than this, the leader polls them less often, and does not poll them again for `ls`."""
 _SEGMENTS_ON_THE_LOOP_MAX = 8192
 _PAGES_AT_ONCE = 4
-"""So many nodes that have more to tell are asked again at once. The leader has other work too."""
+"""At most this many nodes are polled for their next page without a pause, so that the leader can do other work."""
 
 
 class NodeRegistry:
@@ -81,7 +81,7 @@ class NodeRegistry:
         self.notes: dict[str, RecordCopy] = {}
         self._dismissed: set[str] = set()
         self._is_uploading: dict[SaveId, bool] = {}
-        """For each open save, until it comes to be confirmed."""
+        """For each open save, True until the leader begins to `confirm` it."""
         self._paging = asyncio.Semaphore(_PAGES_AT_ONCE)
         self._learning: dict[SaveId, asyncio.Task[None]] = {}
         self._versions: dict[SaveId, int] = {}
@@ -101,7 +101,7 @@ class NodeRegistry:
             node.tasks = [self._background.spawn(job(node)) for job in (self._keep_surveying, self._keep_informed)]
 
     async def hear(self, announce: NodeHeartbeat) -> None:
-        """Take in a node that announces itself, or raise `RefusedError`."""
+        """Accept the node that sent this heartbeat, or raise `RefusedError`."""
         name, address = announce.name, announce.address
         if not (name in self.nodes and self.nodes[name].is_up_as(address, announce.process_id)):
             await self._require_own_address(announce)
@@ -121,7 +121,7 @@ class NodeRegistry:
         self.add(name, address)
 
     async def _require_own_address(self, announce: NodeHeartbeat) -> None:
-        """A machine whose host name has passed to its replacement still announces that name."""
+        """Refuse a node if another process answers at its address, as when its host name went to a replacement."""
 
         def is_taken_by(node: NodeState) -> bool:
             is_other = node.node_report is not None and node.node_report.process_id != announce.process_id
@@ -195,7 +195,7 @@ class NodeRegistry:
         return NodeSet(rows, total)
 
     def why_saves_are_refused(self) -> str:
-        """Nodes that are down count, since a save waits a little for them, and then fails with its own reason."""
+        """Return a reason if all nodes are in one domain. Nodes that are down count, since a save waits for them."""
         if count_domains(nodes := self.in_service()) != 1:
             return ""
         return str(problems.one_domain(nodes[0].domain))
@@ -239,7 +239,7 @@ class NodeRegistry:
         return all(node.up for node in self.nodes.values()) and self.is_listed(save)
 
     def is_dead(self, save: SaveId) -> bool:
-        """The nodes are told of that, and delete the save, a moment before the record store shows it."""
+        """Whether a record tells the nodes to delete this save. That can be so just before `Records` shows it."""
         note = self.notes.get(RUN_KEY_PREFIX + save.run)
         return note is not None and note.declares_dead(save.serial)
 
@@ -347,26 +347,27 @@ class NodeRegistry:
         if node.node_report and node.domain != node_report.domain:
             log.warning("%s has moved from failure domain %s to %s", node.name, node.domain, node_report.domain)
         if node.node_report and node.node_report.process_id != node_report.process_id and node.name in self.nodes:
-            # Notes on their way to a machine that has lost power would hold up all later ones for 30 s.
+            # The node has restarted. A call still waiting on its old process would delay new record copies for 30 s.
             node.tasks.pop().cancel()
             node.tasks.append(self._background.spawn(self._keep_informed(node)))
         if (fault := node_report.disk_fault) != node.disk_fault:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
         node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault
-        node.takes_notes &= not node.has_hung  # the call that is stuck there would say so only when it times out
+        node.takes_notes &= not node.has_hung  # don't wait for a call to the hung disk to time out
         node.note_versions, node.domain = dict(node_report.note_versions), node_report.domain
         node.has_news.set()
 
     def _take_page(self, node: NodeState, page: Page, wanted: Sequence[SaveId]) -> None:
         holdings = {save_listing.save: save_listing.holding for save_listing in page.save_listings}
-        if page.is_first:  # the disk may be another than before
+        if page.is_first:  # the node may have a new disk, so forget what it held
             node.listed_so_far, holdings = set(), dict.fromkeys(node.holdings) | holdings
         for save, holding in holdings.items():
             self.set_holding(node, save, holding)
         if page.is_last:
             node.listed_so_far = None
         elif node.listed_so_far is not None:
-            # A save that was being uploaded when the node first saw it is told of as empty, until it has been listed.
+            # A node lists a save as empty if it first saw it during the upload and has not looked again. So an empty
+            # listing counts only if we asked for that save by name.
             for save in (*wanted, *(save for save, holding in holdings.items() if holding)):
                 node.listed_so_far.add(save)
                 self._versions[save] = next(self._next_version)
@@ -378,7 +379,7 @@ class NodeRegistry:
             while _has_more(node) and not self._paging.locked():
                 async with self._paging:
                     await self.poll(node)
-            if self._is_large:  # at random, or all answers would come at once and hold up whatever else does
+            if self._is_large:  # vary the pause, or all answers would come together and delay other requests
                 node.poll_seconds = _POLL_SECONDS_LARGE
                 await asyncio.sleep(_POLL_SECONDS_LARGE * clock.random().uniform(0.75, 1.25))
             else:
@@ -388,11 +389,12 @@ class NodeRegistry:
         while True:
             await wait_for_event(node.has_news, None)
             node.has_news.clear()
-            # The store's note goes last: holding it says that an emptied node has caught up.
+            # The store's record goes last, because the leader takes a node that has it to have caught up.
             lacking = sorted((note for note in self.notes.values() if not node.holds(note)), key=_is_store_note)
             if not lacking:
                 node.takes_notes, node.refused_versions = True, {}
-            # Notes of a term that we do not know show a lost catalog or a copy's disk. Ours must not replace them.
+            # A node with a term that we do not know shows that the catalog was lost, or that its disk is from a copy of
+            # the store. We must not overwrite its record copies, which a recovery may need.
             if (
                 not lacking
                 or not (node.up and node.node_report)
@@ -424,7 +426,7 @@ async def ask(fragment_map: FragmentMap, question: Callable[[FragmentMap], T]) -
 
 
 async def _work_on(segments: Sequence[Segment], work: Callable[[], T]) -> T:
-    """A checkpoint of format 1 can take most of a second, in which the leader must go on answering its standby."""
+    """Do large work on a thread. Format 1 can take most of a second, and the leader must keep answering standbys."""
     return work() if len(segments) <= _SEGMENTS_ON_THE_LOOP_MAX else await in_thread(work)
 
 

@@ -17,9 +17,9 @@ log = logging.getLogger(__name__)
 _SAVES_MIN, _SAVES_MAX = 4, 64
 """At a save every 20 minutes, a node that has been mended is used again within a day, or at once if it is restarted."""
 _REQUESTS_MIN = 4
-"""Fewer say too little about a node, for good or ill."""
+"""A save with fewer requests than this to a node neither blames nor clears it."""
 _DOMAINS_FOR_EACH_SUSPECT = 8
-"""If more seem bad, the cause lies elsewhere, and leaving them out would only slow saves down."""
+"""If more nodes seem bad than this allows, the cause lies elsewhere, and avoiding them would only slow saves down."""
 
 
 @dataclass
@@ -57,7 +57,8 @@ class Suspects:
             each.saves_left = max(each.saves_left - 1, 0)
         for lane, _, reason in blame_nodes(timeline):
             node = self._nodes.get(lane.name)
-            # Trouble that the leader has seen for itself ends when it sees that too.
+            # If the leader itself saw the node fail during the save, its polls will also show when the node is well
+            # again. A suspicion would only keep the node out of use for longer.
             if node and node.name in tried and node.troubled_at < began and self._has_room_for(node):
                 saves = min(2 * before[node.name].saves, _SAVES_MAX) if node.name in before else _SAVES_MIN
                 self._suspicions[node.name] = Suspicion(reason, node.process_id, saves, saves)
