@@ -3,7 +3,7 @@
     in service -> draining -> drained
                <-
 
-A drained name never comes back, so whoever tells the node to empty itself cannot be out of date.
+A drained node's name is never used again, so even a deposed leader is right when it tells that node to empty itself.
 """
 
 import logging
@@ -49,10 +49,13 @@ class Drainer:
         self._registry = registry
         self._manifest_store = manifest_store
         self._whole: dict[SaveId, object] = {}
-        """How the nodes that stay looked when they had all of a checkpoint."""
+        """For each checkpoint found whole on the nodes that stay, the registry's versions at that time."""
 
     async def release(self) -> None:
-        """Checking everything can take longer than a job leaves between commits, so each try builds on the last."""
+        """Remove the draining nodes from the store, if every checkpoint is whole without them.
+
+        Checking them all can take longer than the time between two commits, so each call builds on the last.
+        """
         saves = [save for save, _ in self._manifest_store.checkpoints()]
         self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
         for save in (each for each in saves if each not in self._whole):
@@ -62,8 +65,7 @@ class Drainer:
         await self._records.update_store(self._let_go)
 
     def _let_go(self, store: Store) -> None:
-        # Nothing is awaited from the check until the node has left the node registry, so no commit can count on it
-        # between.
+        # Nothing is awaited between this check and `dismiss`, so no commit can come to rely on the node meanwhile.
         saves = [save for save, _ in self._manifest_store.checkpoints()]
         if self._still_whole(saves) == saves:
             idle = [node for name in store.draining if not self._holds_open_save(node := self._registry.nodes[name])]

@@ -1,14 +1,14 @@
-"""Has the nodes delete what a committed save does not need. It would go with the save, but that may be kept for ever.
+"""Has the nodes delete files that a committed save does not need, and that would otherwise last as long as the save.
 
-Strays are segments that the save's manifest does not name. An upload leaves them when it gives a segment up, or when
-its agent dies and another begins again. A commit is final, and so is its manifest: what that does not name is known to
-be dead, whoever leads and whatever becomes of the catalog.
+Orphans are segments that the save's manifest does not name. An upload leaves them when it gives a segment up, or when
+its agent dies and another begins again. A committed manifest never changes, so they are safe to delete, whoever leads
+and whatever becomes of the catalog.
 
-Surplus copies are left when a node comes back whose fragments were rebuilt elsewhere. The leader only suggests that one
-should go. Its node first has the other copy read in full, and keeps its own if that one is about to go too.
-A copy on a disk that is short of room goes first, and waits neither for calm nor for an idle store.
+Duplicates are left when a node comes back whose fragments were rebuilt elsewhere. The leader only suggests that one
+should go. Its node first has the other copy read in full, and keeps its own if that one is about to go too. A duplicate
+on a disk that is short of room goes first, and does not wait for `CALM_SECONDS` or for an idle store.
 
-Nothing else is collected here. In particular, a save that the catalog does not know is not dead.
+Nothing else is collected here. In particular, a save is never deleted just because the catalog does not know it.
 """
 
 import asyncio
@@ -41,7 +41,7 @@ log = logging.getLogger(__name__)
 
 _PAUSE_SECONDS = 10.0
 CALM_SECONDS = 600.0
-"""Surplus copies go only when no node has come, gone or changed for so long. Until then they may yet be of use."""
+"""Duplicates stay until no node has come, gone or changed for this long, since another failure may need them."""
 _SURPLUS_AT_ONCE = 1024
 
 
@@ -61,7 +61,7 @@ def find_strays(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]
 
 
 def find_surplus(save: SaveId, donors: Sequence[str], fragment_map: FragmentMap) -> list[Surplus]:
-    """At most one copy of each segment, without which the segment still has its full width in the right places.
+    """Find at most one duplicate of each segment, without which it still has its full width in the right places.
 
     `donors` are the addresses of the nodes that may lose a copy. The first of them that can spare one is chosen.
     """
@@ -88,7 +88,7 @@ class GarbageCollector:
         self._seen: dict[SaveId, int] = {}
         """The version of each checkpoint's holdings in the last round."""
         self._clean: dict[SaveId, object] = {}
-        """How things stood when each last had nothing to collect."""
+        """For each checkpoint with nothing to collect, its version then, and whether the store was calm."""
         self._no_room: set[NodeState] = set()
         self._nodes_version = 0
         self._nodes_changed_at = clock.now()
@@ -127,7 +127,8 @@ class GarbageCollector:
         holdings = {node: node.holdings[save] for node in self._registry.up() if save in node.holdings}
         if not (strays := await ask(fragment_map, lambda each: find_strays(holdings, each.segments))):
             return False
-        # A wrong list of segments would make a stray of everything, so there must be two signs that it is right.
+        # With a wrong list of segments, everything would look like an orphan. So delete only if the list begins with
+        # the manifest's segments from the record, and the segments that it names can survive the loss of a domain.
         is_committed_list = tuple(fragment_map.segments[: len(checkpoint.manifest)]) == checkpoint.manifest
         if is_committed_list and await ask(fragment_map.among(self._registry.up()), FragmentMap.tolerance) >= 1:
             for node, ids in strays.items():
@@ -138,14 +139,14 @@ class GarbageCollector:
         return True
 
     async def _drop_surplus(self, save: SaveId, is_calm: bool) -> bool:
-        """Return whether there may be more. Each costs the reading of a fragment, so they go singly, when idle."""
+        """Return whether there may be more duplicates. Each costs a fragment's read, so they go singly, when idle."""
         is_postponed = is_calm and self._registry.is_store_busy
         if not self._no_room and (is_postponed or not is_calm):
             return is_postponed
         fragment_map = await self._manifest_store.fragment_map(save)
         nodes = [node for node in self._registry.staying() if node.own_health.can_free_space]
         urgent = {node.address for node in self._no_room}
-        # A node deletes nothing unless it has the run's newest note, and its refusal would hold up the others.
+        # A node deletes nothing unless it has the run's newest record, and its refusal would hold up the others.
         note = self._registry.notes[RUN_KEY_PREFIX + save.run]
         informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(note)]
         donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]

@@ -11,7 +11,7 @@ from shardline.format.records import Checkpoint, Run
 from shardline.limits import RESERVED_BYTES
 
 _SAVES = 2
-"""One is the next save. The other is slack for uneven placement, a pinned checkpoint, or a second run."""
+"""Room is kept for the next save, and one more as slack for uneven placement, a pinned checkpoint or a second run."""
 
 
 def headroom_fraction(runs: Iterable[Run], nodes: Iterable[NodeState]) -> float:
@@ -32,5 +32,5 @@ def is_short_of_room(node: NodeState, fraction: float, unreported_bytes: int = 0
 
 
 def _stored_bytes(checkpoint: Checkpoint) -> float:
-    """The record does not have the code of the data, but the manifest was written with the same."""
+    """The size with parity. The record lacks the data's k and m, but the manifest was written with the same."""
     return checkpoint.size * max((each.width / each.k for each in checkpoint.manifest), default=1)

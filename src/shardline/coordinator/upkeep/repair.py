@@ -45,11 +45,11 @@ _SURVEYED_SECONDS = 4 * POLL_SECONDS
 _AVOID_SECONDS = 30.0
 """After a node has failed to rebuild, others are preferred. Its disk may be well, but its way to other nodes cut."""
 _QUEUE_BYTES, _JOB_BYTES_MIN = 16384 * MIB, 64 * MIB
-"""Enough reading to keep a node busy until the next round. However small a job is, it takes some time."""
+"""A node is given jobs that read this much, to keep it busy until the next round. Small jobs count as the minimum."""
 _LISTING_SECONDS = 0.1
 """After this long, a round lists the jobs of no further checkpoint. The leader has other work too."""
 _LONG_LIST_JOBS, _LONG_LIST_SECONDS = 32, 10.0
-"""While a checkpoint only gets better, a list with more jobs than this is worked off for so long, and not made anew."""
+"""While a checkpoint only gets better, repair reuses a list with more jobs than this for this long, to save time."""
 
 
 @dataclass
@@ -60,7 +60,7 @@ class _Finding:
     nodes_look: object = None
     """The finding holds while the node registry has this version of the save, and the nodes look like this."""
     fragment_map: FragmentMap | None = None
-    """Only if something lacks or is damaged."""
+    """Kept only if fragments are missing or damaged."""
     up: Sequence[NodeState] = ()
     returning: Sequence[NodeState] = ()
     jobs: list[tuple[str, RepairJob]] | None = None
@@ -81,14 +81,14 @@ class Repair:
         """Newest first."""
         self._queues: dict[str, deque[RepairJob]] = {}
         self._held_until: dict[tuple[int, str], float] = {}
-        """By segment and node, the jobs that are under way, or have just ended."""
+        """By segment and node, until when a job must not be given out again, since it is under way or just ended."""
         self._avoid_until: dict[str, float] = {}
         self._avoided: set[str] = set()
         self._no_room: set[str] = set()
         self._bytes_unreported: Counter[str] = Counter()
         """For each node, what it has rebuilt so lately that its last poll may not count it."""
         self._bytes_read: Counter[str] = Counter()
-        """From each node, since repair last had nothing to do."""
+        """How much repair has read from each node since it last had nothing to do."""
         self._working: dict[str, asyncio.Task[None]] = {}
         self._process_ids: dict[str, int | None] = {}
 
@@ -117,7 +117,7 @@ class Repair:
         self._held_until = {key: when for key, when in self._held_until.items() if key[1] not in restarted}
 
     async def _watch_traffic(self) -> None:
-        """The polls tell the nodes. A round can wait long for a manifest, so this is no part of it."""
+        """Update `is_store_busy` and `headroom`. It is a task apart, since a round can wait long for a manifest."""
         while True:
             launches = (launch for run in self._records.runs.values() for launch in run.launches)
             self._registry.is_store_busy = any(launch.open or launch.pins for launch in launches)
@@ -162,12 +162,12 @@ class Repair:
 
     async def _examine(self, save: SaveId, checkpoint: Checkpoint, last: _Finding) -> _Finding:
         registry = self._registry
-        # Taken before any wait, or what was true of the nodes earlier would be kept under how they look later.
+        # Take the versions before any wait, so that a change during the wait makes this finding outdated.
         finding = _Finding(registry.version_of(save), self._nodes_look(), None, registry.up(), self._returning())
         try:
             fragment_map = await self._manifest_store.fragment_map(save)
             health = await ask(fragment_map, partial(assess, finding.up, no_room=self._no_room))
-        except ShardlineError:  # the manifest comes first, and is tried again in the next round
+        except ShardlineError:  # the manifest is unreadable, so repair only that, and look again in the next round
             fragment_map, health = (
                 FragmentMap.take(registry.nodes.values(), save, checkpoint.manifest),
                 Health(-1, 1, 1),
@@ -212,7 +212,7 @@ class Repair:
         return is_short_of_room(node, self._registry.headroom, self._bytes_unreported[node.address])
 
     def _may_use_headroom(self, save: SaveId) -> bool:
-        """A run cannot do without its latest checkpoint, so that must be able to lose a domain, whatever it costs."""
+        """A run's latest checkpoint may use the room kept for saves, if it could not survive the loss of a domain."""
         if not self._no_room or self.health[save].tolerates > 0:
             return False
         return any(each.serial == save.serial for each in self._records.run(save.run).checkpoints[-1:])
@@ -249,7 +249,7 @@ class Repair:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 self._held_until[key] = clock.now() + _RETRY_SECONDS
-                if not self._registry.is_dead(save):  # or else the holders were right to delete it
+                if not self._registry.is_dead(save):  # a save that was retired meanwhile is no fault of the node
                     log.warning("%s could not rebuild a fragment of run %r: %s", node, save.run, error)
                     self._avoid_until[node] = clock.now() + _AVOID_SECONDS
             else:

@@ -15,8 +15,10 @@ from shardline.format.segments import Segment
 from shardline.protocol.node_api import Fragment
 
 _SEGMENTS_AT_ONCE, JOBS_MAX = 4096, 32768
-"""Only the most urgent jobs of a checkpoint are listed. A round cannot do more, and a checkpoint of 5 TB from before
-failure domains needs several hundred thousand, which would be listed anew for every round."""
+"""At most `JOBS_MAX` jobs of a checkpoint are listed, the most urgent first.
+
+A 5 TB checkpoint from before failure domains needs several hundred thousand, too many to list in every round.
+"""
 _PRIME = (1 << 31) - 1
 
 
@@ -33,7 +35,7 @@ class Health(NamedTuple):
     tolerates: int
     lacking: int
     homeless: int
-    """Of the lacking fragments, those with no node to go to."""
+    """How many of the missing fragments have no node to go to."""
 
 
 def assign(
@@ -49,9 +51,10 @@ def assign(
 ) -> dict[int, str]:
     """Find a node for each fragment that is not `held`, in a domain that has fewer than `limit` of them.
 
-    That is where a damaged copy is, or else any node that has none. If room is short, those that are still `readable`,
-    on a draining node or in a crowded domain, wait: a second copy adds no margin. Nor would it once a node is back, so
-    those that are only `away` come after those that are lost. An `avoided` node is chosen only if no other has room.
+    A damaged fragment is rebuilt on its own node if possible, and any other on a node with no fragment of the segment.
+    If room is short, lost fragments come first. Then come those on a node that is `away` and may return, and last those
+    still `readable` on a draining node or in a crowded domain, since a second copy adds no margin. An `avoided` node is
+    chosen only if no other has room.
     """
     used, assigned = Counter(domains[node] for node in held.values()), dict[int, str]()
     lacking = set(range(segment.width)) - held.keys()
@@ -91,7 +94,7 @@ def list_jobs(
     avoided: Container[str] = (),
     no_room: Container[str] = (),
 ) -> list[tuple[str, RepairJob]]:
-    """Each with the address of the node that should do it, and the least margin first."""
+    """List the jobs, the least margin first, each with the address of the node that should do it."""
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
     reachable = fragment_map.among(up)
     (needy,) = np.nonzero((fragment_map.among(staying).lacking() > 0) | reachable.has_damage())
@@ -129,7 +132,7 @@ def _needs(
     for segment, margin, copies, damaged, in_place, hoped_for, readable, away in rows:
         held, limit = hoped_for if margin > 0 else in_place, fragment_map.limits[segment.width]
         if len(readable | damaged.keys()) >= segment.k:
-            # At full width, what is damaged is a spare. Readers would still be sent to it.
+            # At full width, a damaged fragment is a duplicate. Rebuild it anyway, since readers are still sent to it.
             if len(held) >= segment.width:
                 targets = {index: node for index, node in damaged.items() if node not in unwritable}
             else:

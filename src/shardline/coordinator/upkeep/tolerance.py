@@ -19,7 +19,7 @@ from shardline.runtime.tasks import run_all
 
 _AT_ONCE = 4
 _AWAITED_MAX = 64
-"""`ls` waits for this many checkpoints to be counted. If there are more, it answers in time, and leaves some open."""
+"""`ls` waits for up to this many checkpoints to be counted. With more, it reports the late ones as unknown."""
 _ANSWER_SECONDS = 0.5
 
 
@@ -47,7 +47,7 @@ class Tolerances:
             await run_all((self._count(save) for save in saves if save not in known), _AT_ONCE)
 
     async def describe_all(self) -> list[CheckpointInfo]:
-        """A checkpoint that is being retired has lost its fragments for a good reason. The answer waits for its end."""
+        """Answer `ls`. Wait for a checkpoint that is being retired, or its deleted fragments would look like a loss."""
         began = clock.now()
         await self._registry.refresh()
         while True:
@@ -87,7 +87,7 @@ class Tolerances:
         }
 
     def _can_count(self, save: SaveId) -> bool:
-        """One server that has started again counts as still away, until it has listed the save."""
+        """Whether at most one domain has yet to list the save. That domain is then counted as if it were down."""
         domains = (node.domain for node in self._registry.yet_to_list(save))
         first = next(domains, None)
         return all(domain == first for domain in domains)
