@@ -1,4 +1,4 @@
-"""Notes how the catalog's calls go, so that `shardline status` can be told without waiting for another one."""
+"""Records how the catalog's calls go, so that `shardline status` need not wait for a catalog that hangs."""
 
 import contextlib
 from collections.abc import Iterator, Mapping
@@ -11,7 +11,7 @@ from shardline.runtime import clock
 
 _SLOW_SECONDS = 1.0
 _RECENT_SECONDS = 60.0
-"""A standby may never write again, so the news of its last write must not stay for good."""
+"""Older calls are not reported. A standby may never write again, and its last failure must not show for ever."""
 
 
 class _Call(NamedTuple):

@@ -153,7 +153,8 @@ class Overview:
         node_report = node.node_report or _UNHEARD
         space, traffic = (node_report.free_bytes, node_report.total_bytes), node_report.traffic
         store = self._records.store
-        # Whoever restarts nodes waits for "up" before the next step, so the catalog must know all about it by then.
+        # An operator who restarts nodes one by one goes on when a node shows as up. So it shows as up only once the
+        # catalog has its address, and lists it as a witness if it is about to become one.
         is_recorded = store.nodes.get(node.name) == node.address
         is_up = node.up and is_recorded and not quorum.is_about_to_join(store, node, self._registry.nodes.values())
         return NodeInfo(

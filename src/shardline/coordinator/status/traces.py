@@ -1,4 +1,4 @@
-"""Puts the hosts' accounts of saves and restores on the leader's clock. Pure: the time is passed in."""
+"""Merges the hosts' traces of a save or a restore into one timeline on the leader's clock. It does no I/O."""
 
 import math
 from collections import defaultdict
@@ -16,7 +16,7 @@ from shardline.protocol.coordinator_api import OperationId, PutTrace
 _ACCOUNTS_MAX = 16384
 _RUNS_MAX = 32
 _OCCASIONS_MAX = 2
-"""For each run and kind. A trainer and an evaluator may restore at once, and their accounts come mixed."""
+"""Traces kept for each run and kind. A trainer and an evaluator may restore at once, and need one each."""
 
 
 class _Heard(NamedTuple):
@@ -26,7 +26,7 @@ class _Heard(NamedTuple):
 
 
 class TraceBuilder:
-    """Of one save or restore."""
+    """Collects the hosts' traces of one save or restore."""
 
     def __init__(self, kind: Kind, step: int, world_size: int, now: float) -> None:
         self.began = now
@@ -39,12 +39,12 @@ class TraceBuilder:
         self._reason, self._failed_at = "", -math.inf
 
     def add(self, account: HostTrace, now: float) -> None:
-        # A host's word on a save replaces its last. But one restore may be several reads, each told once.
+        # A host's trace of a save replaces its earlier one. A restore may be several reads, each with its own trace.
         start = account.spans[0].start
         key = account.host, account.ranks[0], start if self._kind == "restore" else 0
         earlier, shift = self._heard.get(key), now - account.sent_at
         if earlier or len(self._heard) < _ACCOUNTS_MAX:
-            # A message's time under way makes its host look late, so the quickest one is believed.
+            # A message's delay makes its host look late, so we keep the smallest shift that we have seen.
             newest = earlier.account if earlier and earlier.account.sent_at > account.sent_at else account
             self._heard[key] = _Heard(newest, min(shift, earlier.shift) if earlier else shift)
             self.began = min(self.began, start + shift)
@@ -56,7 +56,7 @@ class TraceBuilder:
 
     def timeline(self, nodes: Mapping[str, str]) -> Timeline:
         """`nodes` are addresses by name."""
-        # What is unfinished in a save that commits is from an agent that was replaced.
+        # In a save that commits, an unfinished trace comes from an agent that was replaced, and is left out.
         heard = [each for each in self._heard.values() if each.account.is_finished or self._kind != "save"]
         zero = min((each.account.spans[0].start + each.shift for each in heard), default=self.began)
         heard = [_Heard(account, shift - zero) for account, shift in heard]
@@ -93,7 +93,7 @@ class RecentTraces:
             del self._runs[next(iter(self._runs))]
 
     def hear(self, recount: PutTrace, launch: Launch | None, in_flight: TraceBuilder | None, now: float) -> None:
-        """A host may have failed a save that is still `in_flight` here."""
+        """Add a host's trace of a restore or a failed save. The leader may still have that save `in_flight`."""
         operation = recount.operation
         if launch and operation.kind == "restore":
             trace_builder = self.find(operation) or TraceBuilder("restore", operation.step, launch.world_size, now)
@@ -121,7 +121,7 @@ def _host_lanes(heard: Sequence[_Heard], failed_at: float) -> list[HostLane]:
     lanes: dict[tuple[str, int], HostLane] = {}
     for account, shift in heard:
         spans = [Span(span.doing, _rounded(span.start + shift), _rounded(span.end + shift)) for span in account.spans]
-        if not account.is_finished:  # for all we know, it went on with that to the end
+        if not account.is_finished:  # assume that the host stayed in its last phase until the failure
             spans[-1] = Span(spans[-1].doing, spans[-1].start, max(spans[-1].end, failed_at))
         lane = lanes.setdefault((account.host, account.ranks[0]), HostLane(account.host, account.ranks, [], 0, False))
         lane.spans += spans
@@ -158,7 +158,7 @@ def _node_lanes(heard: Sequence[_Heard], nodes: Mapping[str, str]) -> list[NodeL
 
 
 def _rounded(seconds: float) -> float:
-    return round(seconds * 1e4) / 1e4 if abs(seconds) < 1e9 else 0.0  # nonsense must not fail a commit
+    return round(seconds * 1e4) / 1e4 if abs(seconds) < 1e9 else 0.0  # a host's absurd figure must not fail a commit
 
 
 def _count(total: float) -> int:
