@@ -27,7 +27,7 @@ _HOLD_SECONDS = 0.2
 
 
 class AgentlessLaunch:
-    """Put what is true in `news`, and keep calling `exchange`."""
+    """The caller puts its status in `news`, and keeps calling `exchange` to send that and get the leader's view."""
 
     def __init__(self, leader: LeaderClient, run: str, read_only: bool, overwrite: bool = False) -> None:
         self._member = LaunchMember(clock.new_id(), 0, 1, read_only, overwrite=overwrite, is_import=not read_only)

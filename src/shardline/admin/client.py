@@ -108,7 +108,7 @@ class Admin:
     def verify(
         self, run: str, step: int | None = None, progress: Callable[[int, int], None] = _ignore
     ) -> verification.Verification:
-        """Have the nodes check every stored byte. `progress` hears the bytes done, and the bytes in all."""
+        """Have the nodes check every stored byte. `progress` is called with the bytes done and the total."""
         return self.converse(lambda leader: verification.verify(leader, check_run_name(run), step, progress))
 
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:
@@ -137,7 +137,7 @@ class Admin:
     def drain(
         self, node: str, *, undo: bool = False, wait: bool = True, progress: Callable[[int], object] = _ignore
     ) -> None:
-        """Move a node's data to the others, and take it out of the store. `progress` hears the fragments to go."""
+        """Move a node's data to the others, and take it out of the store. `progress` gets the fragments left."""
         self._ask(Drain(node, not undo), Done)
         if wait and not undo:
             self.converse(lambda leader: _until_drained(leader, node, progress))
@@ -182,7 +182,7 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
         asyncio.get_running_loop()
     except RuntimeError:
         pass
-    else:  # a trainer's, as in a notebook
+    else:  # this thread already runs a loop, as in a notebook, so use another thread
         with ThreadPoolExecutor(1) as thread:
             return thread.submit(asyncio.run, run()).result()
     return asyncio.run(run())

@@ -24,7 +24,7 @@ _WARNINGS: set[ProblemCode] = {
     "no_failover",
     "coordinator_refused",
 }
-"""What a coordinator can suffer from while the store serves. Its other problems are out of date by then."""
+"""The problems that a coordinator can have while the store serves. Any other that it reports is outdated by then."""
 _CATALOG_LOST = Problem(
     "catalog_lost",
     "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is served, and "

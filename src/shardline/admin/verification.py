@@ -37,7 +37,7 @@ class Verification(msgspec.Struct):
 async def verify(
     leader: LeaderClient, run: str, step: int | None, progress: Callable[[int, int], None]
 ) -> Verification:
-    await leader.call(Find(run, step), Found)  # for its error, and so that a mistyped name begins no run
+    await leader.call(Find(run, step), Found)  # fail now, or joining would create a run with a mistyped name
     agentless = AgentlessLaunch(leader, run, read_only=True)
     async with agentless.joined():
         agentless.news.restores = {0: step}

@@ -23,7 +23,7 @@ class ContentsEntry(msgspec.Struct):
     chunks: int
     chunk_shape_min: list[int]
     chunk_shape_max: list[int]
-    """Both axis by axis."""
+    """The smallest and the largest size of a chunk, each taken separately for every axis."""
 
     def describe_cut(self) -> str:
         """For example "8 of (12-13, 1000)"."""

@@ -21,7 +21,7 @@ class Straggler(msgspec.Struct):
     role: Literal["host", "node"]
     name: str
     seconds: float
-    """How far it was behind its typical fellow."""
+    """How far it was behind the typical host or node."""
     sentence: str
 
 
@@ -39,7 +39,7 @@ def headline(timeline: Timeline) -> str:
 
 
 def slowest_hosts(timeline: Timeline, count: int) -> list[HostLane]:
-    """By the time that is their own: until they were ready, and their transfer. Waiting for the others is not."""
+    """Rank the hosts by their time to get ready and to transfer, leaving out the time spent waiting for others."""
 
     def slowness(host: HostLane) -> tuple[bool, float]:
         return not host.is_finished, ready_at(host) + transfer_seconds(host) if host.spans else timeline.seconds
@@ -48,7 +48,7 @@ def slowest_hosts(timeline: Timeline, count: int) -> list[HostLane]:
 
 
 def ready_at(host: HostLane) -> float:
-    """When it had its workers together, and for a save their copies."""
+    """When all of the host's workers had called, and in a save had also finished their copies."""
     return next((span.start for span in host.spans if span.doing in ("waiting", "planning")), host.spans[-1].end)
 
 
@@ -77,7 +77,7 @@ def _slow_hosts(timeline: Timeline) -> Iterator[Straggler]:
     notable = max(_NOTABLE_SECONDS, _NOTABLE_FRACTION * timeline.seconds)
 
     def behind(measure: Callable[[HostLane], float]) -> list[tuple[HostLane, float]]:
-        # Among hundreds that vary, one is always last. It must also stand clear of how much the quick ones vary.
+        # Among hundreds of hosts, one is always last. So its delay must also be large beside the quick hosts' spread.
         values = sorted(map(measure, hosts)) or [0]
         typical = median_low(values)
         margin = max(notable, _TIMES_SPREAD * (typical - values[(len(values) + 2) // 4]))

@@ -24,7 +24,7 @@ from shardline.worker.state import State
 BATCH_BYTES = 128 * MIB
 
 Progress = Callable[[int, int], object]
-"""Hears the bytes done, and the bytes in all."""
+"""Is called with the bytes done and the total."""
 
 
 class Slab(NamedTuple):

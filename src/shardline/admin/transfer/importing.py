@@ -1,4 +1,4 @@
-"""Streams boxes into a new checkpoint. A worker would stage them all first, so this plays a whole host itself."""
+"""Streams boxes into a new checkpoint. It does an agent's work itself, since a worker would stage everything first."""
 
 import asyncio
 import hashlib
@@ -25,7 +25,7 @@ from shardline.worker.state import Box, layout_of
 READ_BYTES = 4 * MIB
 _SEGMENTS_AT_ONCE = 3
 _SILENCE_SECONDS = 600.0
-"""An import may take days. But if it is killed, its open save holds up drains until the store gives it up."""
+"""The store gives up an import that is silent for this long, since a killed one's open save would hold up drains."""
 
 
 class Incoming(NamedTuple):
