@@ -37,7 +37,7 @@ class Ports:
         return True
 
     def claim_any(self) -> int:
-        # The search moves with the clock, away from the ports of a store that is between two runs.
+        # Begin where the clock says, so as not to take the ports of a store that has just stopped and may restart.
         ports = ports_below(int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0]))
         start = int(time.monotonic() * PORTS_A_SECOND) % len(ports)
         for port in chain(ports[start:], ports[:start]):

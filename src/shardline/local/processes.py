@@ -28,7 +28,7 @@ class Process:
     port: int
     dir: Path
     pid: int = 0
-    """Of its latest start."""
+    """The process id from its latest start."""
     metrics_port: int | None = None
     """None for etcd, which serves its own metrics to its clients."""
     domain: str | None = None

@@ -3,7 +3,7 @@
 etcd's own users and roles would not do: they leave anyone free to raise an alarm that stops all writes. So etcd
 serves its clients on a private Unix socket, and no byte from a stranger ever reaches it.
 
-The gate is also all of our code that runs beside etcd, so it speaks for the member's directory (`etcd_origin`).
+The gate is the only code of ours that runs beside etcd, so it also reports whether the directory is intact (origin.py).
 """
 
 import asyncio
@@ -31,7 +31,7 @@ from shardline.rpc.auth.tls import etcd_context, etcd_tls_folder
 from shardline.rpc.config import family_of, parse_address
 
 ETCD_SOCKET = "client:0"
-"""In etcd's working directory. It takes only names of this form."""
+"""The name of etcd's socket, in its working directory. etcd accepts only names of the form host:port."""
 
 INTACT_PATH = "/intact"
 """The gate answers this itself, since an etcd that has had no quorum since it started answers nothing."""
@@ -43,7 +43,7 @@ HEAD_BYTES_MAX = 4096
 CHUNK_BYTES = 1 << 16
 
 ACCEPTS_AT_ONCE = 8
-"""Few, so that under a flood a coordinator gets its turns of the loop before it is the oldest stranger."""
+"""This is small, so that a flood of connections cannot push a coordinator out before it has proved its token."""
 
 _PROBE = re.compile(rb"(GET /(?:health|version|metrics)(?:\?[\w=&]*)?|POST /v3/maintenance/status) ")
 _REFUSED = b"401 Unauthorized", "This takes the operator's token, the one that the member has in SHARDLINE_TOKEN."
@@ -65,10 +65,10 @@ def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
     if os.fork() == 0:
         try:
             ours.close()
-            # A signal for the member's whole group or service is for etcd. We follow it, and clean up.
+            # A signal to the member's whole group or service should stop only etcd. The gate then ends and cleans up.
             os.setsid()
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
-            _signal_when_closed(theirs.fileno(), signal.SIGCONT)  # paused, we would hold the port for ever
+            _signal_when_closed(theirs.fileno(), signal.SIGCONT)  # a paused gate would hold the port for ever
             os.chdir(folder)
             asyncio.run(_Gate(token, tls, data_dir).serve(listener, lifeline=theirs))
         except Exception:
@@ -85,7 +85,7 @@ def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
 def _make_folder() -> Path:
     """Return a private folder for etcd's socket, which in the data directory would trip up tools that copy it."""
     draft = Path(tempfile.mkdtemp(prefix="shardline-etcd-"))
-    # Held for as long as the gate lives, this keeps off systemd's sweep of old files, and ours.
+    # The gate holds this lock while it lives, so that neither systemd nor another gate removes the folder.
     fcntl.flock(os.open(draft, os.O_RDONLY), fcntl.LOCK_SH)
     for left in draft.parent.glob("shardline-etcd-*.gate"):  # by gates that were killed
         with suppress(OSError), ExitStack() as stack:
@@ -109,19 +109,19 @@ class _Gate:
         self._tls = tls
         self._data_dir = data_dir
         self._strangers: dict[asyncio.Timeout, str] = {}
-        """The host of each, oldest first."""
+        """The client's host for each unauthenticated connection, oldest first."""
         self._etcd = _Etcd()
 
     async def serve(self, listener: socket.socket, lifeline: socket.socket) -> None:
         lifeline.setblocking(False)
         with closing(await asyncio.start_server(self._attend, sock=listener, backlog=ACCEPTS_AT_ONCE)):
-            listener.listen(socket.SOMAXCONN)  # asyncio has one number for both
+            listener.listen(socket.SOMAXCONN)  # asyncio uses `backlog` both for this and for accepts at once
             marking = asyncio.create_task(self._mark_once_caught_up())
             await asyncio.get_running_loop().sock_recv(lifeline, 1)
             marking.cancel()
 
     async def _mark_once_caught_up(self) -> None:
-        """A directory that etcd started on in doubt is intact again once it has served a read through a quorum."""
+        """Mark a directory intact once its etcd has served a read through a quorum, and so has caught up."""
         while True:
             await asyncio.sleep(MARK_POLL_SECONDS)
             if self._is_in_doubt():
@@ -145,7 +145,7 @@ class _Gate:
 
     @asynccontextmanager
     async def _as_stranger(self, host: str) -> AsyncIterator[asyncio.Timeout]:
-        """Time out after a while, or when room is needed and we are the oldest from the host that has the most."""
+        """Time out an unauthenticated connection. If there are too many, drop the oldest of the host with the most."""
         async with asyncio.timeout(STRANGER_SECONDS) as patience:
             if len(self._strangers) == STRANGERS_MAX:
                 [(busiest, _)] = Counter(self._strangers.values()).most_common(1)
@@ -167,7 +167,7 @@ class _Gate:
             await writer.start_tls(self._tls)
         challenge = secrets.token_hex(16)  # so that an overheard proof is of no use on another connection
         proof = prove(self._token, challenge).encode()
-        writer.transport.set_write_buffer_limits(1)  # a reply that nobody reads keeps its asker among the strangers
+        writer.transport.set_write_buffer_limits(1)  # a client that reads no replies must time out, not fill memory
         while patience in self._strangers:
             patience.reschedule(asyncio.get_running_loop().time() + STRANGER_SECONDS)
             head = await reader.readuntil(b"\r\n\r\n")

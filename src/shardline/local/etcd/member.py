@@ -1,4 +1,4 @@
-"""Become an etcd member, safely whatever has happened to its directory. `etcd_rules` says when and why."""
+"""Starts an etcd member safely, whatever has happened to its directory. rules.py says when it may, and why."""
 
 import ctypes
 import logging
@@ -193,7 +193,7 @@ def _read_state(data_dir: Path) -> WaitingMember:
 
 
 def _was_replaced(data_dir: Path, me: EtcdMember, others: Sequence[EtcdMember], token: str) -> bool:
-    """Whether this disk, though untouched, was laid aside while the member went on with another and a new ID."""
+    """Whether the member has since rejoined from another disk under a new ID, which makes this disk outdated."""
     for other in others:
         with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
             entries = gateway.call("cluster/member/list", {}, needs_leader=False)["members"]
@@ -298,7 +298,7 @@ def _catch_up(
             has_quorum = any(is_serving(other.client_url, token) for other in others)
             if not has_quorum or learner.poll() is not None or time.monotonic() > deadline:
                 return None
-            # If its arrival came inside a snapshot, etcd overlooks it, and announces it again only after 7 s.
+            # If the learner's own joining reached it in a snapshot, etcd overlooks that for 7 s. A restart is quicker.
             if has_snapshot and not was_restarted:
                 running.close()
                 learner, was_restarted = running.enter_context(_child(argv, workdir)), True

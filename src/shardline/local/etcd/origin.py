@@ -1,7 +1,7 @@
 """Whether a member's directory is intact: the very one on which etcd caught up, and not a copy that was put back.
 
 No tool can give a copy the change time (ctime) of its original, so this finds whatever was restored file by file. It
-cannot find a snapshot of the whole disk, and so `etcd_rules` relies on it only where the alternative is to stay down.
+cannot find a snapshot of the whole disk, and so rules.py relies on it only where the alternative is to stay down.
 """
 
 import os

@@ -7,7 +7,7 @@ that was rolled back can look like any other, so a member relies on its own only
 - Otherwise we wait to hear from every member. With one bad disk at most, each committed write is still
   on some good one. The freshest logs start, one by one, until they are just a majority: then no leader is
   elected without the vote of the freshest of all. The rest find a majority, and join as new members.
-- If a member stays silent, those whose directories are intact (`etcd_origin`) start without it, provided that they are
+- If a member stays silent, those whose directories are intact (origin.py) start without it, provided that they are
   a majority. They have forgotten nothing, so Raft's own argument holds, however far behind one of them is.
 
 A snapshot of a whole disk passes for intact. If the others in such a majority have missed writes too, the catalog goes
@@ -63,8 +63,8 @@ def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting], silent_
     waiting = {other: seen for other, seen in others.items() if isinstance(seen, WaitingMember)} | {name: me}
     majority = (len(others) + 1) // 2 + 1
 
-    # Whatever runs is counted. Counting too many costs a wait; counting too few would start one member more
-    # than a bare majority, and the stale ones could then outvote the freshest.
+    # Count every running member, even a doubtful one. Counting too many only costs a wait. Counting too few would start
+    # more than a bare majority, and the stale members could then outvote the freshest.
     if len(running) >= majority:
         return StartDecision.REJOIN
     if None in others.values():
@@ -80,7 +80,7 @@ def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting], silent_
     line = {member: (bool(running) and seen.is_intact, seen.position, member) for member, seen in waiting.items()}
     if line[name] != max(line.values()):
         return StartDecision.AWAIT_FRESHER
-    # That leader remembers what we acknowledged, and etcd panics on being told of entries that it lacks.
+    # A leader remembers what we acknowledged, and our etcd would panic if told of entries that it has lost.
     if any(seen.leads for seen in running):
         return StartDecision.AWAIT_ABDICATION
     return StartDecision.RESUME
