@@ -63,7 +63,7 @@ def begin_logging(log_format: LogFormat) -> None:
 def run_server(
     main: Callable[[], Coroutine[Any, Any, None]], metrics_address: str | None, describe: Callable[[], Iterable[Metric]]
 ) -> None:
-    """Being killed is the case that must work. Only an agent, whose memory may hold a snapshot, also stops in order."""
+    """Run a server, which must survive being killed. Only an agent also stops in order, as it may hold a snapshot."""
     metrics_listener = listen(metrics_address) if metrics_address else None
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -89,7 +89,7 @@ def run_server(
 
 
 def _collect_garbage() -> None:
-    """By the clock: every failed request leaves a cycle, and a few small objects in one can hold a large buffer."""
+    """Collect on a timer, since each failed request leaves a cycle of a few objects that can hold a large buffer."""
     started = time.monotonic()
     gc.collect()
     pause = min(max(_COLLECTION_SECONDS, 200 * (time.monotonic() - started)), _COLLECTION_SECONDS_MAX)

@@ -49,7 +49,7 @@ def _summary(shown: Shown) -> Table:
 
 
 def _tensor_lines(entries: list[ContentsEntry]) -> list[str]:
-    """Not a table of Rich's, which would shorten the names, and is slow over 100,000 of them."""
+    """Format the table by hand, since Rich would shorten the names, and is slow for 100,000 of them."""
     rows = [("tensor", "dtype", "shape", "size", "chunks")]
     rows += [(each.name, each.dtype, str(each.shape), decimal(each.bytes), each.describe_cut()) for each in entries]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
