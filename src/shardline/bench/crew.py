@@ -20,7 +20,7 @@ from shardline.errors import ShardlineError
 
 Step = Callable[..., Figures]
 
-# Threads would only fight over the GIL in these, which are neither timed nor wait for other ranks.
+# These steps are not timed and wait for no other rank, so threads would only fight over the GIL.
 ONE_RANK_AT_A_TIME = {Rank.train, Rank.forget, Rank.check, Rank.prepare_plain_copy}
 GRACE_SECONDS = 10  # lets the library's own timeouts, which say more, come first
 
@@ -86,7 +86,7 @@ class WorkerPool:
 
 def _serve(pipe: Connection, env: dict[str, str], launch: BenchLaunch, numbers: Sequence[int], host: str) -> None:
     """A worker process: answer each step with its figures, or with the first thing that went wrong."""
-    signal.signal(signal.SIGINT, lambda *_: None)  # Ctrl-C is the driver's; agents would inherit SIG_IGN
+    signal.signal(signal.SIGINT, lambda *_: None)  # leave Ctrl-C to the driver; agents would inherit SIG_IGN
     os.environ.update(env)
     ranks = [Rank(launch, number, host) for number in numbers]
     threads, together = ThreadPoolExecutor(len(ranks)), threading.Barrier(len(ranks))

@@ -100,7 +100,8 @@ class BenchJob:
                 self._progress(f"Taking a snapshot of step {step}")
                 pool.take(Rank.train, step)
                 held = pool.take(Rank.snapshot, step)
-            # A host's agent and workers go at once. Otherwise the agent would upload, or the workers start another.
+            # Pause the agent before the workers die, or it would upload. If it were killed now, they would start
+            # another.
             if agent := agent_pid(self._store, self._hosts[0]):
                 os.kill(agent, signal.SIGSTOP)
         stop_agent(self._store, self._hosts.pop(0))
@@ -197,7 +198,7 @@ class BenchJob:
         return total
 
     def lose_hosts(self, *, surviving: float) -> None:
-        """Stop agents, but for an evenly spread fraction of the writers'. A lost host returns renamed."""
+        """Stop all agents except an evenly spread fraction of the writers'. A lost host returns under a new name."""
         writer_hosts = -(-self._settings.workload.writers // self._settings.workers_per_host)
         kept = {i for i in range(writer_hosts) if int((i + 1) * surviving) > int(i * surviving)}
         lost = [host for index, host in self._hosts.items() if index not in kept]

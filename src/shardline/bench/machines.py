@@ -34,7 +34,7 @@ class Machines:
             raise BenchError(f"the machines did not meet at {address[0]}:{address[1]}: {error}") from error
         for peer in self._peers.values():
             peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            peer.settimeout(2 * timeout + 30)  # a slow step is for its own machine to report
+            peer.settimeout(2 * timeout + 30)  # let the slow machine's own timeout report the error first
         self.name = self._announce(self.name, str)
 
     def combine(self, figures: Figures) -> Figures:

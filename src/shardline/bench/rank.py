@@ -72,13 +72,13 @@ class Rank:
         return {}
 
     def plain_copy(self) -> Figures:
-        """The floor under a stall: this rank's fair share, in one piece, into memory already touched."""
+        """Time the least that a stall could take: one copy of this rank's fair share, into memory already touched."""
         start = perf_counter()
         np.copyto(self._target, self._source)
         return {"copy_seconds": perf_counter() - start}
 
     def note_slowest_copy(self, seconds: float) -> Figures:
-        """A rank's own can be a third of it, if that rank began before the others and had the memory to itself."""
+        """Remember the slowest rank's copy time. A rank that began early can have taken only a third as long."""
         self._copy_seconds = seconds
         return {}
 
@@ -96,7 +96,7 @@ class Rank:
         return {"stall_seconds": stall, "held_seconds": perf_counter() - start}
 
     def save_overlapped(self, step: int) -> Figures:
-        """Around a forward and backward pass that is all Python, and lasts twice the plain copy."""
+        """Save with `overlap` during a simulated training pass, which is pure Python and lasts twice the plain copy."""
         start = perf_counter()
         save = self._checkpointer.save(step, self._state, overlap=True)
         returned = perf_counter()
