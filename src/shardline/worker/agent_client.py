@@ -1,6 +1,6 @@
 """The worker's end of the channel to its agent.
 
-One thread sleeps on the socket. It moves no data: it takes outcomes, and replaces an agent that has died.
+One thread listens on the socket. It receives outcomes and replaces an agent that has died, and moves no tensor data.
 """
 
 import contextlib
@@ -89,7 +89,7 @@ class AgentClient:
             return self._channel is not None
 
     def ask(self, make: Callable[[int], api.Ask], timeout: float) -> Iterator[tuple[api.Content, SharedMemory | None]]:
-        """Yield the answers to a question. Raise a failure, or if there is no progress for `timeout` seconds."""
+        """Yield the agent's answers. Raise if it reports a failure, or makes no progress for `timeout` seconds."""
         ask = self.locked(lambda: self._begin_asking(make))
         silence = UnavailableError(f"The store did not answer in {timeout:g} s. {self._finder.where_to_look()}")
         why: ShardlineError = silence
@@ -125,7 +125,8 @@ class AgentClient:
         self._copy_thread.close()
         with self.lock:
             self._hang_up()
-        self._thread.join(CONTROL_SECONDS)  # it cannot end if this is a signal handler, inside a call that has the lock
+        # A signal handler may have interrupted a call that has the lock, and the thread cannot end then.
+        self._thread.join(CONTROL_SECONDS)
 
     def _begin_asking(self, make: Callable[[int], api.Ask]) -> api.Ask:
         self._calls += 1
@@ -134,7 +135,7 @@ class AgentClient:
         return ask
 
     def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
-        """Only to the agent that sent the fill. Its successor would take it as leave to overwrite one of its own."""
+        """Tell only the agent that sent the blocks. A new agent would overwrite blocks that are not copied yet."""
         self.locked(lambda: channel is self._channel and self.send(api.Copied(call)))
 
     def _hang_up(self) -> None:
@@ -212,7 +213,7 @@ _links: weakref.WeakSet[AgentClient] = weakref.WeakSet()
 
 
 def _let_go_in_child() -> None:
-    """A data loader's forked processes must not keep a dead trainer looking alive."""
+    """Close the sockets in a forked child, such as a data loader, or the agent would not see the trainer die."""
     for link in _links:
         if link._channel:
             link._channel.socket.close()

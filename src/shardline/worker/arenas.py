@@ -1,4 +1,4 @@
-"""The shared memory into which a rank copies its state, taken so that the host's ranks together never run it out."""
+"""A rank's arenas, whose memory it takes in small steps so that the ranks of a host cannot together exhaust it."""
 
 import contextlib
 import math
@@ -16,12 +16,12 @@ from shardline.worker.copy_thread import CopyThread
 from shardline.worker.devices import PageLocker
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
-"""Lets plain values grow."""
+"""Extra room in each arena, so that it can be reused when plain values grow a little."""
 _TOUCHED_AT_ONCE = 8 * MIB
 _RESERVE_BYTES = 64 * MIB
-"""Staging leaves this much of the host's memory free. It covers eight ranks that have looked and not yet touched."""
+"""Staging leaves this much memory free, since eight ranks may each be about to touch pages that they saw free."""
 _SHARES = 128
-"""After one look at the host's memory a rank takes at most one of this many shares, since others have looked too."""
+"""A rank takes at most 1/128 of the free memory before it checks again, since other ranks count on it too."""
 
 _page_locked: weakref.WeakSet[Arena] = weakref.WeakSet()
 
@@ -95,10 +95,10 @@ class ArenaSlot:
             raise StagingError(shortage[0])
 
     def _begin_touching(self, arena: Arena, deadline: float = math.inf, locker: PageLocker | None = None) -> list[str]:
-        """Take the arena's pages, since the first write to one costs many times the copy.
+        """Touch the arena's pages in the background, since a first write to a page costs many times the copy.
 
-        The host's other ranks are taking theirs too, so look again before each step. No rank waits for another, and
-        one that has died leaves nothing to clear away. If memory runs short, the returned list gets the reason.
+        The host's other ranks do the same, so check the free memory before each step. That needs no lock, which a dead
+        rank could leave held. If memory runs short, the reason is appended to the returned list.
         """
         shortage: list[str] = []
 

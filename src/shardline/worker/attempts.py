@@ -1,4 +1,4 @@
-"""Numbers the tries at each step, so that ranks agree on which of their saves belong together. Pure."""
+"""Numbers the attempts at each step, so that ranks agree on which of their saves belong together. It does no I/O."""
 
 from collections import deque
 
@@ -9,13 +9,13 @@ _EARLY_ABORTS_MAX = 256
 
 
 class Attempts:
-    """Those that a rank makes between two restores."""
+    """The attempts that one rank makes between two restores."""
 
     def __init__(self, restores: int = 0) -> None:
         self._restores = restores
         self._next: dict[int, int] = {}
         self._missed: set[int] = set()
-        # Steps are forgotten to bound memory. Those up to this one start above any number they have used.
+        # To bound memory, old steps are forgotten. Steps up to this one then start above any number they have used.
         self._forgotten: Attempt | None = None
         self._early: deque[Attempt] = deque(maxlen=_EARLY_ABORTS_MAX)
         """Aborted attempts of ranks that have made more restores than this one."""
@@ -34,7 +34,7 @@ class Attempts:
         return attempt, is_late
 
     def learn(self, aborted: Attempt) -> None:
-        """Catch up with an attempt that the other ranks made."""
+        """Skip past an attempt that other ranks made without this one, so that their next numbers agree."""
         if aborted.restores > self._restores:
             self._early.append(aborted)
         elif aborted.restores == self._restores and self._number(aborted.step) <= aborted.number:

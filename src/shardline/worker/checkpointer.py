@@ -1,4 +1,4 @@
-"""The front door for a training loop."""
+"""`Checkpointer`, through which a training loop saves and restores its state."""
 
 import contextlib
 import logging
@@ -45,11 +45,11 @@ from shardline.worker.state import State
 log = logging.getLogger("shardline")
 
 _OUTCOME_SECONDS = 2.0
-"""How long after a save's deadline `commit` and `close` still wait to hear of it."""
+"""How long `commit` and `close` wait for a save's outcome after its deadline has passed."""
 _STEPS_SECONDS_MAX = 30.0
 _INT64 = range(-(1 << 63), 1 << 63)
 _PERIODS = range(1001)
-"""Each checkpoint is part of its run's record, and etcd takes 1.5 MiB at most."""
+"""These are limited because the run's record lists each checkpoint, and etcd stores at most 1.5 MiB in one."""
 
 
 @dataclass
@@ -59,9 +59,9 @@ class _Copying:
     save: Save
     started: float
     copier: threading.Lock = field(default_factory=threading.Lock)
-    """Taken for good by whoever makes the copy, or calls it off."""
+    """The thread that makes or cancels the copy takes this and never releases it, so only one of those happens."""
     has_returned: bool = False
-    """Until `save` has, only a signal handler can see this, and it must not wait for the call that it interrupted."""
+    """Whether `save` has returned. A signal handler that waited for a save which it had interrupted would hang."""
 
     @property
     def can_be_waited_for(self) -> bool:
@@ -69,9 +69,9 @@ class _Copying:
 
 
 class Checkpointer:
-    """One rank's handle on a run. Use it from one thread at a time.
+    """Saves and restores one rank's part of a run. Each rank makes one, and uses it from one thread at a time.
 
-        with Checkpointer(store, "llama-400b", rank=rank, world_size=n, launch=token) as ckpt:
+        with Checkpointer(store, "llama-400b", rank=rank, world_size=n, launch=launch) as ckpt:
             last = ckpt.restore(state)
             for step in range((last or 0) + 1, end):
                 train(state)
@@ -79,23 +79,25 @@ class Checkpointer:
                     ckpt.save(step, state)
             ckpt.commit(end, state)
 
-    The constructor returns when all ranks have joined. Times are seconds.
+    The constructor returns when all ranks have joined. All times are in seconds.
 
     store: the coordinators, as `shardline://host:port,...`. The token comes from `SHARDLINE_TOKEN`.
-    launch: equal on all workers of one start, and new for each start. Its first save fences older launches.
-    host: which agent to use; by default, the machine's name.
-    read_only: restores only, and fences nobody.
+    run: the name of the training run, which stays the same when the job restarts.
+    launch: a name that is equal on all ranks and new for each start of the job. Once a launch has saved, older launches
+        can commit nothing more.
+    host: the name under which workers share an agent; by default, the machine's name.
+    read_only: the launch may only restore, and does not disturb a job that is saving the run.
     overwrite: lets the first save do something other than continue the run, such as begin it again.
-    keep_last: how many checkpoints remain after each commit. A new run has 3.
-    keep_every: steps that are multiples of it remain too, until an operator releases them.
-    keep_hourly, keep_daily: so does the last checkpoint of each of that many hours, and days. These three are off at 0.
-        All four belong to the run, so a launch that leaves one out follows what the run was last given.
-    commit_every: how often a snapshot is committed while all is well.
+    keep_last: how many of the newest checkpoints retention keeps. A new run keeps 3.
+    keep_every: also keep the steps that are multiples of this, until an operator releases them.
+    keep_hourly, keep_daily: also keep the last checkpoint of each of that many hours or days. These two and
+        `keep_every` are off at 0. The run remembers all four, so one that is left out keeps its last value.
+    commit_every: how often the store commits a snapshot while nothing fails.
     mirror: whether each host's part of a snapshot is copied to a second host. That takes twice the memory.
     may_differ: glob patterns for the tensors of which one rank's copy will do. Other copies that differ fail the save.
-    stall_limit: a local copy that takes longer is given up, and the save has failed.
-    save_deadline: a save that is not complete by then is aborted.
-    timeout: bounds joining, and a restore that makes no progress.
+    stall_limit: a save fails if copying the state to shared memory takes longer than this.
+    save_deadline: the store aborts a save that is not complete this long after the call.
+    timeout: how long to wait for all ranks to join, and for a restore that makes no progress.
     """
 
     def __init__(
@@ -166,18 +168,21 @@ class Checkpointer:
         return self._protocol.last_commit
 
     def prepare(self, state: State) -> None:
-        """Get the staging memory ready, so that the first save is as quick as the rest."""
+        """Allocate the shared memory for this state now, so that the first save is as quick as the rest."""
         self._prepare(state)
 
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
-        """Copy the state and return. Trouble in the store is an outcome, and never raises.
+        """Copy the state to shared memory and return, while the agent uploads it. All ranks call this.
 
-        It raises `LaunchError` if the launch is fenced, and `InvalidInputError` if the state cannot be saved. Some
-        faults of a program show only once all ranks have saved. After two of those in a row, the next call raises,
-        unless the program has looked at the `status` of either.
+        The save is skipped if the previous one is still in flight. A failure in the store does not raise here, but
+        shows in the outcome of the returned `Save`.
 
-        With `overlap` it does not wait for the copy. Plain values are taken now, but leave the arrays alone until
-        `Save.wait_staged()` has returned.
+        This raises `LaunchError` if a newer launch has fenced this one, and `InvalidInputError` if the state cannot be
+        saved. Some mistakes, such as shards that leave a gap, show only once all ranks have saved. After two such
+        failures in a row the next call raises, unless the program has read the `status` of either.
+
+        With `overlap`, this returns before the arrays are copied, so do not change them until `Save.wait_staged()` has
+        returned. Plain values may be changed at once.
         """
         self._called_at = time.monotonic()
         return self._save(step, state, overlap, is_snapshot=False)
@@ -192,14 +197,15 @@ class Checkpointer:
         return self._save(step, state, overlap, is_snapshot=True)
 
     def commit(self, step: int, state: State) -> None:
-        """For a save that must not be missed, such as a job's last. All ranks call this.
+        """Save the state and wait for its commit. All ranks call this for a step that must not be missed.
 
-        Wait for a save in flight, save, and return when the step is committed. Otherwise raise `NotSavedError`.
+        It first waits for a save in flight. It raises `NotSavedError` unless it hears that the step is committed.
         """
         self._require_writer("commit")
         self._call_off_interrupted_save()
         self._wait_within_deadline(snapshots=False)
-        self._link.locked(self._protocol.forget_failures)  # this save may succeed where they failed, and raises itself
+        # Earlier failures must not stop this save, which may succeed.
+        self._link.locked(self._protocol.forget_failures)
         try:
             save = self.save(step, state)
         except ShardlineError as error:
@@ -215,8 +221,8 @@ class Checkpointer:
     def restore(self, state: State, step: int | None = None, *, rewind: bool = False) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
 
-        All ranks call this, and all get the same step. If it raises, the arrays hold no usable state. Every call
-        counts, also one that raised, so after an error all ranks try again, or none does.
+        All ranks call this, and all get the same step: the latest, unless `step` names one. If it raises, the arrays
+        hold no usable state. The ranks' calls are matched by count, so after an error all must try again, or none.
 
         With `rewind` the step also becomes the run's latest, so that a crash does not undo the rollback. That aborts
         the run's uncommitted saves, and fences older launches.
@@ -256,14 +262,14 @@ class Checkpointer:
         return self._link.ask_for(api.AskSteps, Steps, min(self._timeout, _STEPS_SECONDS_MAX)).steps
 
     def close(self) -> None:
-        """Wait, within its deadline, for a save in flight. Commit the newest snapshot if the last commit is older.
+        """Wait for a save in flight, up to its deadline, and commit the newest snapshot if the last commit is older.
 
-        Raise `NotSavedError` if that fails. Also raise it if the last save's step is not committed, and the program
-        has not looked at its `status`. A last snapshot that was skipped, or that some ranks had stopped before, only
-        gets a warning, since the one before it is committed in its place.
+        Raise `NotSavedError` if that commit fails, or if the last save's step is not committed and the program has not
+        read its `status`. If the last snapshot was skipped, or some ranks stopped before it, this only logs a warning,
+        since the snapshot before it is committed instead.
 
-        While an exception other than `sys.exit(0)` is on its way, do none of this, unless the last save was made after
-        it was raised. A rank that has failed must exit at once, so that the job can restart. The agent goes on.
+        If the program is leaving with an exception other than `sys.exit(0)`, this waits only for a local copy, so that
+        the job can restart, and the agent finishes the upload. But a save made after the exception is waited for.
         """
         self._finish(exception_on_its_way())
 
@@ -288,7 +294,7 @@ class Checkpointer:
 
     @contextlib.contextmanager
     def _pinning(self, step: int | None, rewind: bool = False) -> Iterator[Pinned | None]:
-        """Counts as one restore, however much is read within it."""
+        """Have the leader choose and pin a checkpoint. This counts as one restore, however much the caller reads."""
         self._require_open()
         point = None
         try:
@@ -328,7 +334,7 @@ class Checkpointer:
             )
 
     def _decline(self, step: int, is_snapshot: bool, error: BaseException) -> None:
-        """For a caller that fails before it gets to `save`. The other ranks must not wait for this one."""
+        """Fail the attempt for a caller that raised before it could save, so that other ranks do not wait for it."""
         self._require_writer("save")
         save, is_invalid = Save(_integer("step", step, _INT64)), isinstance(error, InvalidInputError)
         self._link.locked(partial(self._protocol.decline, save, is_snapshot, error, is_invalid))
@@ -356,7 +362,8 @@ class Checkpointer:
             if isinstance(flight, SaveOutcome):
                 log_trouble(flight)
                 save._copy_is_over.set()
-                if running := [each for each in earlier if each.has_returned]:  # the state may not be changed before
+                # A skipped save's `wait_staged` must wait for an earlier save that is still copying the state.
+                if running := [each for each in earlier if each.has_returned]:
                     save._copy_is_over = running[-1].save._copy_is_over
                 return save
             copy = self._plan(state, flight, started + self._stall_limit)
@@ -404,14 +411,14 @@ class Checkpointer:
             for outcome in outcomes:
                 log_trouble(outcome)
         except Exception as error:
-            # The store has no part in the copy, so a job whose copies keep failing or overrunning must be told.
+            # The store cannot cause this failure, so count it against the program. Repeats then raise.
             reason = f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}."
             self._give_up(flight, reason, is_invalid=True)
         finally:
             copying.save._copy_is_over.set()
 
     def _abandon(self, copying: _Copying, error: BaseException) -> None:
-        """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
+        """Before `save` raises, cancel its copy and tell the other ranks. If the copy has begun, wait for it."""
         if isinstance(error, StagingError):
             self._link.locked(partial(self._link.send, api.EvictWarmCache(call=0)))
         copying.save._note_raising(error)
@@ -424,7 +431,7 @@ class Checkpointer:
                 copying.save._copy_is_over.wait()
 
     def _call_off_interrupted_save(self) -> None:
-        """A signal handler cannot wait for the save that it has interrupted, and its commit must not be skipped."""
+        """Cancel a save that a signal handler has interrupted. It would make the handler's `commit` be skipped."""
         for copying in self._link.locked(self._copyings_in_flight):
             flight = next((each for each in self._protocol.flights.undecided() if each.save is copying.save), None)
             if flight and not (flight.attempt.is_snapshot or copying.has_returned) and copying.copier.acquire(False):
@@ -433,7 +440,7 @@ class Checkpointer:
                 self._link.locked(partial(self._protocol.give_up, outcome))
 
     def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
-        """Once it is staged, a save is no longer this rank's to fail."""
+        """Fail a save that is still copying. A staged one is left alone, since the leader may commit it."""
         if flight.is_copying:
             log_trouble(outcome := SaveOutcome(flight.attempt, "failed", reason, is_invalid=is_invalid))
             self._link.locked(partial(self._protocol.give_up, outcome))

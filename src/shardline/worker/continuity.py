@@ -1,4 +1,4 @@
-"""What a rank has resumed from, which its launch's first save must continue (format/resuming.py). No I/O."""
+"""Tracks what a rank has resumed from, which its launch's first save must continue. See format/resuming.py."""
 
 import os
 
@@ -12,7 +12,7 @@ from shardline.rpc.config import parse_store
 
 
 class InvalidSaveError(NotSavedError, InvalidInputError):
-    """`commit` and `close` promise the first kind of error, and a job that is refused is promised the second."""
+    """A refused save. It is both errors, since `commit` and `close` promise the first and a refusal the second."""
 
 
 class ProcessMemory:
@@ -42,14 +42,14 @@ class ProcessMemory:
 
 
 class Continuity:
-    """One rank's side of the rule. It refuses only what the leader would refuse too."""
+    """Checks on the rank that a save continues the run. It refuses only what the leader would refuse too."""
 
     def __init__(self, run: str, overwrite: bool, memory: ProcessMemory) -> None:
         self._run = run
         self._overwrite = overwrite
         self._memory = memory
         self._own: dict[int, ResumePoint] | None = None
-        """By serial. None until the rank calls `restore`, since until then it takes over its process's point."""
+        """What this rank resumed from, by save number. While it is None, the process's last point is used."""
         self._run_has_checkpoints = False
         self._may_be_accepted = False
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None

@@ -1,7 +1,7 @@
-"""A thread for the work that a signal handler or Ctrl-C must not cut short: Python runs those in the main thread.
+"""A thread for work that a signal handler or Ctrl-C must not cut short. Python runs handlers in the main thread.
 
-They can still land in whoever hands the work over or waits for it. So both are single calls into C, which `Event` and
-`ThreadPoolExecutor` are not: an interrupt inside one of those can leave its lock held.
+A handler can still interrupt the caller as it hands work over or waits for it, so each of those is a single call into
+C. `Event` and `ThreadPoolExecutor` would not do, since an interrupt inside them can leave their lock held.
 """
 
 import queue
@@ -13,7 +13,7 @@ T = TypeVar("T")
 
 
 class Latch:
-    """Set once, by one thread."""
+    """An event that one thread sets, once."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -37,7 +37,7 @@ class CopyThread:
 
     def run(self, job: Callable[[], None]) -> None:
         self._jobs.put(job)
-        if self._is_closed:  # by a handler, in the middle of the caller
+        if self._is_closed:  # a signal handler has closed the thread, which may never get to the job
             job()
 
     def call(self, job: Callable[[], T]) -> T:

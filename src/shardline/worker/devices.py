@@ -28,9 +28,9 @@ class Transfer(NamedTuple):
 
 
 Read = Callable[[Iterable[Transfer], float], bool]
-"""Copies to the host, on any thread. Given a deadline, it says whether it finished in time."""
+"""Copies to the host, on any thread, and returns whether it finished before the deadline."""
 PageLocker = Callable[[memoryview], Callable[[], None] | None]
-"""Makes copies from a device into this memory fast. It returns what undoes that, if there is anything to undo."""
+"""Page-locks memory, which speeds up copies from a device. It returns a function that unlocks it, or None."""
 
 
 class DeviceArray(ABC):
@@ -48,7 +48,7 @@ class DeviceArray(ABC):
     @staticmethod
     @abstractmethod
     def target_for(host: NDArray[np.uint8]) -> Any:
-        """Return the library's own view of this memory. Those of an arena are made once, and kept."""
+        """Return the library's own view of this memory. The caller keeps the views of an arena between saves."""
 
     def page_locker(self) -> PageLocker:
         """The result must not keep the array alive."""

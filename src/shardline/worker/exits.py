@@ -9,7 +9,7 @@ _FIRST_SEEN = "_shardline_first_seen"
 
 
 def exception_on_its_way() -> BaseException | None:
-    """When `atexit` calls its functions, the main thread has ended and its exception has already been printed."""
+    """Return the exception being handled or, under `atexit`, the one that has ended the main thread."""
     return sys.exception() or (None if threading.main_thread().is_alive() else _uncaught())
 
 
@@ -23,7 +23,7 @@ def note_exceptions_in_progress(now: float) -> None:
 
 
 def is_crash(error: BaseException | None, last_save_began: float) -> bool:
-    """`sys.exit(0)` is none. Nor is an exception that the program has answered with a save, which it must want kept."""
+    """Any exception is a crash, except `sys.exit(0)` and one after which the program began a save."""
     if error is None or (isinstance(error, SystemExit) and error.code in (None, 0)):
         return False
     return bool(vars(error).get(_FIRST_SEEN, math.inf) > last_save_began)

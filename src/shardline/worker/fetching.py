@@ -20,7 +20,7 @@ Hashed = dict[int, tuple[Array, int]]
 
 
 class Fetcher:
-    """Serves one layout. `box_of_row` has, for each of its rows, the position of that box in `Sources`."""
+    """Copies one layout's arrays from devices. `box_of_row` gives each row's position in `Sources`."""
 
     def __init__(self, held: Holdings, owned: Holdings, offsets: Ints, hash_modes: Ints, box_of_row: Ints) -> None:
         self._held, self._owned, self._offsets, self._box_of_row = held, owned, offsets, box_of_row

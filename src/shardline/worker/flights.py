@@ -1,4 +1,4 @@
-"""A rank's saves and snapshots that have an arena, the states that they go through, and which arena the next gets."""
+"""Tracks a rank's flights, which are its saves and snapshots that occupy an arena, and picks the next one's arena."""
 
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -83,7 +83,7 @@ class Flights:
         return all(each.slot != slot for each in self._flights)
 
     def add(self, flight: Flight) -> str:
-        """Give it a slot, or return why it must be skipped."""
+        """Give the flight an arena's slot and return "", or return why it must be skipped."""
         free = list(filter(self.is_free, range(ARENAS)))
         saving = next((each for each in self._flights if not each.attempt.is_snapshot), None)
         if saving and not flight.attempt.is_snapshot:
@@ -121,15 +121,16 @@ class Flights:
             self._arenas.reserve(slot)
 
     def _reluctance(self, slot: int) -> tuple[bool, ...]:
-        """The trainer's time comes first. Then spare what a successor is reading, and then the last commit."""
+        """Prefer an arena that is ready, then one that no newer launch reads, then one without the last commit."""
         is_read = self._successor is not None and self._committed.get(slot) in self._successor.steps
         return not self._arenas.is_ready(slot), is_read, [slot] == list(self._committed)[-1:]
 
 
 def _worth(snapshot: Flight) -> tuple[bool, bool, int]:
-    """A save that finds no free arena takes the one that matters least: that of the newest snapshot with no outcome.
+    """Rank the snapshots for a save that finds no free arena, and must overwrite the lowest.
 
-    The agent notices by the arena's generation. The newest held snapshot is the last to be taken.
+    The newest snapshot with no outcome goes first, and the newest held one last. The agent notices the overwrite
+    because the arena's generation changes.
     """
     outcome = snapshot.status.outcome if snapshot.status else None
     return outcome is not None, outcome == "held", snapshot.sequence if outcome else -snapshot.sequence

@@ -15,10 +15,13 @@ _PAST = {"skipped": "was skipped", "failed": "failed"}
 
 
 class Outcome:
-    """Final: a save that is skipped or failed never becomes visible.
+    """What became of a save or a snapshot. It is final: one that is skipped or failed never becomes visible.
 
-    A program that looks at `status` takes charge of a failure. If it only waits for the outcome, or prints it, a later
-    `save` or `close` still raises. Comparing two outcomes looks at both, and leaves their steps out.
+    `status` is "committed", "skipped" or "failed", with a `reason` for the last two. A snapshot can also be "held" or
+    "staged".
+
+    A program that reads `status` takes charge of a failure. If it only waits for the outcome, or prints it, a later
+    `save` or `close` may still raise. `==` counts as reading both statuses, and ignores the steps.
     """
 
     __match_args__ = "status", "reason", "warnings"
@@ -52,6 +55,8 @@ class Commit(NamedTuple):
 
 
 class Save:
+    """The handle that `save` and `snapshot` return. Use it to wait for the local copy or for the outcome."""
+
     def __init__(self, step: int) -> None:
         self.step = step
         self._copy_is_over = Latch()
@@ -62,12 +67,12 @@ class Save:
         self._pid = os.getpid()
 
     def wait_staged(self) -> None:
-        """Return when the state may be changed again: within `stall_limit` of the call to `save`."""
+        """Return when the state may be changed again, which is within `stall_limit` of the call to `save`."""
         if os.getpid() == self._pid:  # a forked child has its own memory, and no thread that copies
             self._copy_is_over.wait()
 
     def wait(self, timeout: float | None = None) -> Outcome:
-        """Raise `TimeoutError` while the outcome is unknown. The save may then still commit."""
+        """Return the outcome. Raise `TimeoutError` if it is not known in time; the save may then still commit."""
         self._until_over(timeout)
         if self._outcome is None:
             raise TimeoutError(f"The outcome of step {self.step} is not known yet.")
@@ -79,7 +84,7 @@ class Save:
         return self._has_raised or (self._outcome is not None and self._outcome._is_looked_at)
 
     def _note_raising(self, error: BaseException) -> None:
-        """A signal handler's `sys.exit(0)` that lands in `save` says nothing of a failure, so `close` still must."""
+        """Note that `save` has raised. A signal handler's `sys.exit` reports no failure, so `close` still must."""
         self._has_raised = not isinstance(error, SystemExit)
 
     def _why_not_committed(self) -> str:
@@ -108,7 +113,7 @@ def require_process(pid: int) -> None:
 
 
 def log_trouble(outcome: SaveOutcome, kind: str = "") -> None:
-    """A training loop seldom waits for its saves, so this is how it hears."""
+    """Log skips, failures and warnings, since a training loop seldom waits for its outcomes."""
     step = outcome.attempt.step
     if outcome.status in _PAST:
         kind = kind or ("snapshot" if outcome.attempt.is_snapshot else "save")

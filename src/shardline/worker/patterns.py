@@ -20,5 +20,5 @@ class Patterns:
         self._globs = [re.compile(fnmatch.translate(each)) for each in self._names]
 
     def __contains__(self, name: object) -> bool:
-        """A name also stands for itself, even if it has brackets."""
+        """A pattern also matches the name that equals it, even if it has brackets."""
         return name in self._names or any(glob.match(str(name)) for glob in self._globs)

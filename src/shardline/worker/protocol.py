@@ -1,7 +1,7 @@
 """One rank's side of the protocol, with no I/O, no clock and no waiting.
 
-The owner makes the copies, carries the messages and makes sure that calls do not overlap. flights.py has the states of
-a save, and the choice of its arena.
+`AgentClient` carries its messages and keeps calls from overlapping, and `Checkpointer` makes the copies. flights.py has
+the states of a save, and the choice of its arena.
 """
 
 from collections import deque
@@ -40,7 +40,7 @@ class WorkerProtocol:
         self.fenced = ""
         """Why the launch can commit nothing more, once the agent has said so."""
         self.no_agent = ""
-        """Why no agent can be had. The owner sets this once saves should fail, and no longer wait for one."""
+        """Why there is no agent. `AgentClient` sets this once saves should fail rather than wait for one."""
         self.continuity = Continuity(launch.run, member.overwrite, memory or ProcessMemory())
         self.flights = Flights(arenas)
         self.last_commit: Commit | None = None
@@ -52,7 +52,7 @@ class WorkerProtocol:
         self._last_save: Flight | None = None
         self._last_snapshot: Flight | None = None
         self._last_not_skipped: Flight | None = None
-        """Of the saves and snapshots that have an outcome."""
+        """The newest save or snapshot that has an outcome other than "skipped"."""
         self._last_whole: Flight | None = None
         """The newest snapshot that was held or staged, since the last restore."""
         self._closing: Save | None = None
@@ -62,7 +62,7 @@ class WorkerProtocol:
         self._unequal_restores = ""
         """Names the ranks, if the last save failed because they had made different numbers of restores."""
         self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
-        """Since the last restore."""
+        """The steps committed since the last restore."""
         self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
 
     @property
@@ -85,7 +85,7 @@ class WorkerProtocol:
         """Put the save in flight, or skip it and return that outcome. Raise if the program must be stopped."""
         if error := self._why_not_to_save(save.step):
             self.forget_failures()
-            # The other ranks have had their own word of the cause, and must not raise for it a second time.
+            # The other ranks hear of the cause themselves, and would raise twice if this counted as invalid.
             self.decline(save, is_snapshot, error, is_invalid=False)
             raise error
         flight = self._new_flight(save, is_snapshot)
@@ -97,7 +97,7 @@ class WorkerProtocol:
         return flight
 
     def decline(self, save: Save, is_snapshot: bool, error: BaseException, is_invalid: bool) -> None:
-        """The call to `save` raises before it is in flight. The other ranks must not wait for this one."""
+        """Fail a save whose call raises before it is in flight, so that the other ranks do not wait for it."""
         flight = self._new_flight(save, is_snapshot)
         save._note_raising(error)
         self._end_unflown(flight, SaveOutcome(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
@@ -107,7 +107,7 @@ class WorkerProtocol:
     def stage(
         self, flight: Flight, layout: bytes, samples: bytes, arena: Arena, deadline: float, copied: tuple[float, float]
     ) -> None:
-        """The copy is complete, and the arena is the agent's until it gives it back."""
+        """Hand the arena with the finished copy to the agent, which has it until the flight ends."""
         if flight.state is StateOnWorker.COPYING:
             points = self.continuity.points
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
@@ -118,7 +118,7 @@ class WorkerProtocol:
             flight.is_sent = not self.no_agent and self._send(staged, arena)
 
     def fail_if_unsent(self) -> list[SaveOutcome]:
-        """A staged save that no agent has been sent cannot commit, so this rank may fail it by itself."""
+        """Fail the staged saves that never reached an agent. They cannot commit, so the leader need not be asked."""
         unsent = [each for each in self.flights.undecided() if each.staged and not each.is_sent and self.no_agent]
         outcomes = [SaveOutcome(flight.attempt, "failed", self.no_agent) for flight in unsent]
         for outcome in outcomes:
@@ -129,12 +129,12 @@ class WorkerProtocol:
         self._conclude(self._refuse(outcome))
 
     def awaits(self, outcome: SaveOutcome) -> bool:
-        """A save that is still being copied does not: it hears its outcome again once it is staged."""
+        """Whether the outcome is for a staged flight. One that is still copying is told again once it is staged."""
         flight = self.flights.find(outcome.attempt)
         return flight is not None and flight.staged is not None
 
     def unheard_commits(self, news: api.LaunchNews) -> list[SaveOutcome]:
-        """What the news says of commits in the background, as far as this rank has not heard it from any agent."""
+        """Return the outcomes of background commits in `news` that no agent has told this rank before."""
         commit, failure = news.snapshot_commit, news.commit_failure
         unheard = [commit] if commit and commit != self._news.snapshot_commit else []
         return unheard + ([failure.outcome] if failure and failure != self._news.commit_failure else [])
@@ -163,7 +163,7 @@ class WorkerProtocol:
         self._unequal_restores = ""
 
     def begin_restore(self) -> int:
-        """Return its number. Every call counts, also one that raises, so that all ranks count alike."""
+        """Return the restore's number. Every call counts, even one that raises, so that all ranks count alike."""
         self._is_restoring = True
         return self.member.restores_done
 
@@ -187,7 +187,7 @@ class WorkerProtocol:
             self._send(refusal, None)
 
     def begin_closing(self) -> Save | None:
-        """Ask for the newest snapshot to be committed, unless it is. Return a save that ends as that commit does."""
+        """Ask for the newest snapshot to be committed if it is not yet. Return a `Save` for that commit."""
         if (newest := self._last_whole) is None or newest.sequence <= self._committed_sequence:
             return None
         self._closing, self.member.is_closing = Save(newest.attempt.step), True
@@ -288,7 +288,7 @@ class WorkerProtocol:
             self._settle_closing()
 
     def _decide(self, flight: Flight, outcome: SaveOutcome, state: StateOnWorker) -> None:
-        """In one step, so that a save is skipped exactly while the one before has no outcome."""
+        """Move the flight on before setting its outcome, or a program that saw the outcome could still be skipped."""
         if flight.staged:
             self.continuity.note_outcome(outcome, flight.staged[0].resumed)
         if outcome.status != "skipped" and flight.is_after(self._last_not_skipped):
@@ -299,12 +299,12 @@ class WorkerProtocol:
         flight.save._settle(outcome)
 
     def _count(self, flight: Flight, outcome: SaveOutcome) -> None:
-        """A skip, or trouble in the store, neither counts against the program nor shows that its state is sound."""
+        """Count failures that are the program's fault. A skip or a failure in the store changes no count."""
         if outcome.attempt.restores != self.member.restores_done:  # a restore has replaced that state
             return
         if outcome.status in ("held", "staged"):
             self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
-            # It makes up for snapshots that failed, but says nothing of faults that only a commit finds.
+            # This clears the faults of earlier snapshots, but not those of saves and background commits.
             others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
             self._faults = deque(others, _FAULTS_MAX)
         elif outcome.has_unequal_restores:

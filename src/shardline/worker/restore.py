@@ -35,18 +35,19 @@ class RestoreTarget:
             self._value_boxes.append((slot, range(len(flat.boxes), len(flat.boxes) + len(boxes))))
             flat.boxes += boxes
         self._first_value = len(self._arrays)
-        # How large a value is comes with the plan.
+        # These are placeholders, since only the agent's plan says how large each plain value is.
         self._arrays += [np.empty((), "V0")] * (len(flat.boxes) - self._first_value)
         self.layout, self._box_of_row = layout_of(flat.boxes, rank)
         self.copied: list[tuple[int, int]] = []
         """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
 
     def begin(self, plan: RestorePlan, window: SharedMemory) -> None:
-        """A large restore has many plans, one after the other."""
+        """Work out the copies for the agent's next plan. A large restore has many, one after the other."""
         pieces = load_columns(Pieces, plan.pieces, plan.dimensions)
         boxes = np.array(self._box_of_row, np.int64)[pieces.box]
         for piece in np.flatnonzero(boxes >= self._first_value):
-            if self._arrays[boxes[piece]].itemsize != pieces.itemsize[piece]:  # or an earlier plan has filled a part
+            # Otherwise keep what an earlier plan filled.
+            if self._arrays[boxes[piece]].itemsize != pieces.itemsize[piece]:
                 self._arrays[boxes[piece]] = np.empty((), f"V{pieces.itemsize[piece]}")
         arrays = [self._arrays[box] for box in self._box_of_row]
         wanted = self.layout.boxes.widened(max(self.layout.boxes.dimensions, pieces.counts.shape[1]))
@@ -124,7 +125,7 @@ class RestoreTarget:
 
 
 class _DeviceRestoreTarget:
-    """The pieces that our own loop cannot copy. `arrays` are by the pieces' boxes."""
+    """Copies the pieces that go to a device, where the C loop cannot write. A piece's `box` indexes `arrays`."""
 
     def __init__(self, pieces: Pieces, arrays: list[DeviceArray], window: SharedMemory) -> None:
         self._pieces, self._arrays, self._window = pieces, arrays, window

@@ -12,7 +12,7 @@ from shardline.worker.state import Array, Box, FlatState
 
 @dataclass
 class Sources:
-    """Lists with an entry for each box. There is no new object for each, since those bring on garbage collections."""
+    """Parallel lists with an entry for each box. An object for each box would trigger garbage collections."""
 
     boxes: list[Box] = field(default_factory=list)
     pointers: list[int] = field(default_factory=list)

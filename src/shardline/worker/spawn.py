@@ -38,7 +38,7 @@ class AgentFinder:
         self.trouble = ""
         """Why this worker has no agent, if that is known."""
         self.is_hopeless = False
-        """The trouble has lasted so long that calls should fail, and not wait. A greeting ends it."""
+        """Whether the trouble has lasted so long that calls should fail at once. An agent's greeting resets it."""
         self._agent = store, host, token
         self._host = host
         self._requires_service = _requires_service()
@@ -93,7 +93,7 @@ class AgentFinder:
                 if error.errno != errno.EADDRINUSE:
                     raise
                 return
-            listener.listen(4096)  # of all the workers that try at once, one gets here
+            listener.listen(4096)  # only the one worker whose `bind` succeeded gets here
             if not self._failures:
                 gone = "The host's service agent has gone, and takes over again when it is back."
                 if why := gone if self._had_service else describe_nearest_service(*self._agent):

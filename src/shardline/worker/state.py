@@ -22,10 +22,14 @@ Array = NDArray[Any]
 
 @dataclass(slots=True, eq=False)
 class Shard:
-    """The box of a tensor that starts at `offset`. `replicas` workers hold it, and this is number `replica`."""
+    """One worker's piece of a larger tensor: `data` is the box that starts at `offset` within `global_shape`.
+
+    If several workers hold the same box, each may give their count as `replicas` and its own index from 0 as `replica`.
+    They then divide the copying. A worker with several boxes of one tensor gives a list of Shards.
+    """
 
     data: Any
-    """A NumPy array, or what `foreign` describes."""
+    """A NumPy array, or a `Typed` or `DeviceArray` from worker/devices.py. `restore` fills it in place."""
     global_shape: Sequence[int]
     offset: Sequence[int]
     replica: int = 0
@@ -36,11 +40,11 @@ class Shard:
 class PerRank:
     """A plain value that differs by rank, such as the state of a random generator. `restore` sets `value`.
 
-    On another world size there is no rank to take it from, so `restore` raises, unless there is a `merge`.
-    That is then given the values of all ranks that saved one, in order of rank, and returns this rank's.
+    On the same world size, each rank gets back what it saved. On another, `restore` raises unless there is a `merge`.
+    That function gets the values of all ranks that saved one, in order of rank, and returns this rank's.
 
-    On the same world size each rank gets what it saved. If ranks may have changed roles there, as when tensor
-    parallelism is halved, set `always_merge`, and `merge` decides on every world size.
+    Set `always_merge` to call `merge` on the same world size too. That is needed if ranks may have changed roles, as
+    when tensor parallelism is halved.
     """
 
     value: Any
@@ -67,7 +71,7 @@ class ValueRef(NamedTuple):
 
 
 class Box(NamedTuple):
-    """All about a shard but its bytes. Cheap to compare, to see that a layout has not changed."""
+    """Describes a shard without its bytes. A save compares these to see cheaply that its layout has not changed."""
 
     name: str
     dtype: str
@@ -139,12 +143,12 @@ class FlatState:
 
 
 def gains_keys(value: object) -> bool:
-    """The keys of a Counter or a defaultdict are data, so a fresh one does not mean to ask for a subset."""
+    """The keys of a Counter or a defaultdict are data, so a restore must not skip those that a fresh one lacks."""
     return isinstance(value, Counter | defaultdict)
 
 
 def require_saved_keys(name: str, mapping: Mapping[Any, Any], saved: Iterable[Tensor]) -> None:
-    """A name does not say whether its key was 3 or "3", so a restore cannot add the keys that `mapping` lacks."""
+    """Raise if `mapping` lacks a saved key. A restore cannot add it, since the name does not tell 3 from "3"."""
     keys = {f"{name}.{key}" for key in mapping}
     for each in saved:
         if each.dtype in (VALUE, EMPTY_LIST) and each.name.startswith(f"{name}."):
