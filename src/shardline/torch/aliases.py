@@ -1,4 +1,4 @@
-"""What the check in worker/aliases.py cannot see of a PyTorch state once that has been made flat."""
+"""Does the check of worker/aliases.py for a PyTorch state, whose shared dicts and lists are lost in flattening."""
 
 from collections.abc import Container, Mapping
 from typing import Any

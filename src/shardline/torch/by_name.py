@@ -54,7 +54,7 @@ def name_groups(groups: Sequence[Sequence[Any]], tensors: Mapping[str, torch.Ten
     found = [[[] if each is None else known[identity_of(each)] for each in group] for group in groups]
     named = []
     for number, names in enumerate(found):
-        # A group with no names at all says nothing about its stage, so then the optimizer's other groups must.
+        # A group with no names would hash alike on every pipeline stage, so hash all groups' names instead.
         digest = hashlib.blake2b(json.dumps(names if any(names) else found).encode(), digest_size=8).hexdigest()
         key = f"{number}-{digest}"
         names = [each or [f"{_UNNAMED}{key}-{position}"] for position, each in enumerate(names)]
@@ -82,7 +82,7 @@ class Naming:
         return naming
 
     def stored(self, state: Mapping[str, Any]) -> Mapping[str, Any]:
-        """Return the optimizer's `state_dict()` as it is saved. Without its model, it stays by position."""
+        """Return the `state_dict()` as it is saved: by name, or by position if the model is not in the state."""
         if not self._has_names:
             return state
         others = dict(state["state"])
@@ -165,8 +165,8 @@ class NamedTarget:
     def _find_saved_names(self, keys: list[str], saved: Sequence[Tensor], read_values: ReadValues) -> list[str]:
         """Return the name under which each parameter's state was stored, if it had any.
 
-        The saved groups always tell, but a read before the main one keeps the hosts from sharing blocks. So they are
-        read first only if a group has changed, and has a parameter whose own names lead to no state.
+        The saved groups have the answer, but hosts cannot share blocks in a read that comes before the main one. So
+        this reads them only if a group has changed, and one of its parameters has no state under its own names.
         """
         with_state = {each.name.removeprefix(f"{self._name}.state.").rpartition(".")[0] for each in saved}
         if all(_is_found(group, keys, with_state) for group in self._groups):
@@ -223,7 +223,7 @@ class NamedTarget:
                         f"Group {group.number} of {self._name!r} has parameters that were saved with {option}="
                         f"{options.get(option)!r} and with {other.get(option)!r}. Put them in separate groups."
                     )
-        # A scheduler has a list of the groups' rates, so it would give a group that has moved another's rate.
+        # A scheduler lists its rates by group number, so a group that has moved would get another group's rate.
         rates = [stored[each.key].get("initial_lr") for each in alike]
         if "initial_lr" in options and not any(is_equal(options["initial_lr"], rate) for rate in rates):
             raise InvalidInputError(

@@ -15,11 +15,11 @@ from torch.nn.parallel import DistributedDataParallel
 from shardline.torch.tensors import identity_of
 
 _wrappers: WeakSet[DistributedDataParallel] = WeakSet()
-"""Those of the whole process, since neither `model.module` nor a `state_dict()` leads back to its wrapper."""
+"""All DDP wrappers in the process, since neither `model.module` nor a `state_dict()` leads back to its wrapper."""
 
 
 class BroadcastBuffers:
-    """One Checkpointer's. It looks again only when the state's names or the process's wrappers have changed."""
+    """Finds the names of those buffers in a state, and caches them until its names or the wrappers change."""
 
     def __init__(self) -> None:
         self._seen: object = None
@@ -52,6 +52,7 @@ def _with_subclasses(kind: Any) -> list[type]:
     return [kind, *(each for subclass in kind.__subclasses__() for each in _with_subclasses(subclass))]
 
 
-# Both happen on import, so that no save has to search the process. A new wrapper registers its module as a child.
+# Find the existing wrappers on import, so that no save has to search the process. The hook finds later ones, since a
+# new wrapper registers its module as a child.
 _note_wrappers(gc.get_referrers(*_with_subclasses(DistributedDataParallel)))
 torch.nn.modules.module.register_module_module_registration_hook(lambda parent, *_: _note_wrappers([parent]))

@@ -1,4 +1,4 @@
-"""The little that is done over the trainer's own process group. No save needs any of it."""
+"""Gets a worker's rank, world size and launch from the trainer's process group."""
 
 import os
 import secrets
@@ -16,7 +16,7 @@ def identity(group: dist.ProcessGroup | None) -> dict[str, Any]:
         if os.environ.get("WORLD_SIZE", "1") != "1":
             raise InvalidInputError("Call `torch.distributed.init_process_group` first, or give rank and launch.")
         return {"rank": 0, "world_size": 1, "launch": secrets.token_hex(8)}
-    # No variable of torchrun's will do: restart counts differ between hosts.
+    # Rank 0 draws the name. Torchrun's restart count would not do, since it differs between hosts.
     launch = torch.tensor([secrets.randbits(63)], device=_device_of(group))
     dist.broadcast(launch, group_src=0, group=group)
     return {"rank": dist.get_rank(group), "world_size": dist.get_world_size(group), "launch": f"{int(launch):016x}"}

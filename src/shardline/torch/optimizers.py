@@ -21,7 +21,7 @@ def is_optimizer_state(value: object) -> bool:
 
 
 def is_numbered(state: Any) -> bool:
-    """As torch's own optimizers have it: parameters go by their positions."""
+    """Whether this is an optimizer's state that lists parameters by position, as torch's own optimizers do."""
     groups = state["param_groups"] if is_optimizer_state(state) else []
     if not groups or not isinstance(groups, list):
         return False
@@ -39,7 +39,7 @@ def numbers_of(state: Any) -> list[int]:
 
 
 def parameter_order(optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> list[str | None]:
-    """Return the names that the optimizer's parameters have among `tensors`. A tied one has its least."""
+    """Return each parameter's name among `tensors`. A tied parameter gets the name that sorts first."""
     names = {identity_of(tensors[name]): name for name in sorted(tensors, reverse=True)}
     return [names.get(identity_of(each)) for each in parameters_of(optimizer)]
 
@@ -82,7 +82,7 @@ def blank_state(name: str, owners: Mapping[str, tuple[Any, Any]], saved: Sequenc
 
 
 def blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor | None:
-    """Moments are sharded as their parameter is."""
+    """Return an empty tensor to restore into, or None for a plain value. A moment is sharded like its parameter."""
     if not saved.is_array:
         return None
     dtype = dtype_named(saved.dtype, saved.name)
@@ -96,7 +96,7 @@ def no_place(name: str, reason: str) -> InvalidInputError:
 
 
 def refuse_reordered(name: str, saved: Sequence[str | None], present: Sequence[str | None]) -> None:
-    """Raise if a parameter has moved to another position. Names that only one side has may just have been changed."""
+    """Raise if a parameter has moved to another position. A name that only one side has may just be a renaming."""
     positions = {parameter: position for position, parameter in enumerate(saved) if parameter is not None}
     for position, parameter in enumerate(present):
         is_in_place = position < len(saved) and saved[position] == parameter  # Two groups may use one name.
@@ -119,7 +119,7 @@ def refuse_reordered_groups(name: str, state: Any, restored: Mapping[str, Any]) 
 
 
 def load_state_dict_uncast(stateful: Any, state: Any) -> None:
-    """Torch's optimizers cast what they load to each parameter's dtype, which would round float32 master weights."""
+    """Load the state and undo torch's cast to each parameter's dtype, which would round float32 master weights."""
     is_cast = isinstance(stateful, torch.optim.Optimizer) and is_numbered(state)
     numbers = numbers_of(state) if is_cast else []
     entries = [state["state"].get(number) for number in numbers]

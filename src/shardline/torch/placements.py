@@ -1,4 +1,4 @@
-"""Which boxes of a DTensor a rank holds, worked out from its placements alone. Pure."""
+"""Works out from a DTensor's placements which boxes of it a rank holds. It does no I/O."""
 
 from collections.abc import Sequence
 from itertools import accumulate, product

@@ -1,4 +1,4 @@
-"""Plain values with bits of PyTorch in them, such as a generator's state, as values that are wholly plain."""
+"""Converts values that contain PyTorch objects, such as a generator's state, to plain values and back."""
 
 import copy
 import io
@@ -16,12 +16,12 @@ from shardline.torch.tensors import bytes_of, dtype_named, name_of, require_dens
 from shardline.worker import PerRank, Shard
 
 _TAG = "\0shardline.torch"
-"""Begins each tuple that stands for something else."""
+"""The first item of each tuple that encodes a PyTorch object or a buffer."""
 _NO_KEY = object()
 
 
 def to_plain(name: str, value: Any) -> Any:
-    """What it does not know it leaves as it is, for the save to refuse."""
+    """Encode the PyTorch objects in a value. An unknown type is left as it is, and the save then refuses it."""
     match value:
         case DTensor() | ShardedTensor():
             raise InvalidInputError(f"{name!r} holds a sharded tensor in a tuple or a PerRank. Use a list or a dict.")

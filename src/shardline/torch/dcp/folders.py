@@ -24,7 +24,7 @@ from shardline.worker.state import Box
 
 
 def read_folder(folder: Path) -> list[Incoming]:
-    """Runs whatever the folder's pickles say."""
+    """List the contents of a DCP folder. This unpickles its files, so a hostile folder can run any code."""
     with _naming_damage(str(folder / ".metadata")), (folder / ".metadata").open("rb") as file:
         metadata = pickle.load(file)
     found = []

@@ -1,7 +1,7 @@
 """The launches that `StorageWriter`s keep between saves, since DCP makes a writer for each and never closes one.
 
-Saves that share a launch reuse its staging memory, and a newer job fences them. A job that turns to another way of
-saving needs another launch, which takes over the step and the age that its process remembers.
+Saves that share a launch reuse its arenas, and a newer job can fence them all. A job that turns to another way of
+saving needs another launch, which continues from the resume point in its `ProcessMemory`.
 """
 
 import contextlib
@@ -51,14 +51,14 @@ class WriterJob:
         self._joins: Counter[RankInfo] = Counter()
 
     def share_memory(self, cells: torch.Tensor | None = None) -> torch.Tensor:
-        """Have this process and `async_save`'s background process remember as one. One returns what the other takes."""
+        """Share `ProcessMemory` with `async_save`'s process. The trainer's result is that process's `cells`."""
         if cells is None and (cells := self._shared_cells) is None:
             cells = torch.tensor(self._memory.cells, device="cpu").share_memory_()
         self._shared_cells, self._memory.cells = cells, cells.numpy()
         return cells
 
     def rank_info_of(self, rank: int) -> RankInfo | None:
-        """A launch is of no more use once the process has joined another, which may fence it."""
+        """Return None if the rank has no launch, or if the process has since joined one that may fence it."""
         launch = self.launches.get(rank)
         is_last = launch and launch.checkpointer._protocol.member.epoch == self._memory.last_writer
         return launch.rank_info if launch and is_last else None
@@ -66,7 +66,7 @@ class WriterJob:
     def join(self, rank_info: RankInfo, options: dict[str, Any]) -> WriterLaunch:
         rank, world_size, _ = rank_info
         if self.rank_info_of(rank) != rank_info:
-            self._joins[rank_info] += 1  # a plan from DCP's cache brings an old seat back
+            self._joins[rank_info] += 1  # a plan from DCP's cache can name a launch that has ended
             name = f"{rank_info.launch}-{self._joins[rank_info]}"
             self.leave(rank)
             checkpointer = Checkpointer(
@@ -94,7 +94,8 @@ _jobs: dict[ProcessMemory, WriterJob] = {}
 def job_of(store: str, run: str) -> WriterJob:
     memory = memory_of(store, run)
     job = _jobs.get(memory) or _jobs.setdefault(memory, WriterJob(store, run))
-    if job.group != (group := dist.group.WORLD and weakref.ref(dist.group.WORLD)):  # a new one needs a new launch
+    # A new process group needs a new launch.
+    if job.group != (group := dist.group.WORLD and weakref.ref(dist.group.WORLD)):
         job.group, memory.last_writer = group, 0
     return job
 

@@ -43,9 +43,10 @@ _LISTING_SECONDS = 30.0
 
 
 class StorageWriter(dcp.StorageWriter):
-    """Saves one step. `options` are those of `shardline.Checkpointer`, and count at a job's first save of the run.
+    """Pass this as the `storage_writer` of `dcp.save` or `dcp.async_save` to save one step.
 
-    The step is committed when `dcp.save` returns, and if it is skipped or fails, that raises.
+    `dcp.save` returns once the step is committed, and raises if it is skipped or fails. `options` are those of
+    `shardline.Checkpointer`. Later writers reuse the launch of the job's first save, and so its options.
     """
 
     _last_dealt = ""
@@ -108,7 +109,7 @@ class StorageWriter(dcp.StorageWriter):
         return False
 
     def __getstate__(self) -> tuple[dict[str, Any], torch.Tensor]:
-        """`async_save` is sending this to its background process. Each must know what the other has done."""
+        """`async_save` pickles this for its background process, which must share the trainer's resume point."""
         job = job_of(self._store, self._run)
         job.leave_all()
         return vars(self), job.share_memory()
@@ -119,7 +120,7 @@ class StorageWriter(dcp.StorageWriter):
 
 
 class StorageReader(dcp.StorageReader):
-    """Loads a step, by default the latest. After `dcp.load`, `step` says which it was."""
+    """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`."""
 
     def __init__(self, store: str, run: str, step: int | None = None, **options: Any) -> None:
         parse_store(store)
@@ -128,7 +129,7 @@ class StorageReader(dcp.StorageReader):
         self._options = options
 
     def read_metadata(self) -> dcp.Metadata:
-        """Each rank asks alone, so this serves only for planning. `read_data` chooses the step, once for all."""
+        """Ranks may see different steps here, so this is only for planning. `read_data` picks one step for all."""
         seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
         try:
             tensors = Admin(self._store, timeout=seconds).converse(self._list)
@@ -197,7 +198,7 @@ class StorageReader(dcp.StorageReader):
     def _aim(
         self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
     ) -> tuple[dcp.ReadItem, torch.Tensor, torch.Tensor]:
-        """Add the item to the state. Return its tensor, and the one to fill: another if DCP would cast."""
+        """Add the item to the state. Return it, its target and the tensor to fill, a temporary one if dtypes differ."""
         saved, target = self._saved[item.storage_index.fqn], planner.resolve_tensor(item).detach()
         dtype = dtype_named(saved.dtype, saved.name)
         filled = target if target.dtype == dtype else torch.empty_like(target, dtype=dtype)
@@ -206,7 +207,7 @@ class StorageReader(dcp.StorageReader):
 
 
 class _Entries(dict[str, Any]):
-    """DCP's planner looks each name up here before the reader sees the state, so only here can a miss be explained."""
+    """The metadata's entries. DCP looks names up here before the reader sees the state, so this explains a miss."""
 
     def __contains__(self, name: object) -> bool:
         if super().__contains__(name):
@@ -257,7 +258,7 @@ def _load_value(planner: Any, item: dcp.ReadItem, value: object) -> None:
 
 
 def _refuse_strided(planner: object) -> None:
-    """DCP plans one box for a rank's part of a DTensor, even where that part is several. Only a save notices."""
+    """Raise if a rank holds several boxes of a DTensor. DCP plans for one, and would load the wrong bytes silently."""
     sharder = Sharder()
     for name, value in getattr(planner, "state_dict", {}).items():
         if isinstance(value, DTensor) and (placing := sharder.placing(name, value)) and len(placing.boxes) > 1:
@@ -275,7 +276,7 @@ def _branches_of(prefix: str, parent: Any) -> Iterator[tuple[str, Any]]:
 def _path_of(name: str, names: Container[str]) -> tuple[str, ...]:
     """Say where a load with no template puts an entry. DCP also selects entries by the beginnings of these paths.
 
-    A checkpoint has only dotted names, so each dot counts as a level, but for one that follows another entry's name.
+    A checkpoint has only dotted names, so each dot starts a level, except after the name of another entry.
     """
     parts = name.split(".")
     depth = next(depth for depth in range(len(parts)) if ".".join(parts[: depth + 1]) in names)
@@ -283,7 +284,7 @@ def _path_of(name: str, names: Container[str]) -> tuple[str, ...]:
 
 
 def _describe(tensor: Tensor) -> dcp.TensorStorageMetadata | dcp.BytesStorageMetadata:
-    """As one chunk, so that DCP asks for each local box whole, and leaves the resharding to us."""
+    """Describe a tensor as one chunk, so that DCP asks for each local box whole, and leaves the resharding to us."""
     if not tensor.is_array:
         return dcp.BytesStorageMetadata()
     properties, size = dcp.metadata.TensorProperties(dtype_named(tensor.dtype, tensor.name)), torch.Size(tensor.shape)
