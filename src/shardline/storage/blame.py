@@ -8,9 +8,9 @@ from shardline.format.timeline import NodeLane, Timeline, name_seconds
 _NOTABLE_SECONDS = 0.25
 _TIMES_TYPICAL = 3
 _LOST_FRACTION = 0.2
-"""Among thousands of requests on a busy network, a few are outrun on any node."""
+"""A node is blamed if it loses more of its requests than this. On a busy network, any node loses a few."""
 _UNSERVED_FRACTION = 0.03
-"""And among hundreds of hosts, it may be the only request of a few."""
+"""A node is out of reach if it took nothing from more of the hosts than this. A few may have asked only once."""
 
 
 class Blame(NamedTuple):
@@ -21,7 +21,7 @@ class Blame(NamedTuple):
 
 
 def blame_nodes(timeline: Timeline) -> list[Blame]:
-    """The likeliest cause first.
+    """Return the nodes to blame, with the likeliest cause first.
 
     Hosts give up on a bad node, so its requests need not be the longest. The longest may be those of a healthy node
     that took over its work. So lost requests weigh more than slow ones.

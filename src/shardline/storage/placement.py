@@ -1,8 +1,8 @@
 """Which code a segment gets, and where its fragments go.
 
 A failure domain is a set of nodes that fail together, such as the disks of one server. Each fragment of a new segment
-goes to another domain, so it is the number of domains, and not of nodes, that bounds a stripe's width. Only
-where domains are too few for a second parity fragment does each take two.
+goes to a different domain, so the number of domains, not of nodes, bounds a stripe's width. A domain takes two
+fragments only if there are too few domains for a second parity fragment.
 """
 
 from collections import Counter
@@ -16,7 +16,7 @@ from typing import NamedTuple
 from shardline.format.segments import K_MAX, M_MAX
 
 _STRIPES_IN_A_DEAL = 1024
-"""A host must deal all the stripes that come before its own, so the deal starts afresh after this many."""
+"""A host must compute all stripes before its own, so the sequence (a "deal") starts afresh after this many."""
 _Due = tuple[float, int, str, str, int]
 """When a node is next due, and in which of its periods; then the node, its domain and its weight."""
 
@@ -53,9 +53,9 @@ def choose_stripe(total_domains: int, usable_sizes: Collection[int]) -> Stripe:
 
 
 def nodes_to_code_for(in_service: int, planned: int) -> int:
-    """Stripes do not widen for more domains than were planned, so that one can come before another is drained.
+    """Return how many domains to code for. Extra ones do not count, so one can be added before another is drained.
 
-    A store that was planned too small for the full parity grows into it instead.
+    They do count in a store that was planned too small for the full parity, which can so grow into it.
     """
     return min(in_service, planned) if choose_code(planned, planned)[1] == M_MAX else in_service
 
@@ -84,8 +84,8 @@ def placement_order(
 ) -> list[str]:
     """The order in which the segment of that number tries the nodes, which are given with their domains.
 
-    Its stripe comes first, and then the others as stand-ins. Hosts that have the same nodes and seed work out the same
-    deal, so together they load each node by its weight, without asking anyone.
+    The nodes of its stripe come first, and then the others as substitutes. Hosts that have the same nodes and seed
+    compute the same stripes, so together they load each node by its weight without asking anyone.
     """
     deal, turn = divmod(number, _STRIPES_IN_A_DEAL)
     nodes = tuple((node, domain, weights.get(node, 1)) for node, domain in domains.items())
@@ -127,7 +127,7 @@ def _deal(nodes: tuple[tuple[str, str, int], ...], stripe: Stripe, seed: str, co
                 passed_over.append(due)
         for due in chosen + passed_over:
             heappush(queue, due)
-        # Restores read no parity, so that is shared out too. It comes last, and goes to those that have had least.
+        # Restores normally read no parity. To even out reads, give it to the nodes that have had least of it.
         chosen.sort(key=lambda due: -parities[due[2]])
         for _, _, node, _, weight in chosen[stripe.k :]:
             parities[node] += 1 / weight

@@ -44,7 +44,7 @@ class SegmentReader:
 
     @contextlib.contextmanager
     def counting(self, save: SaveId, stats: NodeStats) -> Iterator[None]:
-        """Count all reads of this save meanwhile, those for peers too. If two count at once, the later gets them."""
+        """Count this save's reads in `stats`, those for peers too. If two callers overlap, the later gets them."""
         self._tallies[save] = stats
         try:
             yield
@@ -53,7 +53,7 @@ class SegmentReader:
                 del self._tallies[save]
 
     def is_restoring(self, save: SaveId) -> bool:
-        """A host counts for as long as its own restore lasts."""
+        """Whether this host's own restore of the save is still running."""
         return save in self._tallies
 
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
@@ -70,7 +70,7 @@ class SegmentReader:
                 for enough in range(segment.k, segment.width + 1):
                     if not await fetch.gather(enough):
                         break
-                    # Only when the usual way fails is it worth finding out which fragment is to blame.
+                    # `salvage` finds out which fragment is damaged, which is worth its cost only once `decode` fails.
                     decoder = decode if enough == segment.k else salvage
                     decoded = await maybe_in_thread(
                         len(blocks) * BLOCK_BYTES, decoder, segment, blocks, fetch.first(enough), out
@@ -144,11 +144,12 @@ class _Fetch:
             now = clock.now()
             if done:
                 last_change = now
-                # Until half have come there is nothing to call slow against, and only silence or a long queue counts.
+                # A node can be judged slow only once half have answered. Until then only silence or a long queue
+                # counts.
                 if len(self.records) > arrived and 2 * len(self.records) >= enough:
                     patience = max(_STRAGGLER_SECONDS_MIN, 2 * (now - started))
                 continue
-            # If the spares cannot replace all who keep us waiting, it is the store that is busy.
+            # If more nodes keep us waiting than are left to ask, the whole store is busy, and hedging cannot help.
             is_stuck = now - started > _QUEUED_SECONDS_MAX and len(self._pending) <= len(self._untried)
             is_overdue = (patience or is_stuck) and now - last_change >= (patience or _SILENT_SECONDS)
             stalled = [index for index in self._pending if self._has_stalled(index)]
@@ -165,7 +166,7 @@ class _Fetch:
         return outrun
 
     def _has_stalled(self, index: int) -> bool:
-        """After a long queue, patience is long too. A reply that has begun is judged by its fellows, of equal size."""
+        """Whether a node has gone silent. A reply that has begun gets a few times as long as the finished ones took."""
         seconds = clock.now() - self._last_heard[index]
         if index in self._replying and seconds < _TIMES_FELLOWS * statistics.median(self._reply_seconds or [math.inf]):
             return False

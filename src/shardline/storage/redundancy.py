@@ -1,8 +1,4 @@
-"""How safe a segment is, given which failure domains hold its fragments. Pure.
-
-A segment is written with one fragment in each domain, but need not be found that way. It may have been written before
-the store knew of domains, a node may have moved to another domain, and repair leaves spare copies behind.
-"""
+"""Works out how safe a segment is, given which failure domains hold its fragments. It does no I/O."""
 
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterable, Mapping

@@ -31,7 +31,7 @@ class NodeStats:
 
     @contextlib.contextmanager
     def request(self, node: str, size: int) -> Iterator[None]:
-        """One that is cancelled counts for the time that it had taken, or a node that never answers would look fast."""
+        """Time a request, even if it is cancelled. Otherwise a node that never answers would look fast."""
         counts, started = self._nodes[node], clock.now()
         try:
             yield

@@ -31,13 +31,13 @@ from shardline.storage.stream import SEAL, FragmentStream, close_all
 SECTIONS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 1.0
 _CRAWLER_SECONDS_MIN = 5.0
-"""Longer, because doing without a node that the stripe needs means sending the segment again."""
+"""The least wait for a slow node that the stripe needs. It is long, since giving up means resending the segment."""
 _HICCUP_SECONDS_MAX = 5.0
 _HICCUP_FRACTION = 0.25
-"""Of the time that the upload has taken so far."""
+"""A node that stalls gets, once in a save, this fraction of the upload's time so far to recover."""
 _SHUN_SECONDS = 10.0
 _OUTAGE_SECONDS = 5.0
-"""How long too few nodes are borne with: enough for them to restart."""
+"""How long a writer waits when too few nodes take writes. It is enough for them to restart."""
 _LOOK_SECONDS = 0.25
 
 
@@ -52,7 +52,7 @@ def coding_buffers() -> Buffers:
 
 
 class SegmentWriter:
-    """Writes the segments of one save, and remembers which nodes have let it down."""
+    """Writes the segments of one save, and remembers which nodes have failed or been slow."""
 
     def __init__(
         self,
@@ -76,7 +76,7 @@ class SegmentWriter:
         self._hiccup_until: dict[str, float] = {}
 
     def avoid(self, nodes: Iterable[str]) -> None:
-        """For a while, and only where the stripe can do without them."""
+        """Leave these nodes out for a while, unless that would narrow the stripe."""
         self._slow.add(nodes)
 
     async def write_all(self, spans: Ints, number: int) -> list[Written]:
@@ -107,7 +107,7 @@ class SegmentWriter:
                 self._failed.clear()
 
     def _why_too_few(self) -> ShardlineError:
-        """One node that takes the save for dead may be a stray from another store, so it takes two to be believed."""
+        """Report an abort only if two nodes say that the save is dead, since one may belong to another store."""
         if sum(isinstance(error, NotFoundError) for error in self._failed.values()) >= 2:
             return NotSavedError("The leader has aborted the save. Its log and `shardline report --failed` say why.")
         # The leader's words come first, since they have the nodes' names.
@@ -234,7 +234,8 @@ class SegmentWriter:
                 untried = [node for node in untried if node not in nodes]
                 streams += (opened := await self._send(tried, stripe, started, len(streams)))
                 taken += [domains[each.node] for each in opened]
-                if len(streams) >= stripe.needed:  # a spare does not wait for each disk of a slow server in turn
+                # The stripe is safe, so do not wait for each disk of a slow server in turn.
+                if len(streams) >= stripe.needed:
                     slow = (each.node for each in tried if each not in opened and each.node not in self._failed)
                     taken += [domains[node] for node in slow]
         except BaseException:  # the caller has not got the streams yet, so it cannot close them
@@ -263,7 +264,11 @@ class SegmentWriter:
     async def _await_puts(
         self, puts: dict[asyncio.Task[bool], str], stripe: Stripe, section_started: float, sent_before: int
     ) -> None:
-        """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
+        """Wait for the puts, but give up on nodes that are much slower than the others.
+
+        Once the stripe has enough, the rest get about as long again. Until then, they get a few times as long as the
+        first half took.
+        """
         started, half_at, enough_at, pending = clock.now(), None, None, set(puts)
         while pending:
             await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
@@ -272,14 +277,14 @@ class SegmentWriter:
             sent = sent_before + sum(put.done() and put.result() for put in puts)
             if sent >= stripe.needed:
                 enough_at = enough_at or now
-                # So patience doubles with each node that is tried: on a busy store, all of them have a queue.
+                # The wait doubles with each substitute that is tried, since on a busy store they all have a queue.
                 is_late = now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - section_started)
                 if is_late and not any(self._may_be_a_hiccup(puts[put], section_started) for put in pending):
                     self.avoid(puts[put] for put in pending)
                     return
             elif sent >= len(pending):
                 half_at = half_at or now
-                # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
+                # A node that has queued the request is busy and not slow, so time it from when it last said so.
                 since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
                 are_sick = all(self._nodes().is_sick(puts[put]) for put in pending)
                 seconds_min = _STRAGGLER_SECONDS_MIN if are_sick else _CRAWLER_SECONDS_MIN
@@ -294,11 +299,11 @@ class SegmentWriter:
         return clock.now() < self._hiccup_until.setdefault(node, clock.now() + seconds)
 
     def _can_spare(self, nodes: set[str]) -> bool:
-        """One prompt node is a poor measure of the others, so it counts only if the segment can go elsewhere."""
+        """Whether a stripe fits without these nodes. If not, one quick node is too little reason to drop them."""
         return self._stripe_for({node: each for node, each in self._candidates().items() if node not in nodes}).k >= 1
 
     def _is_alive(self, node: str) -> bool:
-        """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
+        """A node that has just queued our request is alive even if the leader doubts it, so keep our place."""
         return self._nodes().offers(node) or clock.now() - self._last_busy(node) < CONTROL_SECONDS
 
     def _last_busy(self, node: str) -> float:
