@@ -1,4 +1,4 @@
-"""The partitions that a home has in memory, and which of them must make room for another."""
+"""The partitions that an owner has in memory, and which of them it drops to make room for another."""
 
 import asyncio
 import contextlib
@@ -19,22 +19,18 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier
 
 HELD_BYTES_MAX = 4096 * MIB
-"""Three partitions of a large restore: one is being served, the next is being read, and one is for a home that is
-lost.
-"""
+"""Room for three partitions of a large restore: one being served, one being read, and one for a lost owner."""
 KEEP_SECONDS = 30.0
 _AHEAD_BYTES_MIN, _AHEAD_PARTITIONS = 256 * MIB, 3
-"""Enough to keep storage busy. Reading further ahead would take fresh memory, where a dropped partition's will do."""
+"""How far an owner reads ahead. This keeps storage busy, and more would need fresh pages instead of reused ones."""
 _NOBODY = 1e-6
-"""Readers are counted in fractions, whose sum is rounded."""
+"""Fewer unserved readers than this count as none. Requests count as fractions of a reader, so sums are inexact."""
 
 _Key = tuple[SaveId, tuple[Run, ...]]
 
 
 class CachedPartition:
-    """A partition's runs, end to end. Each section's part of them is an extent, which is read when it is first
-    needed.
-    """
+    """A partition's runs of blocks, end to end. It is loaded an extent at a time, as each is first needed."""
 
     def __init__(self, save: SaveId, partition: Partition, unserved: float, memory: mmap.mmap) -> None:
         self.save, self.partition, self.unserved, self.memory = save, partition, unserved, memory
@@ -74,8 +70,8 @@ class PartitionCache:
     it again. Only partitions that are due earlier are waited for, so readers cannot wait for each other in a circle.
 
     A partition is dropped when all its readers have been served. Some never come, because they have died or have asked
-    a stand-in, and a count cannot tell those from slow ones. Such a partition is dropped when the leader's watermark
-    shows that every host is past it. If the leader is silent too, the partition's patience ends the wait.
+    a fallback, and a count cannot tell those from slow ones. Such a partition is dropped when the leader's watermark
+    shows that every host is past it. If the leader is silent too, the wait ends after `Partition.patience` seconds.
     """
 
     def __init__(self) -> None:
@@ -117,7 +113,7 @@ class PartitionCache:
         return (dropped := self._dropped.get((save, partition.runs))) is not None and dropped[0] >= since
 
     def has_spare_room(self, save: SaveId, partition: Partition) -> bool:
-        """For reading a partition before anybody has asked for it."""
+        """Whether there is room to read the partition before anybody has asked for it."""
         size = size_of(partition.runs)
         room = min(max(_AHEAD_BYTES_MIN, _AHEAD_PARTITIONS * size), HELD_BYTES_MAX - PARTITION_BYTES)
         return (save, partition.runs) in self._held or not self.size or self.size + size <= room
@@ -131,7 +127,7 @@ class PartitionCache:
             self.changed.fire()
 
     def forget_idle(self, is_restoring: Callable[[SaveId], bool]) -> None:
-        """Some readers never come, since they have died or have gone elsewhere."""
+        """Drop the partitions that have lain unused for long, since their readers have died or gone elsewhere."""
         now, self._unused = clock.now(), []
         for held in list(self._held.values()):
             if is_restoring(held.save):  # the others are as slow as this host, and may yet come

@@ -33,7 +33,7 @@ _BATCH_BYTES_MAX = 2 * MIB
 _STRAGGLER_SECONDS = 10.0
 _RETRY_SECONDS = 0.5
 _DATA_LOSS_TRIES = 5
-"""Where fragments are may have changed, so even a definite failure gets a few more looks."""
+"""Repair may have moved the fragments, so even a `DataLossError` is tried this many times."""
 
 
 class Reader:
@@ -63,7 +63,7 @@ class Reader:
         self.changed.fire()
 
     async def fill(self, fill: BlocksReady) -> bool:
-        """Say whether the worker copied it in good time."""
+        """Tell the worker to copy these blocks, and return whether it did so in time."""
         self.call.answer(fill)
         self.runs_sent += fill.runs
         self.fills_sent = number = self.fills_sent + 1
@@ -78,7 +78,7 @@ class Reader:
 
 
 class HostRestore:
-    """A worker that stops copying is left behind, lest it hold up the others. It gets the rest when it wakes."""
+    """One restore on one host. A worker that stops copying is left behind, and gets the rest when it wakes."""
 
     def __init__(
         self,
@@ -96,8 +96,8 @@ class HostRestore:
         self._finders: dict[Reader, PieceFinder] = {}
         self._had_before = {reader: RunSet(reader.runs_sent) for reader in readers}
         self._is_resumed = any(reader.runs_sent for reader in readers)
-        # A worker that is left behind or has hung up may still copy from its slots, and would take the bytes for its
-        # own. So a slot is reused only after all have confirmed it. Only the slots that are written take memory.
+        # A worker that is left behind or has hung up may still copy from a slot, and would get wrong bytes if it were
+        # reused. So a slot is reused only after all have confirmed their copy. Unwritten slots take no memory.
         self._slots = range(0, (1 + len(readers)) * EXTENTS_AT_ONCE * EXTENT_BYTES, EXTENT_BYTES)
         self._free_slots = deque(self._slots)
         self._progress_told_at = clock.now()
@@ -107,7 +107,7 @@ class HostRestore:
         try:
             with self._context.reader.counting(self._save, self._span_recorder.stats):
                 await self._deliver()
-            if not all(reader.is_finished for reader in self._readers):  # or they have given up
+            if not all(reader.is_finished for reader in self._readers):  # otherwise the workers have given up
                 self._span_recorder.finish()
             ending: BlocksCopied | Failure = BlocksCopied()
         except Exception as error:
@@ -133,7 +133,7 @@ class HostRestore:
         self._span_recorder.begin("fetching")
         window = SharedMemory.create("window", self._slots.stop)
         async with source.sharing(self._restore, lambda: [reader.rank for reader in self._readers]):
-            # Rounds are worked out in no thread, since malloc would keep as much again for each.
+            # Rounds are planned on the event loop, since malloc would keep that much memory again for each thread.
             for fetches, pieces in overlaps.rounds(block_fetches, source.is_from_peer):
                 if all(reader.is_finished for reader in self._readers):
                     break
@@ -161,14 +161,14 @@ class HostRestore:
         await run_all(map(deliver, _batches(fetches)), EXTENTS_AT_ONCE)
 
     def _send_plan(self, reader: Reader, pieces: Pieces, window: SharedMemory) -> None:
-        """A plan replaces the one before, whose fills have all been copied by now."""
+        """Send the worker its plan for this round. It has copied all blocks of the previous plan by now."""
         if reader in self._readers:
             self._finders[reader] = PieceFinder(pieces)
             if len(pieces) and not reader.is_finished:
                 reader.call.answer(RestorePlan(pieces.counts.shape[1], dump_columns(pieces)), window)
 
     async def _hand_over(self, fill: BlocksReady) -> bool:
-        """Say whether all workers are done with the fill's slot."""
+        """Have the workers copy the blocks, and return whether all have done so, which frees the slot."""
         ranges = [(each.start, each.stop) for each in fill.ranges]
         readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, ranges)]
         have_kept_up = await asyncio.gather(*(each.fill(fill) for each in readers))
@@ -211,7 +211,7 @@ class HostRestore:
 def _batches(fetches: list[PageFetch]) -> Iterator[list[PageFetch]]:
     """Small fetches share a slot of the window, since waking eight workers costs more than copying them does.
 
-    But a batch draws on at most about one full partition. Homes must hold all that the batches in flight draw on, and
+    But a batch draws on at most about one full partition. Owners must hold all that the batches in flight draw on, and
     must read it again if this agent dies.
     """
     most = min(_BATCH_BYTES_MAX, sum(fetch.size for fetch in fetches) // (4 * EXTENTS_AT_ONCE))

@@ -1,4 +1,4 @@
-"""Fetches blocks from their homes. Peers only ever save time: nothing they send is believed unchecked."""
+"""Fetches blocks from other hosts' agents, and checks all that they send. A bad peer can only cost time."""
 
 import asyncio
 import contextlib
@@ -31,18 +31,18 @@ class _SilentPeerError(UnavailableError):
 class PeerClient:
     """One restore's dealings with the other hosts. A peer that has failed is not asked again.
 
-    One that was only silent is asked again once it answers a probe. It may have been this host that was cut off,
-    and stand-ins would otherwise read all further partitions of those homes again, for this host alone.
+    A peer that was only silent is asked again once it answers a probe. It may have been this host that was cut off, and
+    fallbacks would otherwise read all further partitions of those owners again, for this host alone.
     """
 
     def __init__(self, context: AgentContext, timeout: float) -> None:
         self._context = context
-        # However sure a home is of itself, there must be time left for its stand-ins and for storage.
+        # Even if an owner keeps saying to wait, leave time to try its fallbacks and the nodes.
         self._stalled_seconds_max = timeout / 4
         self._last_fetched = clock.now()
         self._shunned: set[str] = set()
         self._probed: set[str] = set()
-        """Peers that were silent, and have delivered nothing since. One that crawls gets no third chance."""
+        """Peers that were silent and have delivered nothing since. They are not probed a second time."""
         self._probes = TaskScope()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
@@ -65,7 +65,7 @@ class PeerClient:
         return True
 
     def note_delivery(self) -> None:
-        """While some home delivers, this host's own included, the others are believed to be waiting for storage."""
+        """While any owner delivers, this host included, the others are taken to be waiting for storage, not stuck."""
         self._last_fetched = clock.now()
 
     async def close(self) -> None:
@@ -91,7 +91,7 @@ class PeerClient:
             await asyncio.sleep(_LOOK_SECONDS)
 
     async def _ask(self, home: str, request: GetBlocks, into: memoryview) -> bytes:
-        """A home that says it is waiting for storage is not stuck: going elsewhere would only lengthen the queue."""
+        """Wait while the peer says that it waits for storage, since going elsewhere would only lengthen the queue."""
         started = last_heard = last_looked = clock.now()
 
         def heard(_: object) -> None:
@@ -107,10 +107,10 @@ class PeerClient:
             while not (await asyncio.wait([call], timeout=_LOOK_SECONDS))[0]:
                 # Slow is relative: where all peers take seconds, the network or this host is to blame.
                 now, usual = clock.now(), _TIMES_TYPICAL * statistics.median(self._durations)
-                # If this process has stood still, that time does not count against the peer.
+                # If this process was paused, that time does not count against the peer.
                 last_heard, last_looked = min(last_heard + max(now - last_looked - _LOOK_SECONDS, 0), now), now
                 is_silent = now - last_heard > max(_SILENT_SECONDS_MIN, usual)
-                # Storage may take longer than any fixed time. While other homes deliver, this one's turn will come.
+                # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
                 is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
                 if is_silent or is_stalled or home in self._shunned:
                     raise (_SilentPeerError if is_silent else UnavailableError)(

@@ -1,4 +1,4 @@
-"""Serves blocks and strips to the other hosts: from the memory where they were staged, or fetched once for them all."""
+"""Serves blocks and strips to other hosts, from the warm cache or from partitions that it reads once for them all."""
 
 import asyncio
 import contextlib
@@ -102,9 +102,9 @@ class PeerServer:
     async def read_ahead(
         self, save: SaveId, partitions: Iterable[Partition], segments: Callable[[], Segments], since: float
     ) -> None:
-        """Read this home's own partitions before they are asked for, so that storage is busy while readers are served.
+        """Load the partitions that this host owns ahead of their readers, to keep storage busy.
 
-        Those that have been read and dropped `since` the restore began are left out.
+        Skip those that were dropped after the time `since`, when the restore began. They have been served already.
         """
 
         async def load(partition: Partition, section: int) -> None:
@@ -125,7 +125,7 @@ class PeerServer:
         self._cache.forget_idle(self._reader.is_restoring)
 
     def _is_warm(self, request: GetBlocks) -> bool:
-        """What few hosts want of the save that was staged here is served from there, and is not held."""
+        """Whether to serve this straight from the warm cache, which is done only for blocks that few hosts want."""
         (start, _), (_, stop) = request.wanted[0], request.wanted[-1]
         if request.partition.readers > FEW_READERS or start // SECTION_BYTES != (stop - 1) // SECTION_BYTES:
             return False
@@ -157,7 +157,7 @@ class PeerServer:
     async def _holding(
         self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]]
     ) -> AsyncIterator[CachedPartition]:
-        """Wait until the wanted blocks are in memory. `reassure` is told now and then since when storage is awaited."""
+        """Wait until the wanted blocks are in memory. Meanwhile, tell `reassure` since when storage is awaited."""
         cache = self._cache
         while not (held := self._take(request)):
             if not await cache.changed.until(lambda: self._take(request), _LOADING_SECONDS):
@@ -178,9 +178,7 @@ class PeerServer:
             cache.settle(held)
 
     def _take(self, request: GetBlocks) -> CachedPartition | None:
-        """Return the partition. If there is no room for it, ask the leader whether the partitions in its way still have
-        readers.
-        """
+        """Return the partition, or None if there is no room. Then ask the leader for a watermark that makes room."""
         held, restore = self._cache.take(request.save, request.partition), request.partition.restore
         may_ask = not held and restore not in self._watched
         if may_ask and restore and (position := self._cache.watermark_needed(request.partition)) is not None:
@@ -211,10 +209,9 @@ class PeerServer:
         return held.loads[section]
 
     async def _load(self, held: CachedPartition, runs: tuple[Run, ...], segments: Segments) -> None:
-        """Load a partition's blocks from this host's memory, or else from the host that staged them, or else from
-        storage.
+        """Load blocks from this host's warm cache, or else from another host's, or else from the nodes.
 
-        That is the order of `BlockFetcher.fetch`, without the homes, since this host is the home.
+        That is the order of `BlockFetcher.fetch` without the owner and fallbacks, since this host is acting as one.
         """
         (placement, blocks), place = segments.find(runs), held.place_of(runs[0][0])
         out = held.data[place:][: placement.segment.plain_size(blocks)]
@@ -271,7 +268,7 @@ def _cut(request: GetBlocks, parts: _Parts) -> tuple[memoryview, bytes]:
 
 
 def _check(request: GetBlocks) -> None:
-    """A request is only a job's word."""
+    """Refuse a malformed request. It comes from a job's host, which the agent does not trust."""
     partition, wanted, segments = request.partition.runs, request.wanted, request.segments
     for runs in (partition, wanted):
         edges = [-1, *(edge for run in runs for edge in run), ADDRESS_MAX]

@@ -49,7 +49,10 @@ async def look_up(context: AgentContext, save: SaveId, layouts: list[bytes]) -> 
 
 @contextlib.asynccontextmanager
 async def asking_others_to_wait(context: AgentContext, restore: api.RestoreId) -> AsyncIterator[None]:
-    """When rows become columns, one host may have a hundred times as much to look up as another."""
+    """Keep asking the leader to wait for this host's demand before it assigns owners.
+
+    When rows become columns, one host may have a hundred times as much to look up as another.
+    """
 
     async def keep_asking() -> None:
         while True:
@@ -65,7 +68,7 @@ async def asking_others_to_wait(context: AgentContext, restore: api.RestoreId) -
 
 
 def _hold_seconds(restore: api.RestoreId) -> float:
-    """A large job asks no more often in all than a small one."""
+    """Hosts of a large job ask less often, so that the leader's load does not grow with the job."""
     return _HOLD_SECONDS * max(1, restore.world_size / 768)
 
 
@@ -77,7 +80,7 @@ class BlockFetcher:
         self._save = save
         self._wants = wants
         self._peers = PeerClient(context, timeout)
-        # A home must have given up on a slow reader well before the others give up on the home.
+        # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self._nonce, self._began = clock.new_id(), clock.now()
         self._homes = api.Homes(is_ready=False)
@@ -86,7 +89,7 @@ class BlockFetcher:
         self._wanted_of: Counter[int] = Counter()
         self._left_of: Counter[int] = Counter()
         self._unfinished: deque[int] = deque()
-        """The partitions that this host wants, by the end of their time. The first still has bytes to be fetched."""
+        """The partitions that this host wants, in order of `due_until`. The first still has bytes to be fetched."""
         self._has_advanced = Notifier()
         self._sections: list[tuple[int, int]] = []
         self._segments = Segments([], [])
@@ -116,9 +119,7 @@ class BlockFetcher:
 
     @contextlib.asynccontextmanager
     async def sharing(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> AsyncIterator[None]:
-        """Meanwhile, read this host's own partitions ahead, and tell the leader how far `ranks` have got with the
-        others.
-        """
+        """During the `with` block, read this host's partitions ahead, and report its progress to the leader."""
         jobs = [self._read_ahead(), self._report_progress(restore, ranks)] if self._partitions else []
         tasks = [asyncio.create_task(job) for job in jobs]
         try:
@@ -143,15 +144,15 @@ class BlockFetcher:
         """Put the fetch's blocks or strips in `out`, checked. Return how many bytes they are.
 
         They come from the first of the sources below that has them. All readers try the same hosts in the same order,
-        so a lost home costs one more read from storage, and not one for each reader.
+        so a lost owner costs one more read from storage, and not one for each reader.
         """
         block_fetch, size = fetch.fetch, fetch.size
         if fetch.strips is None:
             placement, blocks = self._segments.find(block_fetch.runs)
             size = placement.segment.plain_size(blocks)
-        # 1. The memory in which the save was staged, on this host or on another.
+        # 1. The warm cache, on this host or on another.
         hosts = [keeper] if (keeper := self._keeper_of(block_fetch)) else []
-        # 2. The partition's home, which loads it once for all its readers, and after that the home's stand-ins.
+        # 2. The partition's owner, which loads it once for all its readers, and after that the fallbacks.
         hosts += self._homes_of.get(block_fetch.partition, [])
         if hosts:
             request = self._request_for(block_fetch)
@@ -159,7 +160,7 @@ class BlockFetcher:
                 if host == self._context.peer_address:
                     if await self._read_here(request, fetch, out):
                         return size
-                    break  # this host's home has tried storage, perhaps with placements that are out of date
+                    break  # this host's server has tried storage, perhaps with placements that are out of date
                 if await self._peers.fetch(host, request, fetch, out):
                     return size
         # 3. Storage.
@@ -173,12 +174,12 @@ class BlockFetcher:
                 self._awaited(self._partitions[fetch.partition]),
                 size_of(fetch.runs) / self._wanted_of[fetch.partition],
             )
-            if self._homes.is_resumed:  # counted twice, this host would make the home drop the partition too soon
+            if self._homes.is_resumed:  # counted twice, this host would make the owner drop the partition too soon
                 portion = 0
         return GetBlocks(self._save, self._segments.around(fetch.runs), partition, fetch.runs, portion)
 
     async def _read_here(self, request: GetBlocks, fetch: PageFetch, out: memoryview) -> bool:
-        """Ask this host's own home, as another host would. Return False if it fails."""
+        """Read through this host's own `PeerServer`, as another host would. Return False if it fails."""
         try:
             cutter = None if fetch.strips is None else Cutter(request.wanted, fetch.strips)
             await self._context.home.read(request, cutter, out)
@@ -236,14 +237,14 @@ class BlockFetcher:
         ]
 
     def _keeper_of(self, fetch: Fetch) -> str:
-        """What many want goes from its keeper to its home, and on from there, or a few keepers could hold up all."""
+        """Return the warm cache to ask, or "". Blocks that many want go through the owner, to spare the caches."""
         is_for_many = fetch.partition != NO_PARTITION and self._partitions[fetch.partition].readers > FEW_READERS
         if is_for_many or not self._context.peer_address:
             return ""
         return self._segments.placement_at(fetch.runs[0][0]).keeper
 
     def _is_kept(self, partition: Partition) -> bool:
-        """Whether its readers may go to a keeper, and never come to its home."""
+        """Whether the partition's readers may go to a warm cache, and never come to its owner."""
         return partition.readers <= FEW_READERS and self._has_keepers
 
     def _awaited(self, partition: Partition) -> Partition:
