@@ -13,7 +13,12 @@ died before then, the save failed, with 15 of 16 nodes well. These options were 
 | **Send the lost fragment to another node at once.** | Chosen. It costs one fragment, and coding the sealed sections again. |
 
 The host tries once, and gives the new node up if a section takes twice as long as the segment's sections did, so a slow store cannot hold the save up for long. Where the stripe already
-uses every domain and each has one node, there is nowhere to send the fragment, and the old limit stays.
+uses every domain and each has one node, there is nowhere to send the fragment at once.
+
+**That was not enough.** In seed 68, two of seven disks still counted as slow after a storm, so the other five were the whole stripe. One of those restarted, five segments were
+written with four fragments, and the save failed when another node died, although the first had been back for seven seconds. So the third option was built too, in a narrow form. If a node has broken its
+connection during the save, the host tries once more at the end for each segment that is still short. The objection in the table stands, but it now applies only to a store with no node to spare, and only
+to a node that was there when the save began. Sending to the slow disks in the first place was not built: it would not help a store of exactly six nodes, and each segment would wait for them.
 
 ## The node that was never tried again
 

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import math
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +23,7 @@ from shardline.protocol.node_api import Fragment
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers, carve
-from shardline.runtime.tasks import in_thread
+from shardline.runtime.tasks import in_thread, run_all
 from shardline.storage.backoff import Backoff
 from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
 from shardline.storage.stats import NodeStats
@@ -74,12 +75,25 @@ class SegmentWriter:
         self._last_queued: dict[str, float] = {}
         self._began = clock.now()
         self._hiccup_until: dict[str, float] = {}
+        self._top_ups: list[Callable[[], Coroutine[None, None, None]]] = []
+        """One for each segment that was left short of fragments after a node had broken its connection."""
 
     def avoid(self, nodes: Iterable[str]) -> None:
         """Leave these nodes out for a while, unless that would narrow the stripe."""
         self._slow.add(nodes)
 
-    async def write_all(self, spans: Ints, number: int) -> list[Written]:
+    async def write_all(self, segments: Iterable[Ints], first_number: int, at_once: int) -> list[Written]:
+        """Write a host's segments, whose bytes must stay in place until this returns.
+
+        While a node restarts, there may be no other to take its fragments. They are sent at the end if it is back by
+        then, since the save would otherwise fail if one more node had died in the meantime.
+        """
+        writes = (self._write_in_parts(spans, number) for number, spans in enumerate(segments, first_number))
+        written = list(chain.from_iterable(await run_all(writes, at_once)))
+        await run_all((top_up() for top_up in self._top_ups), at_once)
+        return written
+
+    async def _write_in_parts(self, spans: Ints, number: int) -> list[Written]:
         """Write these bytes as one segment, or as several if nodes are lost on the way."""
         written = []
         while size := int(spans[:, 1].sum()):
@@ -157,8 +171,12 @@ class SegmentWriter:
         if len(streams) < stripe.needed:
             return None
         segment = segment.sealed_at(len(checksums))
+        section_seconds = (clock.now() - began) / segment.sections
+        top_up = partial(self._top_up, segment, stripe, spans, number, streams, section_seconds)
         if len(streams) < before:
-            await self._top_up(segment, stripe, spans, number, streams, (clock.now() - began) / segment.sections)
+            await top_up()
+        if len(streams) < segment.width and self._retry_at:
+            self._top_ups.append(top_up)
         return Written(segment, slice_spans(spans, 0, segment.size), np.concatenate(checksums))
 
     async def _top_up(
@@ -170,7 +188,7 @@ class SegmentWriter:
         durable: list[FragmentStream],
         section_seconds: float,
     ) -> None:
-        """Send the fragments that were lost in mid-stream to other nodes, if there are any.
+        """Send the segment's missing fragments to other nodes, if there are any, and add their streams to `durable`.
 
         Repair begins only after the commit, so the save would otherwise fail if one more of this segment's nodes died
         before then. The segment is safe already. So this tries once, and gives a node up if it takes twice as long for
@@ -188,6 +206,7 @@ class SegmentWriter:
                 async with self._encoded(segment, spans, section) as records:
                     parts = {each: records[each.index] for each in streams}
                     streams = await self._send(parts, stripe, clock.now() - 2 * section_seconds, len(durable))
+            durable += streams
         finally:
             await close_all(streams)
 

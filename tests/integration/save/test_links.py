@@ -5,6 +5,7 @@ import contextlib
 import selectors
 import socket
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from types import SimpleNamespace
 from typing import Any, cast
@@ -18,7 +19,7 @@ from shardline.agent.context import AgentContext
 from shardline.agent.restore.peer_client import PeerClient
 from shardline.agent.restore.peer_server import PeerServer
 from shardline.agent.save.warm_cache import WarmCache
-from shardline.errors import NotFoundError, NotSavedError
+from shardline.errors import NotFoundError, NotSavedError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, checksums_in, encode, spans_of
 from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS, SECTION_BYTES
@@ -28,6 +29,7 @@ from shardline.plan.restore.overlaps import PageFetch
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import NodeRow, NodeSet, Placement
 from shardline.protocol.messages import Done, Message, Queued
+from shardline.protocol.node_api import PutFragment
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.connection import Connection
@@ -212,6 +214,26 @@ def test_a_writer_keeps_its_place_at_a_node_that_is_marked_down_but_still_speaks
     writer = SegmentWriter(cast(Client, SimpleNamespace(call=call)), coding_buffers(), SAVE, nodes)
     run(writer.write(spans_of(ZEROS), 0))
     assert len(stored) == fragments_stored
+
+
+@pytest.mark.parametrize(("back_at", "fragments_each"), [(2, 6), (99, 5)])
+def test_a_node_that_restarts_gets_its_fragments_at_the_end_if_no_other_could_take_them(
+    run: Run, back_at: float, fragments_each: int
+) -> None:
+    stored = set[tuple[int, str]]()
+
+    async def call(node: str, request: PutFragment, *_: object, **__: object) -> Done:
+        if node == "0" and time.monotonic() < back_at:
+            raise UnavailableError("the connection was closed") from ConnectionResetError()
+        await asyncio.sleep(1)
+        stored.add((request.fragment.segment.id, node))
+        return Done()
+
+    writer = SegmentWriter(
+        cast(Client, SimpleNamespace(call=call)), coding_buffers(), SAVE, lambda: node_set("012345", 6)
+    )
+    written = run(writer.write_all([spans_of(ZEROS)] * 8, 0, at_once=1))
+    assert Counter(segment for segment, _ in stored) == {each.segment.id: fragments_each for each in written}
 
 
 def test_a_spare_fragment_finds_a_node_though_all_that_are_left_have_long_queues(run: Run) -> None:

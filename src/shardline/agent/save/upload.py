@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -45,8 +44,7 @@ class Uploader:
         writer = SegmentWriter(
             self._context.client, self._context.coding_buffers, save, self._nodes, span_recorder.stats
         )
-        writes = (writer.write_all(spans, number) for number, spans in enumerate(segments, share.first_segment))
-        written = chain.from_iterable(await run_all(writes, SEGMENTS_AT_ONCE))
+        written = await writer.write_all(segments, share.first_segment, SEGMENTS_AT_ONCE)
         stored = {each.segment: StagedSegment(each.spans, each.checksums) for each in written}
         found = layout.samples([staging.staged.samples for staging in stagings])
         await _add_fingerprints(found, layout, arenas, _unpack_bits(share.hashes, len(layout)), upload.attempt.step)
