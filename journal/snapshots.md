@@ -97,6 +97,13 @@ None gave wrong bytes or a mix of steps. Most made a restart lose a snapshot tha
 | Reading, after that one | A new leader that heard of a damaged part before it heard of its mirror dropped the held snapshot. | Nothing is released or given up until the hosts have had their 10 s to call. |
 | Reading | A rescue after a hang became an ordinary commit if the leader changed during its upload, and so retired the last ordinary checkpoint. | The open save in the catalog says that it is a rescue. |
 
+Two more took a thousand seeds each, and have their cases in `tests/unit/test_snapshot_rules.py`:
+
+| Seed | What went wrong | Fix |
+|---|---|---|
+| 1012 | A partner had uploaded a part as a fallback, and that commit failed. On the second try its old report kept overwriting the owner's new one, so the rescue waited for its deadline of ten minutes. | The leader keeps each holder's report. |
+| 1249 | A paused leader woke, called two snapshots held, and let the hosts drop the first. The new leader then waited a minute for the first one's mirror, and held no later snapshot meanwhile. | A snapshot needs no mirror once a later one has an outcome. |
+
 A storm alone is a weak test of the fifth promise, since with 60 faults in 30 s two hosts are often in trouble. So there are also drills, which stay within the promise.
 
 Wrong guesses and false alarms:

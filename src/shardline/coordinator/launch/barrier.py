@@ -34,7 +34,11 @@ class Part:
 
     ranks: list[int]
     holders: set[PartHolder] = field(default_factory=set)
-    report: UploadResult | None = None
+    reports: dict[PartHolder, UploadResult] = field(default_factory=dict)
+    """Each holder's last. A partner keeps repeating that of an earlier upload, which must not hide the owner's."""
+
+    def report_of(self, upload: UploadGrant | None) -> UploadResult | None:
+        return next((each for each in self.reports.values() if each.upload == upload), None)
 
 
 class SaveBarrier:
@@ -77,7 +81,8 @@ class SaveBarrier:
             self.failures[holder] = save.failure
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
-            part.report = save.report or part.report
+            if save.report:
+                part.reports[holder] = save.report
 
     @property
     def is_complete(self) -> bool:
@@ -102,13 +107,13 @@ class SaveBarrier:
 
         With None, all parts: a new leader may still need their layouts.
         """
-        return {digest: part for digest, part in self.parts.items() if not part.report or part.report.upload != upload}
+        return {digest: part for digest, part in self.parts.items() if not part.report_of(upload)}
 
     def reports(self, upload: UploadGrant) -> list[UploadResult] | None:
         """In the order of `layout_digests`, once every part has been uploaded."""
         if self.unreported(upload):
             return None
-        return [report for digest in self.layout_digests() if (report := self.parts[digest].report)]
+        return [report for digest in self.layout_digests() if (report := self.parts[digest].report_of(upload))]
 
     def able_holders(self, part: Part, upload: UploadGrant | None = None) -> list[PartHolder]:
         """The holders whose copy is sound, and who have not already failed at this upload."""

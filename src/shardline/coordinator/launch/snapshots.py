@@ -36,8 +36,11 @@ class Mirroring:
     def advance(self, snapshots: Sequence[LeaderSave], now: float) -> list[LeaderSave]:
         """Give the snapshots their outcomes, and return those that have just got one."""
         pending = [each for each in snapshots if each.outcome is None]
+        # A deposed leader may have decided a later snapshot, and let the hosts drop those before it. We would wait in
+        # vain for the mirrors of those.
+        decided = max((each.sequence for each in snapshots if each.outcome and each.is_sound), default=0)
         for snapshot in pending:
-            snapshot.outcome = self._outcome(snapshot, now)
+            snapshot.outcome = self._outcome(snapshot, now) or ("staged" if snapshot.sequence < decided else None)
             self._failures += snapshot.outcome == "staged" and snapshot.attempt == self.attempt
         following = next((each for each in pending if not each.outcome and each.barrier.is_complete), None)
         if following is None:
