@@ -44,3 +44,22 @@ The guard clones and samples all tensors on the host with one native copy each (
 - Keeping the boxes was meant to be most of the gain. The first version still took 12 ms, of which the guard had the largest share, since it looked up every tensor's storage several times.
 - The first version made the views of device memory on the copy thread, with three calls into torch for each tensor. The fetch took 9.2 ms of CPU and gave up the processor 57 times, mostly for the GIL. With kept views it took 4.0 ms.
 - A loop of calls with nothing between them took 4.2 ms, and the same call between training steps took 8.2 ms, probably because the caches are cold. So the benchmark trains between its calls.
+
+## A second try at the limit of 10 ms, which missed it too
+
+"Keep the whole plan of a call between saves, and use the memory of clones again" compares all signatures in one pass and keeps the tables of the native copies.
+On one rank of a loaded machine, the call's CPU time fell from 5.7 to 4.8 ms in one run of each. We had expected 3.5 ms. On 16 ranks no gain has been shown:
+
+| Code | Steps | Lost on the slowest rank (ms) | CPU in the call (ms) | Lost with no calls (ms) |
+|---|--:|--:|--:|--:|
+| Before | 300 | 14.8 | 6.9 | 0.4 |
+| After | 150 | 14.3 | 6.6 | 0.3 |
+| After, on a virtual machine whose host was busy | 300 | 20.5 | 7.3 | 4.7 |
+
+No run added a full collection. Our wrong guess was that Python's work and the GIL were all that was left. A trial script of 40 steps split the slowest rank's 15.7 ms with the kernel's
+`schedstat`: 5.7 ms of CPU in the call, 1.5 ms of waiting in the call, 2.2 ms asleep after it, and **6.3 ms ready to run but waiting for a core**. The mean over all ranks was 9.6 ms.
+The slowest lost 13.7 ms with the library's threads under `SCHED_BATCH`, 13.9 ms without the hop to another thread, and 14.2 ms with those threads also kept off the trainer's core.
+We kept none of these, since they ran once each and in that order. Pinning each trainer to a core of its own removed the wait for a core, but that trial ran on the busy host and gave 19.3 ms. It should be repeated.
+
+The clones now go into memory that an earlier call used, once no copy holds it any more. For 16 MiB of clones, with the allocator made to give freed pages back between calls,
+the walk and the guard took 0.8 to 0.9 ms of CPU and under one page fault, against 2.6 to 2.7 ms and 519 faults. The 50 ms of [the lost-time benchmark](lost-time.md) was not measured again.

@@ -44,8 +44,9 @@ class _Reading:
             self._read_addresses()
 
     def _keep_only(self, wanted: list[bool]) -> None:
-        for column in (self.names, self.tensors, self.locals):
-            column[:] = compress(column, wanted)
+        self.names = list(compress(self.names, wanted))
+        self.tensors = list(compress(self.tensors, wanted))
+        self.locals = list(compress(self.locals, wanted))
 
     def _read_addresses(self) -> None:
         self.storages = list(map(Tensor.untyped_storage, self.locals))
@@ -117,8 +118,9 @@ class Locator:
     def locate(self, tree: Tree) -> LocatedState:
         plan, reading = self._plan, _Reading(tree.tensors)
         if not plan.fits(reading):
-            rows = zip(reading.signatures(), reading.names, reading.tensors, reading.locals, strict=True)
-            plan = self._plan = _Plan({key: plan.kept.get(key) or self._work_out(*row) for key, *row in rows})
+            rows = zip(reading.names, reading.tensors, reading.locals, strict=True)
+            pairs = zip(reading.signatures(), rows, strict=True)
+            plan = self._plan = _Plan({key: plan.kept.get(key) or self._work_out(*row) for key, row in pairs})
         sources, values, arrays = plan.sources_at(reading), dict[str, Any](), dict[str, Any]()
         for name in filterfalse(plan.names.__contains__, tree.flat):
             leaf = tree.flat[name]
