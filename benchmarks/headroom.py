@@ -24,11 +24,11 @@ import typer
 
 from shardline.admin.client import Admin
 from shardline.agent import calls
+from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch
-from shardline.agent.link import Call, Link
+from shardline.agent.restore.sources import BlockFetcher, look_up
 from shardline.agent.save.state import Staging
-from shardline.agent.services import Services
-from shardline.agent.source import Source, look_up
+from shardline.agent.worker_channel import Call, WorkerChannel
 from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import own_store, unwind_on_signals
@@ -37,13 +37,13 @@ from shardline.format.tables import pack_layout
 from shardline.local import LocalStore
 from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
-from shardline.plan.sharing import Wants
-from shardline.wire import agent_api as api
-from shardline.wire.client import Client
-from shardline.wire.config import parse_address, token_from_environment
-from shardline.wire.coordinator_api import IsLeading, LaunchId, Member, RestoreId
-from shardline.wire.local import Arena
-from shardline.wire.messages import Done, Message
+from shardline.plan.restore.owners import Wants
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import IsLeading, LaunchId, LaunchMember, RestoreId
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.client import Client
+from shardline.rpc.config import parse_address, token_from_environment
+from shardline.rpc.host_channel import Arena
 
 TENSORS, WORKERS_PER_HOST, PATIENCE = 300, 8, 600.0
 PROCESSES = max(1, (os.cpu_count() or 1) * 3 // 4)
@@ -82,18 +82,18 @@ class Host:
         self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
         self.layouts = [layout_of(rank, world_size, writers, self.columns) for rank in self.ranks]
         self.world_size = world_size
-        self.services = Services(
+        self.context = AgentContext(
             store, token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}"
         )
-        self.launch = HostLaunch(launch, self.services)
+        self.launch = HostLaunch(launch, self.context)
         self.mailbox = Mailbox()
-        self.link = cast(Link, self.mailbox)
+        self.link = cast(WorkerChannel, self.mailbox)
         self.arena = Arena.create("arena", (64 + 3 * self.columns) * TENSORS)
         self.restores = 0
 
     async def join(self) -> None:
         # These hosts also save, without restoring first, into runs that the benchmarks have filled.
-        members = [Member(rank + 1, rank, self.world_size, False, 3, overwrite=True) for rank in self.ranks]
+        members = [LaunchMember(rank + 1, rank, self.world_size, False, 3, overwrite=True) for rank in self.ranks]
         self.workers = [self.launch.add(member, self.link) for member in members]
         self.running = asyncio.create_task(self.launch.run())
         await calls.join(self.launch, self.workers[0], Call(self.link, 0), PATIENCE)
@@ -107,8 +107,8 @@ class Host:
             )
             self.launch.stage(worker, Staging(self.link, staged, self.arena))
         for _ in self.workers:
-            verdict = (await self._next(api.Decided)).verdict
-            assert verdict.status == "committed", verdict
+            outcome = (await self._next(api.Decided)).outcome
+            assert outcome.status == "committed", outcome
 
     async def plan_restore(self) -> None:
         await calls.resolve(self.launch, self.workers[0], Call(self.link, 1), api.Resolve(1, self.restores, None))
@@ -118,12 +118,12 @@ class Host:
         self.saved = SaveId(self.launch.id.run, resolved.pin.checkpoint.serial)
         restore = RestoreId(self.launch.id, self.restores, self.world_size)
         self.restores += 1
-        source = Source(self.services, self.saved, await self.look_up(), PATIENCE)
+        source = BlockFetcher(self.context, self.saved, await self.look_up(), PATIENCE)
         assert len(await source.plan(restore, self.ranks, lambda: None))
 
     async def look_up(self) -> Wants:
         """The lookup itself checks that the pieces fill every box."""
-        lookup, overlaps = await look_up(self.services, self.saved, self.layouts)
+        lookup, overlaps = await look_up(self.context, self.saved, self.layouts)
         assert not lookup.errors, lookup.errors
         return overlaps.wants
 

@@ -10,7 +10,7 @@ like any other, and `shardline etcd-member` has to be one command for every kind
 ## The design
 
 A member relies on its directory only as a last resort. Until it may start, the command listens on the member's peer port and tells the
-others the last (term, index) in its write-ahead log. The rules are in `local/etcd_rules.py`.
+others the last (term, index) in its write-ahead log. The rules are in `local/etcd/rules.py`.
 
 | The others | What the member does |
 |---|---|
@@ -64,7 +64,7 @@ the first and wait in the second. What is left is to make the second history rar
 | Require B's log to reach A's commit index | Not built. It finds most snapshots, but also refuses an intact B that merely died before C did. |
 | **Let the directory show that it is no copy** | Chosen. |
 
-**The mark** (`local/etcd_origin.py`). No tool can copy an inode's change time. A file holds the inode number and change time of an empty file beside it, and
+**The mark** (`local/etcd/origin.py`). No tool can copy an inode's change time. A file holds the inode number and change time of an empty file beside it, and
 the newest log's change time must equal its time of last write, which `rsync` and `cp -a` break. A directory is marked at the founding, when a learner has caught up, or
 by the gate once etcd has served a read through a quorum. A disk that was laid aside and put back is no copy, but its member ID has been removed, and a running member is asked about that.
 
@@ -117,8 +117,8 @@ finds a dead or paused member before a write is sent to it. These times are from
 
 ## etcd's own client certificates were tried, and the gate stays
 
-A review proposed to delete the gate, and to let etcd demand the certificate that members already derive from the token. That was built, in the commit
-"Try etcd's own client certificates in place of the gate", and removed in the next. It made src/ about 160 lines shorter. It refused every call without the token, and members rejoined and got through
+A review proposed to delete the gate, and to let etcd demand the certificate that members already derive from the token. That was built in
+4c5aa6c, and removed in the next commit. It made src/ about 160 lines shorter. It refused every call without the token, and members rejoined and got through
 their outages as before. But it does not keep the client port as closed as the gate does.
 
 | On etcd 3.4.23, one member, one run each on a loaded machine | The gate | etcd's certificates |

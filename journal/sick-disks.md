@@ -11,7 +11,7 @@
 ## Who should notice?
 
 Writers cannot tell a hung disk from a long queue, and 256 hosts would each find out again in every save. The leader cannot either, since its surveys are served from the kernel's cache.
-Only the node sees how long its calls take. So it times them (`node/monitor.py`), reports a fault with each survey, and the leader passes that to writers, repair and `status`. Timing out the
+Only the node sees how long its calls take. So it times them (`node/disk_health.py`), reports a fault with each survey, and the leader passes that to writers, repair and `status`. Timing out the
 calls themselves is no option: a thread that waits for a disk cannot be interrupted, and it still uses its buffer. These alternatives were reasoned about and not built.
 
 **Two thresholds, because a wrong verdict costs so differently.** After 5 s a disk is *slow*. Writers leave it out only where the stripe stays as wide, and no longer believe its queue.
@@ -26,7 +26,7 @@ Repair also turns for 30 s from any node whose rebuild has failed, since a node 
 
 ## Results
 
-`pytest -rP tests/test_sick_disks.py` prints these. Six real nodes with 4+2, or eleven for repair, each sick one with two buffers in place of 64, and saves with a deadline of 30 s.
+`pytest -rP tests/integration/nodes/test_sick_disks.py` prints these. Six real nodes with 4+2, or eleven for repair, each sick one with two buffers in place of 64, and saves with a deadline of 30 s.
 Seconds, from single runs on an overloaded machine (a load of over 100 on 32 cores). *Before* is 5f7c0ea.
 
 | Disks | Before | First commit | Next commit |

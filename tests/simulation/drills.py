@@ -12,13 +12,13 @@ from random import Random
 
 from shardline.admin.client import until_committed
 from shardline.agent.launch import SNAPSHOT_KEPT_SECONDS
-from shardline.agent.save.state import State
+from shardline.agent.save.state import StateOnHost
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
-from shardline.wire.client import Client, Leader
-from shardline.wire.messages import Message
-from shardline.wire.node_api import PutFragment
-from shardline.wire.peer_api import BeginMirror
+from shardline.protocol.messages import Message
+from shardline.protocol.node_api import PutFragment
+from shardline.protocol.peer_api import BeginMirror
+from shardline.rpc.client import Client, LeaderClient
 from simulation.cluster import TOKEN, Cluster
 from simulation.faults import among, next_message, rot_snapshot
 from simulation.history import History
@@ -32,7 +32,16 @@ LOSSES = [
     *("host and partner", "hang", "agents stop", "flush", "close", "rot in an arena", "rot in a mirror"),
     "rot in a mirror and its source",
 ]
-MOMENTS = ["Tell", "Watched", "BeginMirror", "PutMirror", "GetShare", "PutFragment", "Survey", "KeepNotes"]
+MOMENTS = [
+    "HostStatus",
+    "Watched",
+    "BeginMirror",
+    "PutMirror",
+    "GetUploadAssignment",
+    "PutFragment",
+    "PollNode",
+    "PutRecordCopies",
+]
 """Messages that are sent in each state of a snapshot, from collecting its ranks to recording its commit."""
 _PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent killed", "disks hung", "leader lost"]
 GIVE_UP_SECONDS = 15.0
@@ -195,7 +204,7 @@ class Drill:
                 return job.note_failure()
             case "host in the rescue":
                 job.kill()
-                await self._moment(random.choice(["Watched", "GetShare", "PutFragment"]), 2)
+                await self._moment(random.choice(["Watched", "GetUploadAssignment", "PutFragment"]), 2)
                 cluster.power_off(host)
             case "agent and then its host":
                 cluster.kill(f"agent@{host}")
@@ -248,7 +257,7 @@ class Drill:
 
         async def flush() -> str:
             try:
-                await until_committed(Leader(Client(TOKEN), cluster.store, CALL_SECONDS), self._model.run)
+                await until_committed(LeaderClient(Client(TOKEN), cluster.store, CALL_SECONDS), self._model.run)
             except ShardlineError as error:
                 return repr(error)
             return ""
@@ -322,7 +331,7 @@ class Drill:
                 ranks = {
                     rank
                     for each in copies
-                    if each.attempt == part.attempt and each.state is not State.STAGING
+                    if each.attempt == part.attempt and each.state is not StateOnHost.STAGING
                     for rank in each.stagings
                 }
                 member = next(iter(launch.workers.values())).member

@@ -14,26 +14,26 @@ import numpy as np
 
 from shardline.admin import verification
 from shardline.admin.client import until_committed
+from shardline.admin.diagnosis import diagnose
+from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.errors import CatalogLostError, NotFoundError, NotSavedError, RefusedError, ShardlineError
 from shardline.format.records import SaveId
-from shardline.transfer.importing import Importer, Incoming
-from shardline.wire import operator_api as api
-from shardline.wire.client import Client, Leader
-from shardline.wire.coordinator_api import (
+from shardline.protocol import operator_api as api
+from shardline.protocol.coordinator_api import (
     CheckpointInfo,
     Checkpoints,
     Describe,
     Described,
     Find,
     Found,
+    GetTrace,
     ListCheckpoints,
-    Recall,
-    Recalled,
+    TraceReply,
 )
-from shardline.wire.diagnosis import diagnose
-from shardline.wire.manifests import list_tensors, look_at
-from shardline.wire.messages import Done, Message
-from shardline.worker.state import Flat
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.client import Client, LeaderClient
+from shardline.rpc.manifests import list_tensors, look_at
+from shardline.worker.state import FlatState
 from simulation.auditor import Auditor
 from simulation.cluster import TOKEN, Cluster
 from simulation.copies import COPY
@@ -56,7 +56,7 @@ class Operator:
         self._random = cluster.random
         self._commands: list[asyncio.Task[object]] = []
         self._process = cluster.new_process("operator", "laptop")
-        self._leader = Leader(Client(TOKEN), cluster.store, _TIMEOUT_SECONDS, _TIMEOUT_SECONDS / 2)
+        self._leader = LeaderClient(Client(TOKEN), cluster.store, _TIMEOUT_SECONDS, _TIMEOUT_SECONDS / 2)
 
     async def meddle(self) -> None:
         verbs: dict[Callable[[], Awaitable[object]], float] = {
@@ -140,7 +140,7 @@ class Operator:
         leader, (run, step) = self._leader, self._any_step()
         await look_at(leader, run, step, lambda _, save: list_tensors(leader, save))
         await look_at(leader, run, None, lambda _, save: leader.call(Describe(save), Described))
-        await leader.call(Recall(run, "restore" if self._random.random() < 0.5 else "failed save"), Recalled)
+        await leader.call(GetTrace(run, "restore" if self._random.random() < 0.5 else "failed save"), TraceReply)
 
     async def _keep(self) -> None:
         (run, step), is_kept = self._any_step(), self._random.random() < 0.5
@@ -199,7 +199,7 @@ class Operator:
         history.launches.append(launch)
         version = history.version(launch, 0, step + self._random.choice([-3, 0, 20, 20]))
         version.calls.append(call := SaveCall(0, loop.now))
-        flat = Flat(next(each for each in self._models if each.run == run).state(0, 0, 1, version.number))
+        flat = FlatState(next(each for each in self._models if each.run == run).state(0, 0, 1, version.number))
         boxes = [
             Incoming(box, [np.asarray(array).tobytes()].copy)
             for box, array in zip(flat.boxes, flat.arrays, strict=True)

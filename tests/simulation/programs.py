@@ -8,9 +8,10 @@ from typing import Any, Literal, NamedTuple
 
 import numpy as np
 
-from shardline import Shard, errors, runtime
-from shardline.wire.coordinator_api import LaunchId, Member
-from shardline.wire.tasks import Pulse
+from shardline import Shard, errors
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier
 from shardline.worker.continuity import ProcessMemory
 from shardline.worker.outcome import Save
 from simulation.cluster import Cluster
@@ -103,7 +104,7 @@ class _Rank:
 
 class Job:
     def __init__(self, cluster: Cluster, history: History, model: Model, program: Program) -> None:
-        self.changed, self.on_outcome = Pulse(), Pulse()
+        self.changed, self.on_outcome = Notifier(), Notifier()
         self.errors: list[str] = []
         self.close_errors: list[str] = []
         self.outcomes: list[str] = []
@@ -181,7 +182,7 @@ class Job:
     async def _run(self, rank: _Rank) -> None:
         cluster, program = self._cluster, self._program
         await asyncio.sleep(cluster.random.expovariate(20))
-        member = Member(runtime.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
+        member = LaunchMember(clock.new_id(), rank.number, program.world_size, program.read_only, program.keep_last)
         member.overwrite, member.keep_every = program.overwrite, program.keep_every
         member.keep_hourly, member.save_deadline = program.keep_hourly, program.save_deadline
         member.commit_every, member.mirror = program.commit_every, program.mirror

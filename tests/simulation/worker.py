@@ -1,4 +1,4 @@
-"""A rank on virtual time: the real `WorkerProtocol`, `Stager` and `Filling`, without the threads around them."""
+"""A rank on virtual time: the real `WorkerProtocol`, `Stager` and `RestoreTarget`, without the threads around them."""
 
 import asyncio
 import contextlib
@@ -10,20 +10,20 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from shardline import runtime
-from shardline.agent.link import Link
+from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
-from shardline.format.records import Attempt, Verdict
+from shardline.format.records import Attempt, SaveOutcome
 from shardline.format.tables import pack_layout
-from shardline.wire import agent_api as api
-from shardline.wire.coordinator_api import LaunchId, Member
-from shardline.wire.local import SharedMemory
-from shardline.wire.messages import Failure, Message
-from shardline.wire.tasks import Pulse
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember
+from shardline.protocol.messages import Failure, Message
+from shardline.rpc.host_channel import SharedMemory
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier
 from shardline.worker.continuity import ProcessMemory
-from shardline.worker.filling import Filling
 from shardline.worker.outcome import Save
 from shardline.worker.protocol import WorkerProtocol
+from shardline.worker.restore import RestoreTarget
 from shardline.worker.staging import Stager
 from shardline.worker.state import State
 from simulation.cluster import Cluster
@@ -42,17 +42,17 @@ def _put(packets: _Packets, message: Message, memory: SharedMemory | None) -> No
     packets.put_nowait((msgspec.msgpack.encode(message), SharedMemory(os.dup(memory.fd)) if memory else None))
 
 
-class _AgentEnd(Link):
+class _AgentEnd(WorkerChannel):
     is_backed_up = False
 
     def __init__(self) -> None:
-        self.last_heard, self.is_open = runtime.now(), True
+        self.last_heard, self.is_open = clock.now(), True
         self.to_agent: _Packets = asyncio.Queue()
         self.to_worker: _Packets = asyncio.Queue()
 
     async def messages(self) -> AsyncIterator[tuple[api.FromWorker, SharedMemory | None]]:
         while packet := await self.to_agent.get():
-            self.last_heard = runtime.now()
+            self.last_heard = clock.now()
             yield _FROM_WORKER.decode(packet[0]), packet[1]
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> None:
@@ -85,7 +85,7 @@ class Worker:
         cluster: Cluster,
         process: Process,
         launch: LaunchId,
-        member: Member,
+        member: LaunchMember,
         timeout: float,
         memory: ProcessMemory | None = None,
     ) -> None:
@@ -98,7 +98,7 @@ class Worker:
         self._answers: asyncio.Queue[tuple[api.Answer, SharedMemory | None, _AgentEnd]] = asyncio.Queue()
         self._calls = 0
         self._question: api.Ask | None = None
-        self._news = Pulse()
+        self._news = Notifier()
         process.on_death.append(lambda: self._link.to_agent.put_nowait(None) if self._link else None)
         for job in (self._listen(), self._beat()):
             process.spawn(job).add_done_callback(lambda task: task.result())
@@ -109,17 +109,17 @@ class Worker:
     async def save(
         self, save: Save, state: State, deadline_seconds: float, overruns: bool, is_snapshot: bool = False
     ) -> Attempt:
-        started = runtime.now()
-        if isinstance(flight := self.protocol.begin_save(save, is_snapshot), Verdict):
+        started = clock.now()
+        if isinstance(flight := self.protocol.begin_save(save, is_snapshot), SaveOutcome):
             return flight.attempt
         copy = self._stager.plan(state, save.step, slot=flight.slot)
         samples = copy.make(math.inf)
         assert samples is not None
         await asyncio.sleep(self._cluster.random.expovariate(100))
         if overruns:
-            self.protocol.give_up(Verdict(flight.attempt, "failed", "The copy overran.", is_invalid=True))
+            self.protocol.give_up(SaveOutcome(flight.attempt, "failed", "The copy overran.", is_invalid=True))
         else:
-            copied = started, runtime.now()
+            copied = started, clock.now()
             self.protocol.stage(flight, copy.layout, samples, copy.arena, started + deadline_seconds, copied)
         return flight.attempt
 
@@ -137,10 +137,10 @@ class Worker:
             resolve = partial(api.Resolve, number=number, step=step, rewind=rewind)
             pin = (await self._ask(resolve, api.Resolved)).pin
             if found := pin.checkpoint:
-                filling = Filling(state, member.rank, member.world_size, found.world_size)
+                filling = RestoreTarget(state, member.rank, member.world_size, found.world_size)
                 layout = pack_layout(filling.layout)
                 read = partial(api.Read, number=number, serial=found.serial, layout=layout, timeout=self._timeout)
-                await self._ask(partial(read, copied=filling.copied), api.Filled, filling)
+                await self._ask(partial(read, copied=filling.copied), api.BlocksCopied, filling)
                 filling.finish()
             elif step is not None:
                 raise NotFoundError(f"The run has no committed step {step}.")
@@ -149,7 +149,7 @@ class Worker:
             self.protocol.end_restore(point)
         return found.step if found else None
 
-    async def _ask(self, make: Callable[[int], api.Ask], kind: type[C], filling: Filling | None = None) -> C:
+    async def _ask(self, make: Callable[[int], api.Ask], kind: type[C], filling: RestoreTarget | None = None) -> C:
         self._calls += 1
         self._question = question = make(self._calls)
         self._send(question, None)
@@ -166,9 +166,9 @@ class Worker:
                         case api.Waiting(Failure() as failure):
                             why = failure.error()
                             continue
-                        case api.Plan() as plan if filling and memory:
+                        case api.RestorePlan() as plan if filling and memory:
                             filling.begin(plan, memory)
-                        case api.Fill() as fill if filling:
+                        case api.BlocksReady() as fill if filling:
                             filling.copy(fill)
                             if link is self._link:
                                 self._send(api.Copied(question.call), None)
@@ -196,7 +196,7 @@ class Worker:
                 if isinstance(message := _FROM_AGENT.decode(packet[0]), api.Answer):
                     self._answers.put_nowait((message, packet[1], link))
                 elif not isinstance(message, api.Greeting):
-                    self.protocol.hear(message, runtime.calendar_time())
+                    self.protocol.hear(message, clock.calendar_time())
                     self.on_news()
                     self._news.fire()
             self._link = None

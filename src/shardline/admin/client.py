@@ -7,28 +7,24 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal, TypeVar
 
-from shardline.admin import description, verification
+from shardline.admin import description, diagnosis, verification
 from shardline.errors import AuthenticationError, NotFoundError, NotSavedError, RefusedError
 from shardline.format.records import Checkpoint, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
 from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
-from shardline.wire import diagnosis
-from shardline.wire.client import Client, Leader, R
-from shardline.wire.config import token_from_environment
-from shardline.wire.coordinator_api import (
+from shardline.protocol.coordinator_api import (
     CheckpointInfo,
     Checkpoints,
     Describe,
     Described,
     Find,
     Found,
+    GetTrace,
     ListCheckpoints,
-    Recall,
-    Recalled,
+    TraceReply,
 )
-from shardline.wire.manifests import look_at
-from shardline.wire.messages import Done, Message
-from shardline.wire.operator_api import (
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.operator_api import (
     Deletion,
     Drain,
     Flush,
@@ -41,6 +37,9 @@ from shardline.wire.operator_api import (
     Rewind,
     Status,
 )
+from shardline.rpc.client import Client, LeaderClient, R
+from shardline.rpc.config import token_from_environment
+from shardline.rpc.manifests import look_at
 
 T = TypeVar("T")
 
@@ -94,7 +93,7 @@ class Admin:
     def timeline(self, run: str, step: int | None = None) -> Timeline:
         """Return the timeline of the save that committed a step."""
 
-        async def fetch(leader: Leader) -> Described:
+        async def fetch(leader: LeaderClient) -> Described:
             return await look_at(
                 leader, check_run_name(run), step, lambda _, save: leader.call(Describe(save), Described)
             )
@@ -104,12 +103,12 @@ class Admin:
         return unpack_timeline(packed)
 
     def last_timeline(self, run: str, kind: Literal["restore", "failed save"]) -> Timeline:
-        return unpack_timeline(self._ask(Recall(check_run_name(run), kind), Recalled).timeline)
+        return unpack_timeline(self._ask(GetTrace(check_run_name(run), kind), TraceReply).timeline)
 
     def verify(
         self, run: str, step: int | None = None, progress: Callable[[int, int], None] = _ignore
     ) -> verification.Verification:
-        """Have the nodes check every stored byte. `progress` hears the bytes done, and the bytes in all."""
+        """Have the nodes check every stored byte. `progress` is called with the bytes done and the total."""
         return self.converse(lambda leader: verification.verify(leader, check_run_name(run), step, progress))
 
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:
@@ -128,7 +127,7 @@ class Admin:
         """Remove all of these checkpoints or none, and return their records."""
         check_run_name(run)
 
-        async def remove(leader: Leader) -> list[Checkpoint]:
+        async def remove(leader: LeaderClient) -> list[Checkpoint]:
             found = [(await leader.call(Find(run, step), Found)).checkpoint for step in dict.fromkeys(steps)]
             await leader.call(Remove(run, [each.serial for each in found], dry_run), Done)
             return found
@@ -138,7 +137,7 @@ class Admin:
     def drain(
         self, node: str, *, undo: bool = False, wait: bool = True, progress: Callable[[int], object] = _ignore
     ) -> None:
-        """Move a node's data to the others, and take it out of the store. `progress` hears the fragments to go."""
+        """Move a node's data to the others, and take it out of the store. `progress` gets the fragments left."""
         self._ask(Drain(node, not undo), Done)
         if wait and not undo:
             self.converse(lambda leader: _until_drained(leader, node, progress))
@@ -156,12 +155,12 @@ class Admin:
         moves = move_catalog and not Admin(self._store, self._token, _FAILOVER_SECONDS).diagnose().status
         return self._ask(Recover(force, dry_run, consent=list(consent), moves_catalog=moves), Recovered)
 
-    def converse(self, job: Callable[[Leader], Awaitable[T]]) -> T:
+    def converse(self, job: Callable[[LeaderClient], Awaitable[T]]) -> T:
         """Run a job that makes its own requests. This is for Shardline's own modules, and may change."""
         client, silence = self._new_client(), min(max(self._timeout / 4, 1), TRANSFER_SECONDS)
 
         async def run() -> T:
-            return await job(Leader(client, self._store, patience=self._timeout, silence_seconds=silence))
+            return await job(LeaderClient(client, self._store, patience=self._timeout, silence_seconds=silence))
 
         return _run(client, run())
 
@@ -183,13 +182,13 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
         asyncio.get_running_loop()
     except RuntimeError:
         pass
-    else:  # a trainer's, as in a notebook
+    else:  # this thread already runs a loop, as in a notebook, so use another thread
         with ThreadPoolExecutor(1) as thread:
             return thread.submit(asyncio.run, run()).result()
     return asyncio.run(run())
 
 
-async def until_committed(leader: Leader, run: str) -> Flushed:
+async def until_committed(leader: LeaderClient, run: str) -> Flushed:
     reply = first = await leader.call(Flush(run), Flushed)
     while not reply.is_done:
         if reply.failures - first.failures >= _FLUSH_FAILURES_MAX:
@@ -200,7 +199,7 @@ async def until_committed(leader: Leader, run: str) -> Flushed:
     return reply
 
 
-async def _until_drained(leader: Leader, name: str, progress: Callable[[int], object]) -> None:
+async def _until_drained(leader: LeaderClient, name: str, progress: Callable[[int], object]) -> None:
     said, last_hope = 0, time.monotonic()
     while name not in (status := await leader.call(GetStatus(), Status)).drained:
         if (node := next((each for each in status.nodes if each.name == name), None)) is None:

@@ -1,22 +1,22 @@
-"""Answers what a worker waits for. The worker keeps the time: each answer goes on until it gives up."""
+"""Answers a worker's blocking calls. The agent keeps trying, and the worker decides when a call has timed out."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from shardline import runtime
+from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch, Worker
-from shardline.agent.link import Call
-from shardline.agent.restore import Delivery, Reader
-from shardline.agent.services import Services
-from shardline.agent.stopwatch import Stopwatch
+from shardline.agent.restore.host_restore import HostRestore, Reader
+from shardline.agent.tracing import SpanRecorder
+from shardline.agent.worker_channel import Call
 from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS
-from shardline.wire.agent_api import Admitted, Contents, Resolve, Resolved
-from shardline.wire.coordinator_api import ListSteps, Occasion, Recount, RestoreId, Steps
-from shardline.wire.manifests import list_tensors
-from shardline.wire.tasks import Background, Pulse
+from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
+from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
+from shardline.rpc.manifests import list_tensors
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier, TaskScope
 
 T = TypeVar("T")
 
@@ -29,11 +29,11 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
     def is_answered() -> bool:
         return bool(worker.member.epoch or worker.refusal)
 
-    ask_at, last_said = runtime.now(), ""
+    ask_at, last_said = clock.now(), ""
     while not await launch.changed.until(is_answered, min(_LOOK_SECONDS, timeout / 8)):
-        if runtime.now() >= ask_at:
+        if clock.now() >= ask_at:
             launch.tell(urgently=False, asking_who_is_absent=True)
-            ask_at = runtime.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
+            ask_at = clock.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
         absent = f"Launch {launch.id.token!r} is missing {launch.absent or 'some ranks'}, which did not join in time."
         why = _passing_trouble(launch) or LaunchError(absent)
         if str(why) != last_said:
@@ -61,7 +61,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
                 call.still_waiting(None)
     finally:
         worker.restore = None
-    # The leader is about to fail a save that lacks a rank. A worker that had not heard so would skip its next one.
+    # The leader is about to fail any save that lacks a rank. Wait for that, or the worker would skip its next save.
     while not await launch.changed.until(lambda: not launch.has_unaccepted_save(worker), _LOOK_SECONDS):
         if trouble := _passing_trouble(launch):
             call.still_waiting(trouble)
@@ -82,12 +82,12 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     call.answer(Resolved(pin))
 
 
-async def list_steps(services: Services, run: str, call: Call) -> None:
-    call.answer(await _persist(call, lambda: services.leader.call(ListSteps(run), Steps)))
+async def list_steps(context: AgentContext, run: str, call: Call) -> None:
+    call.answer(await _persist(call, lambda: context.leader.call(ListSteps(run), Steps)))
 
 
-async def list_contents(services: Services, save: SaveId, prefix: str, call: Call) -> None:
-    call.answer(Contents(await _persist(call, lambda: list_tensors(services.leader, save, prefix))))
+async def list_contents(context: AgentContext, save: SaveId, prefix: str, call: Call) -> None:
+    call.answer(Contents(await _persist(call, lambda: list_tensors(context.leader, save, prefix))))
 
 
 async def _persist(call: Call, attempt: Callable[[], Awaitable[T]]) -> T:
@@ -100,7 +100,10 @@ async def _persist(call: Call, attempt: Callable[[], Awaitable[T]]) -> T:
 
 
 def _passing_trouble(launch: HostLaunch) -> ShardlineError | None:
-    """Raise trouble that waiting will not cure, such as a wrong token."""
+    """Return the last error from the leader if it may pass.
+
+    Raise one that waiting will not cure, such as a wrong token.
+    """
     if launch.trouble and not isinstance(launch.trouble, UnavailableError):
         raise launch.trouble
     return launch.trouble
@@ -109,11 +112,11 @@ def _passing_trouble(launch: HostLaunch) -> ShardlineError | None:
 class Batches:
     """Groups the workers that make one restore at about the same time, so that each block is fetched once."""
 
-    def __init__(self, services: Services) -> None:
-        self._services = services
+    def __init__(self, context: AgentContext) -> None:
+        self._context = context
         self._forming: dict[RestoreId, list[Reader]] = {}
-        self._grown = Pulse()
-        self._background = Background()
+        self._grown = Notifier()
+        self._background = TaskScope()
 
     async def read(self, launch: HostLaunch, restore: RestoreId, save: SaveId, reader: Reader) -> None:
         try:
@@ -130,17 +133,17 @@ class Batches:
         def is_nobody_coming() -> bool:
             return not any(worker.is_about_to_read(restore.number) for worker in launch.present())
 
-        readers, stopwatch = self._forming[restore], Stopwatch()
-        stopwatch.begin("gathering")
+        readers, span_recorder = self._forming[restore], SpanRecorder()
+        span_recorder.begin("gathering")
         await self._grown.until(lambda: len(readers) >= len(launch.present()), _BATCH_SECONDS)
-        # A worker that has its step is on its way, however long it takes to describe a large state.
-        give_up = runtime.now() + _BATCH_SECONDS_MAX
-        while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and runtime.now() < give_up:
+        # A worker that knows its step is about to read, but may take long to describe a large state. So wait for it.
+        give_up = clock.now() + _BATCH_SECONDS_MAX
+        while not await self._grown.until(is_nobody_coming, _LOOK_SECONDS) and clock.now() < give_up:
             for reader in readers:
                 reader.call.still_waiting(None)
         ranks, pins = {reader.rank for reader in readers}, launch.view.pins if launch.view else []
-        await Delivery(self._services, restore, save, self._forming.pop(restore), stopwatch).run()
+        await HostRestore(self._context, restore, save, self._forming.pop(restore), span_recorder).run()
         for pin in pins:
             if pin.number == restore.number and pin.checkpoint:
-                occasion = Occasion(launch.id, "restore", pin.checkpoint.step, pin.number)
-                self._services.recount(Recount(occasion, stopwatch.account(self._services.host, ranks)))
+                operation = OperationId(launch.id, "restore", pin.checkpoint.step, pin.number)
+                self._context.recount(PutTrace(operation, span_recorder.account(self._context.host, ranks)))

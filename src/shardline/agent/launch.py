@@ -3,22 +3,30 @@
 import asyncio
 from dataclasses import dataclass, field
 
-from shardline import runtime
-from shardline.agent.link import Link
+from shardline.agent.context import AgentContext
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
-from shardline.agent.services import Services
+from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import InternalError, ShardlineError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import RETRY_SECONDS
-from shardline.wire.agent_api import Decided, Fenced, LaunchNews, Resolve
-from shardline.wire.coordinator_api import LaunchId, Member, Tell, Told, View, Watch, Watched
-from shardline.wire.messages import Failure, as_shardline_error
-from shardline.wire.tasks import Background, Pulse, wait_for_event
+from shardline.protocol.agent_api import Decided, Fenced, LaunchNews, Resolve
+from shardline.protocol.coordinator_api import (
+    HostStatus,
+    HostStatusReply,
+    LaunchId,
+    LaunchMember,
+    LaunchView,
+    Watch,
+    Watched,
+)
+from shardline.protocol.messages import Failure, as_shardline_error
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
 _LINGER_SECONDS = 0.25
-"""How long news of some workers waits for the same news of the others, to go in one message."""
+"""How long the agent delays one worker's news, so that the others' can go in the same `HostStatus`."""
 _HOLD_SECONDS = 1.5
 _ALIVE_SECONDS = 3.0
 _REFUSALS_KEPT = 4096
@@ -26,22 +34,22 @@ SNAPSHOT_KEPT_SECONDS = 600.0
 """The least that a dead job's snapshots wait for the store. A short `save_deadline` must not cost the job its step."""
 _ABANDON_SECONDS = 30.0
 _VIEWS_MISSED_MAX = 8
-"""A view lists only recent verdicts. A host that has missed more views than this asks for its own again."""
+"""A view lists only recent outcomes. A host that has missed more views than this asks for its own again."""
 
 
 @dataclass
 class Worker:
-    member: Member
-    link: Link
+    member: LaunchMember
+    link: WorkerChannel
     refusal: Failure | None = None
     fenced: str = ""
     news: LaunchNews = field(default_factory=LaunchNews)
-    """What it has been told of these two."""
+    """`fenced` and `news` are what the agent last sent to the worker."""
     restore: Resolve | None = None
     """The restore that it waits to have resolved."""
     last_resolved: int = -1
     last_read: int = -1
-    calls: Background = field(default_factory=Background)
+    calls: TaskScope = field(default_factory=TaskScope)
     """The tasks that owe it an answer."""
 
     def is_about_to_read(self, number: int) -> bool:
@@ -49,29 +57,29 @@ class Worker:
 
 
 class HostLaunch:
-    def __init__(self, launch: LaunchId, services: Services) -> None:
+    def __init__(self, launch: LaunchId, context: AgentContext) -> None:
         self.id = launch
         self.workers: dict[int, Worker] = {}
         """By nonce, since two may claim one rank."""
-        self.view: View | None = None
+        self.view: LaunchView | None = None
         self.trouble: ShardlineError | None = None
         """Why the coordinator did not answer last time."""
         self.absent = ""
         self.run_has_checkpoints = False
-        self.changed = Pulse()
-        self._services = services
-        self._agent_id = runtime.new_id()
-        self.saves = HostSaves(launch, services, self._admitted, self.tell)
-        self._background = Background()
+        self.changed = Notifier()
+        self._context = context
+        self._agent_id = clock.new_id()
+        self.saves = HostSaves(launch, context, self._admitted, self.tell)
+        self._background = TaskScope()
         self._partner = ""
-        self._last_commit_at = runtime.now()
+        self._last_commit_at = clock.now()
         self._refusals_told = 0
         self._must_repeat_refusals = False
-        self._told = Told(session=0, epoch=0)
+        self._told = HostStatusReply(session=0, epoch=0)
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
         self._is_telling = False
-        self._last_worker_left = runtime.now()
+        self._last_worker_left = clock.now()
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -88,7 +96,7 @@ class HostLaunch:
         """Return once the workers have gone, their saves and snapshots are over, and the coordinator knows."""
         self._background.spawn(self._keep_telling())
         self._background.spawn(self._keep_watching())
-        self._background.spawn(self._services.leader.send_heartbeats(self._hold_seconds))
+        self._background.spawn(self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
 
@@ -96,14 +104,14 @@ class HostLaunch:
         await self._background.close()
         await self.saves.close()
 
-    def add(self, member: Member, link: Link) -> Worker:
+    def add(self, member: LaunchMember, link: WorkerChannel) -> Worker:
         self.workers[member.nonce] = worker = Worker(member, link)
         self.tell(urgently=len(self.workers) == member.world_size)
         return worker
 
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
-        self._last_worker_left = runtime.now()
+        self._last_worker_left = clock.now()
         self.tell(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -151,7 +159,7 @@ class HostLaunch:
         self.act()
         tell, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
-        before, told = self._told, await self._services.leader.call(tell, Told)
+        before, told = self._told, await self._context.leader.call(tell, HostStatusReply)
         self._told, self.trouble, self.absent = told, None, told.absent or self.absent
         self.run_has_checkpoints = told.run_has_checkpoints
         # A new session has heard none of the earlier refusals.
@@ -165,17 +173,17 @@ class HostLaunch:
             self.tell(urgently=True)
 
     def _note_trouble(self, error: Exception) -> None:
-        """An outage passes, so saves wait for it. An unexpected exception would only come again until the deadline."""
+        """Saves wait out an outage. An internal error would only repeat until their deadline, so it ends them now."""
         self.trouble = trouble = as_shardline_error(error, "agent")
         if isinstance(trouble, InternalError):
             self.saves.give_up_unreported(lambda attempt: f"Step {attempt.step} was given up. {trouble}")
 
-    def _describe(self) -> Tell:
+    def _describe(self) -> HostStatus:
         members = [worker.member for worker in self.workers.values() if not worker.refusal]
         layouts = [part.layout for part in self.saves.parts() if part.layout is not None]
         restores = {each.restore.number: each.restore for each in self.workers.values() if each.restore}
         old_refusals = self._refusals_told if self._must_repeat_refusals else 0
-        return Tell(
+        return HostStatus(
             self.id,
             max([self._told.epoch, *(member.epoch for member in members)]),
             members,
@@ -186,24 +194,24 @@ class HostLaunch:
             rewinds={number for number, each in restores.items() if each.rewind},
             layouts={each.digest: each.layout for each in layouts if each.digest in self._told.unknown_layouts},
             asks_who_is_absent=self._asks_who_is_absent,
-            host=self._services.host[:NAME_LENGTH_MAX],
+            host=self._context.host[:NAME_LENGTH_MAX],
             agent=self._agent_id,
-            address=self._services.peer_address,
-            seconds_since_commit=runtime.now() - self._last_commit_at,
+            address=self._context.peer_address,
+            seconds_since_commit=clock.now() - self._last_commit_at,
         )
 
-    def _admitted(self) -> list[Member]:
+    def _admitted(self) -> list[LaunchMember]:
         return [worker.member for worker in self.workers.values() if worker.member.epoch]
 
     async def _keep_watching(self) -> None:
         while True:
             old, hold = self.view, self._hold_seconds()
-            silence = {each.member.rank: runtime.now() - each.link.last_heard for each in self.present()}
+            silence = {each.member.rank: clock.now() - each.link.last_heard for each in self.present()}
             are_alive = any(seconds < _ALIVE_SECONDS for seconds in silence.values())
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence)
             try:
-                watched = await self._services.leader.call(watch, Watched, held_seconds=hold)
+                watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 if watched.view:
                     self._take_news(old, watched.view)
@@ -216,10 +224,10 @@ class HostLaunch:
             self.changed.fire()
 
     def _hold_seconds(self) -> float:
-        """Large jobs hold longer, so that the coordinator's idle load stays the same."""
+        """Large jobs use longer polls, so that the coordinator's idle load stays the same."""
         return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
 
-    def _must_tell_again(self, old: View | None) -> bool:
+    def _must_tell_again(self, old: LaunchView | None) -> bool:
         if (view := self.view) is None:
             return False
         is_joining = any(not worker.member.epoch and not worker.refusal for worker in self.present())
@@ -227,18 +235,18 @@ class HostLaunch:
         has_missed_views = old is not None and view.version > old.version + _VIEWS_MISSED_MAX
         return is_new or (view.joining_is_over and is_joining) or (has_missed_views and bool(self.saves.parts()))
 
-    def _take_news(self, old: View | None, view: View) -> None:
-        for verdict in (*view.verdicts, view.snapshot_commit):
-            if verdict is None or (old and (verdict in old.verdicts or verdict == old.snapshot_commit)):
+    def _take_news(self, old: LaunchView | None, view: LaunchView) -> None:
+        for outcome in (*view.outcomes, view.snapshot_commit):
+            if outcome is None or (old and (outcome in old.outcomes or outcome == old.snapshot_commit)):
                 continue
-            if verdict.point:
-                self._last_commit_at = runtime.now()
-                self._services.keeper.settle(SaveId(self.id.run, verdict.point.serial), verdict, bool(view.successor))
-            elif verdict.overdue:  # the ranks that missed this attempt must not use its number
-                part = self.saves.own.get(verdict.attempt)
+            if outcome.point:
+                self._last_commit_at = clock.now()
+                self._context.keeper.settle(SaveId(self.id.run, outcome.point.serial), outcome, bool(view.successor))
+            elif outcome.overdue:  # the ranks that missed this attempt must not use its number
+                part = self.saves.own.get(outcome.attempt)
                 for worker in self.present():
                     if part is None or worker.member.rank not in part.stagings:
-                        worker.link.send(Decided(verdict))
+                        worker.link.send(Decided(outcome))
 
     def act(self) -> None:
         """Do what the leader's last view asks of this host, as far as that is not done yet."""
@@ -249,7 +257,7 @@ class HostLaunch:
                 worker.fenced = view.fenced
                 worker.link.send(Fenced(view.fenced))
         self.saves.conclude_saves(view)
-        successor = view.successor if self._services.keeper_address else None
+        successor = view.successor if self._context.keeper_address else None
         news = LaunchNews(view.snapshot_commit, view.commit_failure, successor)
         for worker in self.present():
             if worker.news != news:
@@ -259,7 +267,7 @@ class HostLaunch:
 
     def _fail_stranded_saves(self) -> None:
         def reason(attempt: Attempt) -> str:
-            is_overdue = runtime.now() > self.saves.own[attempt].deadline
+            is_overdue = clock.now() > self.saves.own[attempt].deadline
             return f"Step {attempt.step} passed its deadline. {self.trouble}" if is_overdue else ""
 
         if self.trouble:
@@ -273,4 +281,4 @@ class HostLaunch:
         patience = max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
         last_hope = max([left, *(left + patience if part.attempt.is_snapshot else part.deadline for part in parts)])
         is_settled = not parts and not self._has_news.is_set() and not self._is_telling
-        return is_settled or runtime.now() > last_hope + _ABANDON_SECONDS
+        return is_settled or clock.now() > last_hope + _ABANDON_SECONDS

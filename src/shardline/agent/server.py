@@ -9,26 +9,26 @@ import socket
 from collections import deque
 from collections.abc import Iterator
 
-from shardline import runtime
 from shardline.agent import calls, handover
+from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch, Worker
-from shardline.agent.link import Call, Link, Messages
-from shardline.agent.restore import Reader
+from shardline.agent.restore.host_restore import Reader
 from shardline.agent.save.state import Staging
-from shardline.agent.services import Services
+from shardline.agent.worker_channel import Call, Messages, WorkerChannel
 from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import ARENAS, KIB, RETRY_SECONDS
-from shardline.wire import agent_api as api
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import LaunchId, RestoreId
-from shardline.wire.local import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
-from shardline.wire.messages import Done, Failure, Message, as_shardline_error
-from shardline.wire.metrics import Metric
-from shardline.wire.peer_api import BeginMirror, GetBlocks, IsKept, Kept, PutMirror
-from shardline.wire.server import accept_forever, admit, serve
-from shardline.wire.service import service_address
-from shardline.wire.tasks import Background, Pulse
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, RestoreId
+from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
+from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsKept, Kept, PutMirror
+from shardline.rpc.connection import Connection
+from shardline.rpc.host_address import service_address
+from shardline.rpc.host_channel import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
+from shardline.rpc.metrics import Metric
+from shardline.rpc.server import accept_forever, admit, serve
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier, TaskScope
 
 log = logging.getLogger(__name__)
 
@@ -51,7 +51,7 @@ def claim_host(store: str, host: str, token: str, is_service: bool = False) -> s
             listener.close()
             kind = "a service agent" if is_service else "an agent"
             raise UnavailableError(f"Host {host!r} has {kind} for this store already.") from error
-    listener.listen(4096)  # even if inherited: this is what makes the kernel name us as the other end
+    listener.listen(4096)  # also for an inherited socket, so that the kernel reports this process as its peer
     return listener
 
 
@@ -61,21 +61,21 @@ class Agent:
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
         peer_address = "{}:{}".format(*peer_listener.getsockname()) if peer_listener else ""
-        self._services = Services(store, token, peer_address, is_warm, host)
-        self._batches = calls.Batches(self._services)
+        self._context = AgentContext(store, token, peer_address, is_warm, host)
+        self._batches = calls.Batches(self._context)
         self._launches: dict[LaunchId, HostLaunch] = {}
-        self._background = Background()
-        self._last_busy = runtime.now()
+        self._background = TaskScope()
+        self._last_busy = clock.now()
         self._stop_by: float | None = None
-        self._stopping = Pulse()
-        self._services.others_hold_memory = lambda own: any(
+        self._stopping = Notifier()
+        self._context.others_hold_memory = lambda own: any(
             launch.saves.parts() for name, launch in self._launches.items() if name != own
         )
 
     def stop(self) -> None:
         """Have `run` return once nothing would be lost. The newest snapshot is committed first."""
         log.info("Stopping, as soon as the saves and snapshots of this host are committed")
-        self._stop_by = self._stop_by or runtime.now() + _STOP_SECONDS
+        self._stop_by = self._stop_by or clock.now() + _STOP_SECONDS
         self._drain_if_leaving()
         self._stopping.fire()
 
@@ -87,16 +87,16 @@ class Agent:
             self._background.spawn(self._take_host() if stays else self._yield_to_service())
         if self._peer_listener:
             self._background.spawn(serve(self._peer_listener, self._token, Request, self._serve_peer, for_jobs=Request))
-        while stays or self._launches or (runtime.now() - self._last_busy < idle_seconds and not self._is_relieved):
+        while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._stopping.until(self._may_stop, 1):
                 break
-            self._services.home.forget_idle()
-            self._services.keeper.forget_spent(idle_seconds)
-            self._services.client.close_unused()
+            self._context.home.forget_idle()
+            self._context.keeper.forget_spent(idle_seconds)
+            self._context.client.close_unused()
         await self._background.close()
 
     def metrics(self) -> Iterator[Metric]:
-        traffic, workers = self._services.traffic, sum(len(launch.present()) for launch in self._launches.values())
+        traffic, workers = self._context.traffic, sum(len(launch.present()) for launch in self._launches.values())
         yield Metric("agent_workers", "Connected to this agent.", workers)
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
@@ -105,22 +105,25 @@ class Agent:
     def _may_stop(self) -> bool:
         if self._stop_by is None:
             return False
-        return runtime.now() > self._stop_by or not any(launch.saves.parts() for launch in self._launches.values())
+        return clock.now() > self._stop_by or not any(launch.saves.parts() for launch in self._launches.values())
 
     def _drain_if_leaving(self) -> None:
         for launch in self._launches.values():
             launch.set_draining(self._is_relieved or self._stop_by is not None)
 
     async def _take_host(self) -> None:
-        """A service listens at its own address from the start, and at the workers' usual one once that is free."""
+        """A service agent listens at its own address from the start.
+
+        This also takes the usual one, once that is free.
+        """
         while True:
             with contextlib.suppress(UnavailableError):
-                await accept_forever(claim_host(self._store, self._services.host, self._token), self._serve)
+                await accept_forever(claim_host(self._store, self._context.host, self._token), self._serve)
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _yield_to_service(self) -> None:
-        """A scheduler kills this agent with the job that started it, so the service's must do the uploading."""
-        address = service_address(self._store, self._services.host, self._token)
+        """Hand the workers to a service agent that answers, since a scheduler kills this agent with its job."""
+        address = service_address(self._store, self._context.host, self._token)
 
         async def move(launch: HostLaunch) -> None:
             if await launch.changed.until(launch.is_at_rest, 1) and launch.present():
@@ -137,9 +140,9 @@ class Agent:
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, IsKept):
-            return Kept(self._services.keeper.has(request.save))
+            return Kept(self._context.keeper.has(request.save))
         if isinstance(request, GetBlocks):
-            await self._services.home.serve(request, connection)
+            await self._context.home.serve(request, connection)
             return None
         if (launch := self._launches.get(request.launch)) is None:
             raise NotFoundError("The partner has no workers of this launch.")
@@ -149,29 +152,29 @@ class Agent:
         return Done()
 
     async def _serve(self, sock: socket.socket) -> None:
-        with contextlib.suppress(AuthenticationError), contextlib.closing(Link(sock)) as link:
-            admit()  # the link has checked that this is our own user
+        with contextlib.suppress(AuthenticationError), contextlib.closing(WorkerChannel(sock)) as link:
+            admit()  # the channel has checked that this is our own user
             await self.attend(link)
 
-    async def attend(self, link: Link) -> None:
+    async def attend(self, link: WorkerChannel) -> None:
         """Serve one worker until it has gone."""
         messages = link.messages()
         hello, attached = await anext(messages, None) or (None, None)
         if isinstance(hello, api.GetTraffic):
-            link.send(self._services.traffic)
+            link.send(self._context.traffic)
         elif isinstance(hello, api.Hello):
             await self._converse(link, hello, messages)
         elif isinstance(hello, api.Adopt) and attached:
-            for verdict in hello.refusals:
-                self._launch(hello.hello.launch).saves.refuse(verdict)
-            link.close()  # the other agent has hung up, and a socket at its end is always readable
-            with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(Link(sock)) as adopted:
+            for outcome in hello.refusals:
+                self._launch(hello.hello.launch).saves.refuse(outcome)
+            link.close()  # the other agent has hung up, and a closed socket would keep waking the loop
+            with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(WorkerChannel(sock)) as adopted:
                 await self._converse(adopted, hello.hello, adopted.messages())
 
-    async def _converse(self, link: Link, hello: api.Hello, messages: Messages) -> None:
+    async def _converse(self, link: WorkerChannel, hello: api.Hello, messages: Messages) -> None:
         link.send(api.Greeting(self._is_service))
         launch = self._launch(hello.launch)
-        conversation = Conversation(self._services, self._batches, launch, launch.add(hello.member, link))
+        conversation = Conversation(self._context, self._batches, launch, launch.add(hello.member, link))
         with contextlib.closing(conversation):
             async for message, memory in messages:
                 conversation.hear(message, memory)
@@ -182,27 +185,27 @@ class Agent:
                 await launch.run()
             finally:
                 del self._launches[name]
-                self._services.keeper.orphan(name)
-                self._last_busy = runtime.now()
+                self._context.keeper.orphan(name)
+                self._last_busy = clock.now()
                 await launch.close()
 
         if name not in self._launches:
-            self._launches[name] = HostLaunch(name, self._services)
+            self._launches[name] = HostLaunch(name, self._context)
             self._background.spawn(run(self._launches[name]))
             self._drain_if_leaving()
         return self._launches[name]
 
 
 class Conversation:
-    """With one worker, which has at most one question open."""
+    """The agent's exchange of messages with one worker, which has at most one question open."""
 
-    def __init__(self, services: Services, batches: calls.Batches, launch: HostLaunch, worker: Worker) -> None:
-        self._services = services
+    def __init__(self, context: AgentContext, batches: calls.Batches, launch: HostLaunch, worker: Worker) -> None:
+        self._context = context
         self._batches = batches
         self._launch = launch
         self._worker = worker
         self._arenas: deque[Arena] = deque(maxlen=ARENAS)
-        """The last that were used. A new mapping would fault every page again."""
+        """The arenas that the worker used last. They stay mapped, since a new mapping would fault every page again."""
         self._reader: Reader | None = None
         self._answering: asyncio.Task[None] | None = None
 
@@ -215,8 +218,8 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.link, message, arena), trouble)
-            case api.Refused(verdict):
-                launch.saves.refuse(verdict)
+            case api.Refused(outcome):
+                launch.saves.refuse(outcome)
             case api.Closing():
                 worker.member.is_closing = True
                 launch.tell(urgently=True)
@@ -250,11 +253,11 @@ class Conversation:
                     self._reader = Reader(call, member.rank, ask.layout, ask.timeout, ask.copied)
                     await self._batches.read(launch, restore, SaveId(launch.id.run, ask.serial), self._reader)
                 case api.AskSteps():
-                    await calls.list_steps(self._services, launch.id.run, call)
+                    await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():
-                    await calls.list_contents(self._services, SaveId(launch.id.run, ask.serial), ask.prefix, call)
-                case api.LetGo():
-                    self._services.keeper.forget_orphans()
+                    await calls.list_contents(self._context, SaveId(launch.id.run, ask.serial), ask.prefix, call)
+                case api.EvictWarmCache():
+                    self._context.keeper.forget_orphans()
                     call.answer(Done())
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))

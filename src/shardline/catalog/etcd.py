@@ -4,10 +4,10 @@ from base64 import b64decode
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from shardline import runtime
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
 from shardline.catalog.interface import Entry
 from shardline.errors import InvalidInputError, UnavailableError
+from shardline.runtime import clock
 
 PREFIX = "shardline/"
 
@@ -48,8 +48,8 @@ class EtcdCatalog:
             "compare": [_comparison(key, revision) for key, revision in expect.items()],
             "success": [_operation(key, value) for key, value in write.items()],
         }
-        # A member that has yet to notice that its leader is gone would lose the write and keep us waiting for it, but
-        # answers a read as soon as there is a new one. On a slow disk, this also keeps writes from piling up.
+        # Read first. A member that has not noticed the loss of its leader would drop a write and keep us waiting, but
+        # it answers a read as soon as there is a new leader. On a slow disk, the read also keeps writes from piling up.
         self.get(_PROBE_KEY)
         # Sent again, a transaction that had succeeded would fail its own expectations and report None.
         reply = self._call("kv/txn", request, repeatable=False)
@@ -66,7 +66,7 @@ class EtcdCatalog:
         }
 
     def _call(self, method: str, request: dict[str, Any], *, repeatable: bool) -> Any:
-        deadline = runtime.now() + RETRY_SECONDS
+        deadline = clock.now() + RETRY_SECONDS
         while True:
             chosen, sent = self._preferred, False
             try:
@@ -77,9 +77,9 @@ class EtcdCatalog:
                     return gateway.call(method, request)
             except UnavailableError:
                 self._preferred = (chosen + 1) % len(self._endpoints)
-                if (sent and not repeatable) or runtime.now() > deadline:
+                if (sent and not repeatable) or clock.now() > deadline:
                     raise
-            runtime.sleep(RETRY_PAUSE_SECONDS)
+            clock.sleep(RETRY_PAUSE_SECONDS)
 
 
 def _comparison(key: str, revision: int) -> dict[str, Any]:

@@ -6,12 +6,12 @@ from rich.table import Table
 
 from shardline.admin.client import Admin
 from shardline.admin.description import Shown
+from shardline.admin.report.contents import ContentsEntry
+from shardline.admin.report.stragglers import name_host, ready_at, transfer_seconds
 from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches
 from shardline.cli.output import say
 from shardline.errors import NotFoundError
 from shardline.format.timeline import name_seconds
-from shardline.report.contents import Entry
-from shardline.report.stragglers import name_host, ready_at, transfer_seconds
 
 
 def show(
@@ -48,8 +48,8 @@ def _summary(shown: Shown) -> Table:
     return table
 
 
-def _tensor_lines(entries: list[Entry]) -> list[str]:
-    """Not a table of Rich's, which would shorten the names, and is slow over 100,000 of them."""
+def _tensor_lines(entries: list[ContentsEntry]) -> list[str]:
+    """Format the table by hand, since Rich would shorten the names, and is slow for 100,000 of them."""
     rows = [("tensor", "dtype", "shape", "size", "chunks")]
     rows += [(each.name, each.dtype, str(each.shape), decimal(each.bytes), each.describe_cut()) for each in entries]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]

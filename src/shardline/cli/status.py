@@ -10,10 +10,10 @@ from rich.table import Table
 from rich.text import Text
 
 from shardline.admin.client import Admin
+from shardline.admin.diagnosis import Findings
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
-from shardline.wire.diagnosis import Findings
-from shardline.wire.operator_api import ProblemCode, RepairInfo, RunInfo, Status
+from shardline.protocol.operator_api import ProblemCode, RepairInfo, RunInfo, Status
 
 _NO_STATUS = Status("", [], 0, [], [], RepairInfo(0, 0, 0, None), [], [], [])
 """So that the JSON has the same keys whatever the state."""
@@ -69,6 +69,9 @@ def _describe(status: Status) -> Iterator[RenderableType]:
         used = f"{1 - node.free_bytes / node.total_bytes:.0%}" if node.total_bytes else ""
         table.add_row(node.name, node.domain, node.address, state, decimal(node.free_bytes), used)
     yield table
+    for node in status.nodes:
+        if node.health in ("suspect", "late"):  # the table shows the other states
+            yield f"{node.health.upper()}: {node.health_reason}"
     for each in status.refused:
         yield f"REFUSED: {each.name} at {each.address}: {each.reason}"
     if status.runs:

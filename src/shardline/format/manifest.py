@@ -27,14 +27,17 @@ _CHUNKS_PER_PAGE = 2048
 
 
 class SavedTensors(NamedTuple):
-    """Those on some pages. With 100,000 experts' tensors, even a tuple for each would take seconds."""
+    """The tensors on some pages, in columns.
+
+    With 100,000 experts' tensors, even a tuple for each would take seconds.
+    """
 
     tensors: list[Tensor]
     numbers: Ints
     bucketing: Bucketing
 
 
-class Outline(msgspec.Struct, array_like=True):
+class ManifestHeader(msgspec.Struct, array_like=True):
     """What every reader needs of the root. It does not grow with the job."""
 
     dimensions: Annotated[int, msgspec.Meta(ge=1, le=DIMENSIONS_MAX)]
@@ -55,14 +58,17 @@ class Outline(msgspec.Struct, array_like=True):
         return Listings.concatenate([empty, *tables])
 
 
-class Root(Outline, dict=True):
-    """The keys grow with the job. Sent to every host they would cost its size squared, so the leader looks them up."""
+class Root(ManifestHeader, dict=True):
+    """The header and the key range of each chunk page.
+
+    Only the leader searches the keys. They grow with the job, so sending them to every host would be a quadratic cost.
+    """
 
     first_keys: list[int]
     last_keys: list[int]
 
-    def outline(self) -> Outline:
-        return Outline(self.dimensions, self.first_names)
+    def outline(self) -> ManifestHeader:
+        return ManifestHeader(self.dimensions, self.first_names)
 
     def pages_of_keys(self, keys: Ints) -> list[int]:
         require((keys[1:] > keys[:-1]).all(), "the keys are not in order")

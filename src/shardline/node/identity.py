@@ -1,4 +1,4 @@
-"""Whose folder a node has been given.
+"""Checks that a node's folder is its own.
 
 A node deletes files in its folder, so it must never take over somebody else's. It marks the folder with an identity
 file, and checks that file whenever it starts, writes or deletes.
@@ -12,10 +12,10 @@ from pathlib import Path
 
 import msgspec
 
-from shardline import runtime
 from shardline.errors import InvalidInputError
-from shardline.format.seals import seal, unseal
+from shardline.format.checksums import seal, unseal
 from shardline.node.filesystem import FileSystem
+from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
 
@@ -24,15 +24,15 @@ BOOKMARK_FILE = "shardline-scrub"
 TEMPORARY_NAME = re.compile("[0-9a-f]{16}")
 """How a node names what it puts in incoming/ and trash/. It deletes nothing else there."""
 
-_DRAFT_FILE = IDENTITY_FILE + ".new"
-_HARMLESS = {IDENTITY_FILE, BOOKMARK_FILE, _DRAFT_FILE, "lost+found"}
+_PARTIAL_FILE = IDENTITY_FILE + ".new"
+_HARMLESS = {IDENTITY_FILE, BOOKMARK_FILE, _PARTIAL_FILE, "lost+found"}
 _FOLDERS = {"notes", "saves", "incoming", "trash"}
 
 
 class Identity(msgspec.Struct, frozen=True):
     disk_id: str
     store_id: str | None = None
-    """None until the disk has taken its first note."""
+    """None until the disk has stored its first record copy."""
 
 
 class IdentityFile:
@@ -41,14 +41,14 @@ class IdentityFile:
         self._root = root
         self._files = files
         self._has_valid_data = has_valid_data
-        self._lock = runtime.lock()
+        self._lock = clock.lock()
         found = self._read()
         if found is None and (stray := self._find_stray_entry()) and not has_valid_data():
             raise InvalidInputError(
                 f"{root} is not a storage node's folder: it holds {stray!r}, and no identity, note or fragment that "
                 "is valid. Nothing in it was changed. Give --dir an empty folder, or one that a node has used."
             )
-        self._disk_id = found.disk_id if found else runtime.new_name(8)
+        self._disk_id = found.disk_id if found else clock.new_name(8)
 
     def check(self) -> Identity | None:
         """Return what the file says, if it is there. Raise if the folder has been swapped under the running node."""
@@ -73,8 +73,8 @@ class IdentityFile:
             data = seal(msgspec.msgpack.encode(Identity(self._disk_id, store_id)))
             # A node on a full or read-only disk must still serve what it has. Its next write tries again.
             with contextlib.suppress(OSError):
-                self._files.write(self._root / _DRAFT_FILE, memoryview(data), sync=True)
-                self._files.rename(self._root / _DRAFT_FILE, self._root / IDENTITY_FILE)
+                self._files.write(self._root / _PARTIAL_FILE, memoryview(data), sync=True)
+                self._files.rename(self._root / _PARTIAL_FILE, self._root / IDENTITY_FILE)
                 self._files.sync_folder(self._root)
                 log.info("%s is disk %s of store %s", self._root, self._disk_id, store_id or "(none yet)")
 
@@ -84,7 +84,10 @@ class IdentityFile:
         return None
 
     def _find_stray_entry(self) -> str | None:
-        """Name something that a node with no data would not have left. Such a node leaves only drafts and folders."""
+        """Name something that a node with no data would not have left.
+
+        Such a node leaves only temporary files and folders.
+        """
         names = sorted(set(self._files.entries(self._root)) - _HARMLESS)
         for name in names:
             if name not in _FOLDERS or not self._files.is_folder(self._root / name):

@@ -12,10 +12,10 @@ from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
-from shardline import runtime
 from shardline.format.records import SaveId
 from shardline.node.filesystem import FileSystem
-from shardline.wire.node_api import Cursor, Page, Shelf
+from shardline.protocol.node_api import Cursor, Page, SaveListing
+from shardline.runtime import clock
 
 PAGE_SAVES = 64
 """The most changes in a page, and how many folders are checked for each page."""
@@ -23,7 +23,7 @@ _PAGE_BYTES = 1 << 20
 _LISTING_SECONDS = 0.2
 """For each page. The leader takes a node that is silent for 3 s to be down."""
 _AUDIT_SECONDS = 10.0
-"""This often, a save is listed though its folder looks the same, as it does when a file has been cut short."""
+"""This often, one save is listed although its folder looks unchanged. That finds files which have been cut short."""
 
 
 class _Change(NamedTuple):
@@ -38,10 +38,10 @@ class SaveIndex:
         self._files = files
         self._list_save = list_save
         self._page_saves = page_saves
-        self._lock = runtime.lock()
-        self._id = runtime.new_id()
+        self._lock = clock.lock()
+        self._id = clock.new_id()
         self._changes: dict[SaveId, _Change] = {}
-        """Each save's last, in order of number."""
+        """The last change of each save, in order of number."""
         self._last_number = self._last_forgotten = 0
         self._gone: dict[SaveId, int] = {}
         self._stale: set[SaveId] = set()
@@ -50,14 +50,14 @@ class SaveIndex:
         """When each folder had last changed before it was listed."""
         self._to_check: list[SaveId] = []
         self._to_audit: list[SaveId] = []
-        self._audited_at = runtime.now()
+        self._audited_at = clock.now()
 
     def mark_changed(self, save: SaveId) -> None:
-        """This does not block. A folder's time is too coarse to tell of the node's own changes."""
+        """This does not block. A folder's mtime is too coarse to show the node's own changes."""
         self._stale.add(save)
 
     def page(self, cursor: Cursor | None, uploading: Collection[SaveId], wanted: Collection[SaveId]) -> Page:
-        """Return the changes after the cursor. `Survey` says what the arguments mean."""
+        """Return the changes after the cursor. `PollNode` says what the arguments mean."""
         with self._lock:
             self._find_changes(wanted)
             is_listed = self._list_changed(uploading, wanted)
@@ -71,15 +71,15 @@ class SaveIndex:
                 if room > 0:
                     holdings[save], heard, room = change.holding, change.number, room - len(change.holding or b"")
             return Page(
-                [Shelf(*each) for each in holdings.items()],
+                [SaveListing(*each) for each in holdings.items()],
                 Cursor(self._id, cursor.began, heard),
                 is_first=cursor.heard == 0,
                 is_last=is_listed and (not news or heard == news[0][1].number),
             )
 
     def _find_changes(self, wanted: Collection[SaveId]) -> None:
-        if runtime.now() - self._audited_at > _AUDIT_SECONDS:
-            self._audited_at, self._run_times = runtime.now(), dict.fromkeys(self._run_times, -1)
+        if clock.now() - self._audited_at > _AUDIT_SECONDS:
+            self._audited_at, self._run_times = clock.now(), dict.fromkeys(self._run_times, -1)
             self._to_audit = self._to_audit or list(self._save_times)
             self._stale.update(_take(self._to_audit, 1))
         for run in sorted({*self._run_times, *self._files.entries(self._root)}):
@@ -98,7 +98,7 @@ class SaveIndex:
 
     def _list_changed(self, uploading: Collection[SaveId], wanted: Collection[SaveId]) -> bool:
         """Return whether there was time for all."""
-        stop, stale = runtime.now() + _LISTING_SECONDS, self._stale.copy()
+        stop, stale = clock.now() + _LISTING_SECONDS, self._stale.copy()
         for save in filter(stale.__contains__, wanted):
             self._list(save)
         for save in uploading:  # it stays stale, but a drain must know that it is here
@@ -106,7 +106,7 @@ class SaveIndex:
                 self._record(save, b"")
                 self._stale.add(save)
         for number, save in enumerate(newest_first(stale - {*uploading, *wanted})):
-            if number and runtime.now() > stop:
+            if number and clock.now() > stop:
                 return False
             self._list(save)
         return True
@@ -134,7 +134,7 @@ class SaveIndex:
                 self._gone[save] = self._last_number
 
     def _forget_gone(self, heard: int) -> None:
-        """Any other leader that has yet to hear of these must begin again."""
+        """Forget the deletions that the caller has heard of. A leader that has not must then list everything again."""
         for save, number in list(takewhile(lambda each: each[1] <= heard, self._gone.items())):
             del self._gone[save], self._changes[save]
             self._last_forgotten = number

@@ -7,41 +7,41 @@ import socket
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from shardline import runtime
 from shardline.errors import DiskError, InvalidInputError, RefusedError, ShardlineError, UnavailableError
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
 from shardline.limits import TRANSFER_SECONDS
 from shardline.node import rebuild
-from shardline.node.direct import ALIGNMENT, round_up
-from shardline.node.disk import Disk, Draft
+from shardline.node.admission import AdmissionControl
+from shardline.node.direct_io import ALIGNMENT, round_up
+from shardline.node.disk import Disk, PartialFragment
+from shardline.node.disk_health import DiskMonitor
 from shardline.node.filesystem import FileSystem
 from shardline.node.index import PAGE_SAVES
-from shardline.node.monitor import DiskMonitor
 from shardline.node.scrub import Scrub
-from shardline.node.turnstile import Turnstile
-from shardline.storage.buffers import Buffers
-from shardline.wire import node_api as api
-from shardline.wire.client import Client
-from shardline.wire.config import parse_store
-from shardline.wire.connection import Connection
-from shardline.wire.coordinator_api import Announce, Announced, Placement
-from shardline.wire.messages import Done, Message
-from shardline.wire.metrics import Metric
-from shardline.wire.server import reassuring, serve
-from shardline.wire.tasks import in_thread, wait_for_event
+from shardline.protocol import node_api as api
+from shardline.protocol.coordinator_api import NodeHeartbeat, NodeHeartbeatReply, Placement
+from shardline.protocol.messages import Done, Message
+from shardline.rpc.client import Client
+from shardline.rpc.config import parse_store
+from shardline.rpc.connection import Connection
+from shardline.rpc.metrics import Metric
+from shardline.rpc.server import reassuring, serve
+from shardline.runtime import clock
+from shardline.runtime.buffers import Buffers
+from shardline.runtime.tasks import in_thread, wait_for_event
 
 log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect
-_OfNotes = api.KeepNotes | api.DropNotes | api.GetNotes
-Request = JobRequest | _OfNotes | api.Rebuild | api.DropStrays | api.DropSurplus | api.Survey | api.Ping
+_OfNotes = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies
+Request = JobRequest | _OfNotes | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode | api.Ping
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
-"""Between two sections. The writer may be in a long queue at another node, or its machine may have lost power."""
+"""The longest wait between two sections. The writer may be queued at another node, or may have lost power."""
 _ANNOUNCE_SECONDS, _ANNOUNCE_SECONDS_MAX = 0.5, 1.5
 _ANNOUNCEMENTS_PER_SECOND = 256
-"""Of all nodes together, to a leader that has heard of them."""
+"""The rate of heartbeats that all nodes together aim for, once the leader knows them."""
 _SWEEP_SECONDS = 2.0
 _PROBE_SECONDS_WELL, _PROBE_SECONDS_SICK = 10, 1
 
@@ -60,7 +60,7 @@ class Node:
         self._name = name
         self._domain = domain or name
         self._address = ""
-        self._process_id = runtime.new_id()
+        self._process_id = clock.new_id()
         self._token = token
         self._client = Client(token)
         self._disk = Disk(folder, files, page_saves)
@@ -69,8 +69,8 @@ class Node:
         self._usage = self._disk.usage()
         """As last measured. Asking the disk from the event loop could hang the whole node."""
         self._read_buffers = Buffers(_GETS_AT_ONCE, round_up(RECORDS_BYTES_MAX))
-        self._inbound = Turnstile(Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)))
-        self._outbound = Turnstile(self._read_buffers)
+        self._inbound = AdmissionControl(Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)))
+        self._outbound = AdmissionControl(self._read_buffers)
         self._traffic = api.Traffic()
         self._dropping: set[api.Fragment] = set()
         self._has_served = False
@@ -109,55 +109,55 @@ class Node:
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 async with reassuring(connection):
-                    with self._drafting(fragment, is_from_job=False) as draft:
-                        await self._rebuilder.rebuild(draft, Placement(fragment.segment, holders))
-            case api.KeepNotes(notes):
+                    with self._drafting(fragment, is_from_job=False) as partial:
+                        await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders))
+            case api.PutRecordCopies(notes):
                 for note in notes:
                     await self._monitor.call("write", self._disk.keep, note, notes)
                 self._has_trash.set()
-            case api.DropNotes(terms):
+            case api.DropRecordCopies(terms):
                 await self._monitor.call("write", self._disk.drop_notes, terms)
-            case api.DropStrays():
+            case api.DropOrphans():
                 await self._monitor.call("write", self._disk.drop_strays, request)
-            case api.DropSurplus():
+            case api.DropDuplicates():
                 async with reassuring(connection):
                     await self._drop_surplus(request)
-            case api.GetNotes():
-                return api.Notes(list(self._disk.notes.values()))
-            case api.Survey():
+            case api.GetRecordCopies():
+                return api.RecordCopies(list(self._disk.notes.values()))
+            case api.PollNode():
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
-                return await self._survey(request)
+                return await self._poll(request)
         return Done()
 
     async def _put(self, fragment: api.Fragment, connection: Connection) -> None:
-        """Each section waits for a turn of its own, so a stream that waits for other nodes keeps nobody out here."""
+        """Each section takes its own permit, so a stream that waits for other nodes blocks nobody here."""
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
         self._traffic.data_requests += 1
-        with self._drafting(fragment, is_from_job=not connection.is_operator) as draft:
-            await self._take_section(draft, connection)
-            while draft.next_blocks:
+        with self._drafting(fragment, is_from_job=not connection.is_operator) as partial:
+            await self._take_section(partial, connection)
+            while partial.next_blocks:
                 if not await connection.has_more_payload(_STREAM_IDLE_SECONDS):
-                    return await self._monitor.call("write", self._disk.finish, draft)
-                await self._take_section(draft, connection)
+                    return await self._monitor.call("write", self._disk.finish, partial)
+                await self._take_section(partial, connection)
         return None
 
-    async def _take_section(self, draft: Draft, connection: Connection) -> None:
+    async def _take_section(self, partial: PartialFragment, connection: Connection) -> None:
         self._monitor.require("write")
-        size = draft.fragment.segment.records_size(draft.next_blocks)
+        size = partial.fragment.segment.records_size(partial.next_blocks)
         async with self._inbound.enter(connection) as (buffer, end_turn):
-            await connection.fetch_payload(records := buffer[draft.size % ALIGNMENT :][:size])
+            await connection.fetch_payload(records := buffer[partial.size % ALIGNMENT :][:size])
             end_turn(size)
             self._traffic.bytes_in += size
-            await self._monitor.call("write", self._disk.append, draft, records)
+            await self._monitor.call("write", self._disk.append, partial, records)
 
     @contextlib.contextmanager
-    def _drafting(self, fragment: api.Fragment, is_from_job: bool) -> Iterator[Draft]:
-        draft = Draft(fragment, is_from_job)
+    def _drafting(self, fragment: api.Fragment, is_from_job: bool) -> Iterator[PartialFragment]:
+        partial = PartialFragment(fragment, is_from_job)
         try:
-            yield draft
+            yield partial
         except BaseException:
-            draft.is_abandoned = True
+            partial.is_abandoned = True
             self._has_trash.set()
             raise
 
@@ -183,11 +183,11 @@ class Node:
                     return False
         return True
 
-    async def _drop_surplus(self, request: api.DropSurplus) -> None:
-        """This is safe however late the request comes, and whatever another leader asks of the twin meanwhile.
+    async def _drop_surplus(self, request: api.DropDuplicates) -> None:
+        """Delete a duplicate fragment, but never the last copy, however late the request comes and whoever else leads.
 
-        A node marks its copy before it asks the twin, and vouches for no copy that it has marked. So of two nodes that
-        are each asked to rely on the other, at least one is refused.
+        A node marks its copy before it asks the other node, and vouches for no copy that it has marked. So of two nodes
+        that are each asked to rely on the other, at least one is refused.
         """
         self._require_not_dropping(fragment := request.fragment)
         self._dropping.add(fragment)
@@ -217,22 +217,22 @@ class Node:
             with contextlib.suppress(ShardlineError):
                 await self._monitor.probe(self._disk.probe)
 
-    async def _survey(self, survey: api.Survey) -> api.Inventory:
+    async def _poll(self, poll: api.PollNode) -> api.NodeReport:
         """Raise `DiskError` if the disk is unreadable, so that the leader counts on none of its fragments."""
         if (fault := self._monitor.fault()) and fault.kind == "unreadable":
             raise DiskError(fault.detail)
         try:
-            inventory = await self._monitor.call("listing", self._inventory, survey)
+            node_report = await self._monitor.call("listing", self._node_report, poll)
         except OSError as error:
             raise DiskError(f"cannot be listed ({error.strerror})") from error
-        inventory.disk_fault = self._monitor.fault()
-        return inventory
+        node_report.disk_fault = self._monitor.fault()
+        return node_report
 
-    def _inventory(self, survey: api.Survey) -> api.Inventory:
+    def _node_report(self, poll: api.PollNode) -> api.NodeReport:
         disk = self._disk
-        versions, page = disk.note_versions(), disk.page(survey.cursor, survey.uploading, survey.wanted)
+        versions, page = disk.note_versions(), disk.page(poll.cursor, poll.uploading, poll.wanted)
         self._usage = usage = disk.usage()
-        return api.Inventory(
+        return api.NodeReport(
             self._name,
             disk.origin(),
             versions,
@@ -246,14 +246,14 @@ class Node:
         )
 
     async def _announce(self, coordinator: str, coordinators: list[str], address: str) -> None:
-        """Over and over, since a coordinator that has lost its catalog knows of no nodes."""
+        """Send heartbeats even after the leader has answered, since one that has lost its catalog knows of no nodes."""
         said = ""
         while True:
             pause = _ANNOUNCE_SECONDS
             try:
                 origin = self._disk.origin()
-                request = Announce(self._name, address, origin, coordinators, self._domain, self._process_id)
-                reply = await self._client.call(coordinator, request, Announced)
+                request = NodeHeartbeat(self._name, address, origin, coordinators, self._domain, self._process_id)
+                reply = await self._client.call(coordinator, request, NodeHeartbeatReply)
             except ShardlineError as error:  # a standby is unavailable too, and that is no trouble
                 level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)
             else:

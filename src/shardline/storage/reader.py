@@ -9,18 +9,19 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline import runtime
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, TRANSFER_SECONDS
-from shardline.storage.buffers import IDLE_SECONDS, Buffers, carve
-from shardline.storage.tally import Tally
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import Placement
-from shardline.wire.messages import Done, Message
-from shardline.wire.node_api import Fragment, GetRecords, Inspect, Inspected
-from shardline.wire.tasks import Background, cancel_all, maybe_in_thread
+from shardline.protocol.coordinator_api import Placement
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.node_api import Fragment, GetRecords, Inspect, Inspected
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.buffers import IDLE_SECONDS, Buffers, carve
+from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
+from shardline.storage.backoff import Backoff
+from shardline.storage.stats import NodeStats
 
 EXTENTS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 0.5
@@ -37,22 +38,22 @@ class SegmentReader:
         """When any node last gave a sign of life."""
         self._client = client
         self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * RECORDS_BYTES_MAX, idle_seconds)
-        self._shunned_until: dict[str, float] = {}
-        self._tallies: dict[SaveId, Tally] = {}
-        self._background = Background()
+        self._slow = Backoff(_SHUN_SECONDS)
+        self._tallies: dict[SaveId, NodeStats] = {}
+        self._background = TaskScope()
 
     @contextlib.contextmanager
-    def counting(self, save: SaveId, tally: Tally) -> Iterator[None]:
-        """Count all reads of this save meanwhile, those for peers too. If two count at once, the later gets them."""
-        self._tallies[save] = tally
+    def counting(self, save: SaveId, stats: NodeStats) -> Iterator[None]:
+        """Count this save's reads in `stats`, those for peers too. If two callers overlap, the later gets them."""
+        self._tallies[save] = stats
         try:
             yield
         finally:
-            if self._tallies.get(save) is tally:
+            if self._tallies.get(save) is stats:
                 del self._tallies[save]
 
     def is_restoring(self, save: SaveId) -> bool:
-        """A host counts for as long as its own restore lasts."""
+        """Whether this host's own restore of the save is still running."""
         return save in self._tallies
 
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
@@ -60,16 +61,16 @@ class SegmentReader:
 
         Raise `UnavailableError` if nodes that are silent now might help, and `DataLossError` if none can.
         """
-        segment, now = placement.segment, runtime.now()
-        holders = sorted(placement.holders, key=lambda holder: self._shunned_until.get(holder[1], 0) > now)
+        segment = placement.segment
+        holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
         async with self._buffers.borrow() as buffer:
-            tally = self._tallies.get(save) or Tally()
-            fetch = _Fetch(self, self._client, tally, save, segment, blocks, holders, buffer)
+            stats = self._tallies.get(save) or NodeStats()
+            fetch = _Fetch(self, self._client, stats, save, segment, blocks, holders, buffer)
             try:
                 for enough in range(segment.k, segment.width + 1):
                     if not await fetch.gather(enough):
                         break
-                    # Only when the usual way fails is it worth finding out which fragment is to blame.
+                    # `salvage` finds out which fragment is damaged, which is worth its cost only once `decode` fails.
                     decoder = decode if enough == segment.k else salvage
                     decoded = await maybe_in_thread(
                         len(blocks) * BLOCK_BYTES, decoder, segment, blocks, fetch.first(enough), out
@@ -78,7 +79,7 @@ class SegmentReader:
                         return decoded.checksums
                     self._report_damage(fetch)
             finally:
-                self._shunned_until.update(dict.fromkeys(await fetch.close(), runtime.now() + _SHUN_SECONDS))
+                self._slow.add(await fetch.close())
         has_hope = not placement.is_complete or any(isinstance(each, UnavailableError) for each in fetch.errors)
         raise (UnavailableError if has_hope else DataLossError)(
             f"A part of run {save.run!r} cannot be read: it needs {segment.k} intact fragments of {segment.width}, "
@@ -102,7 +103,7 @@ class _Fetch:
         self,
         reader: SegmentReader,
         client: Client,
-        tally: Tally,
+        stats: NodeStats,
         save: SaveId,
         segment: Segment,
         blocks: Blocks,
@@ -115,7 +116,7 @@ class _Fetch:
         self.errors: list[ShardlineError] = []
         self._reader = reader
         self._client = client
-        self._tally = tally
+        self._stats = stats
         self._last_heard: dict[int, float] = {}
         self._replying: set[int] = set()
         self._reply_seconds: list[float] = []
@@ -129,7 +130,7 @@ class _Fetch:
 
     async def gather(self, enough: int) -> bool:
         """Get records from `enough` fragments, asking a further one whenever one fails or lags."""
-        started = last_change = runtime.now()
+        started = last_change = clock.now()
         spares, patience = 0, None
         while len(self.records) < enough:
             while len(self.records) + len(self._pending) < enough + spares and self._ask_another():
@@ -140,14 +141,15 @@ class _Fetch:
             done, _ = await asyncio.wait(
                 self._pending.values(), timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
-            now = runtime.now()
+            now = clock.now()
             if done:
                 last_change = now
-                # Until half have come there is nothing to call slow against, and only silence or a long queue counts.
+                # A node can be judged slow only once half have answered. Until then only silence or a long queue
+                # counts.
                 if len(self.records) > arrived and 2 * len(self.records) >= enough:
                     patience = max(_STRAGGLER_SECONDS_MIN, 2 * (now - started))
                 continue
-            # If the spares cannot replace all who keep us waiting, it is the store that is busy.
+            # If more nodes keep us waiting than are left to ask, the whole store is busy, and hedging cannot help.
             is_stuck = now - started > _QUEUED_SECONDS_MAX and len(self._pending) <= len(self._untried)
             is_overdue = (patience or is_stuck) and now - last_change >= (patience or _SILENT_SECONDS)
             stalled = [index for index in self._pending if self._has_stalled(index)]
@@ -159,13 +161,13 @@ class _Fetch:
     async def close(self) -> set[str]:
         """End the requests, and return the nodes that were too slow or silent."""
         outrun = self._laggards & {self.sources[index] for index in self._pending}
-        self._tally.outrun(outrun)
+        self._stats.outrun(outrun)
         await cancel_all(self._pending.values())
         return outrun
 
     def _has_stalled(self, index: int) -> bool:
-        """After a long queue, patience is long too. A reply that has begun is judged by its fellows, of equal size."""
-        seconds = runtime.now() - self._last_heard[index]
+        """Whether a node has gone silent. A reply that has begun gets a few times as long as the finished ones took."""
+        seconds = clock.now() - self._last_heard[index]
         if index in self._replying and seconds < _TIMES_FELLOWS * statistics.median(self._reply_seconds or [math.inf]):
             return False
         return seconds >= _SILENT_SECONDS
@@ -174,7 +176,7 @@ class _Fetch:
         for index, node in self._untried:
             if index not in self.records and index not in self._pending:
                 self._untried.remove((index, node))
-                self.sources[index], self._last_heard[index] = node, runtime.now()
+                self.sources[index], self._last_heard[index] = node, clock.now()
                 self._pending[index] = asyncio.create_task(self._get(index, node))
                 return True
         return False
@@ -184,16 +186,16 @@ class _Fetch:
         room = self._room[index]
 
         def heard(message: Message) -> None:
-            self._last_heard[index] = self._reader.last_heard = runtime.now()
+            self._last_heard[index] = self._reader.last_heard = clock.now()
             if isinstance(message, Done):
                 self._replying.add(index)
 
         try:
-            with self._tally.request(node, len(room)):
+            with self._stats.request(node, len(room)):
                 await self._client.call(
                     node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard
                 )
-            self._reply_seconds.append(runtime.now() - self._last_heard[index])
+            self._reply_seconds.append(clock.now() - self._last_heard[index])
             self.records[index] = room
         except ShardlineError as error:
             self.errors.append(error)

@@ -11,32 +11,33 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline import runtime
 from shardline.errors import NotFoundError, NotSavedError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans
 from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
 from shardline.plan.boxes import Ints
-from shardline.storage.buffers import Buffers, carve
+from shardline.protocol.coordinator_api import NodeSet, Use
+from shardline.protocol.messages import Message, Queued
+from shardline.protocol.node_api import Fragment
+from shardline.rpc.client import Client
+from shardline.runtime import clock
+from shardline.runtime.buffers import Buffers, carve
+from shardline.runtime.tasks import in_thread
+from shardline.storage.backoff import Backoff
 from shardline.storage.placement import Stripe, choose_stripe, first_with_room, placement_order
+from shardline.storage.stats import NodeStats
 from shardline.storage.stream import SEAL, FragmentStream, close_all
-from shardline.storage.tally import Tally
-from shardline.wire.client import Client
-from shardline.wire.coordinator_api import NodeSet
-from shardline.wire.messages import Message, Queued
-from shardline.wire.node_api import Fragment
-from shardline.wire.tasks import in_thread
 
 SECTIONS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 1.0
 _CRAWLER_SECONDS_MIN = 5.0
-"""Longer, because doing without a node that the stripe needs means sending the segment again."""
+"""The least wait for a slow node that the stripe needs. It is long, since giving up means resending the segment."""
 _HICCUP_SECONDS_MAX = 5.0
 _HICCUP_FRACTION = 0.25
-"""Of the time that the upload has taken so far."""
+"""A node that stalls gets, once in a save, this fraction of the upload's time so far to recover."""
 _SHUN_SECONDS = 10.0
 _OUTAGE_SECONDS = 5.0
-"""How long too few nodes are borne with: enough for them to restart."""
+"""How long a writer waits when too few nodes take writes. It is enough for them to restart."""
 _LOOK_SECONDS = 0.25
 
 
@@ -51,12 +52,17 @@ def coding_buffers() -> Buffers:
 
 
 class SegmentWriter:
-    """Writes the segments of one save, and remembers which nodes have let it down."""
+    """Writes the segments of one save, and remembers which nodes have failed or been slow."""
 
     def __init__(
-        self, client: Client, buffers: Buffers, save: SaveId, nodes: Callable[[], NodeSet], tally: Tally | None = None
+        self,
+        client: Client,
+        buffers: Buffers,
+        save: SaveId,
+        nodes: Callable[[], NodeSet],
+        stats: NodeStats | None = None,
     ) -> None:
-        self._tally = tally or Tally()
+        self._stats = stats or NodeStats()
         self._client = client
         self._buffers = buffers
         self._save = save
@@ -64,14 +70,14 @@ class SegmentWriter:
         self._failed: dict[str, ShardlineError] = {}
         self._retry_at: dict[str, float] = {}
         """When each node that has broken a connection gets its one second try. It has probably restarted."""
-        self._slow_until: dict[str, float] = {}
+        self._slow = Backoff(_SHUN_SECONDS)
         self._last_queued: dict[str, float] = {}
-        self._began = runtime.now()
+        self._began = clock.now()
         self._hiccup_until: dict[str, float] = {}
 
     def avoid(self, nodes: Iterable[str]) -> None:
-        """For a while, and only where the stripe can do without them."""
-        self._slow_until.update(dict.fromkeys(nodes, runtime.now() + _SHUN_SECONDS))
+        """Leave these nodes out for a while, unless that would narrow the stripe."""
+        self._slow.add(nodes)
 
     async def write_all(self, spans: Ints, number: int) -> list[Written]:
         """Write these bytes as one segment, or as several if nodes are lost on the way."""
@@ -89,22 +95,23 @@ class SegmentWriter:
         give_up = None
         while True:
             if (stripe := self._stripe_for(self._candidates())).k >= 1:
-                segment = Segment(runtime.new_id(), int(spans[:, 1].sum()), stripe.k, stripe.m)
+                segment = Segment(clock.new_id(), int(spans[:, 1].sum()), stripe.k, stripe.m)
                 if written := await self._stream(segment, stripe, spans, number):
                     return written
                 continue  # with fewer nodes than before
-            give_up = give_up or runtime.now() + _OUTAGE_SECONDS
-            if runtime.now() > give_up:
+            give_up = give_up or clock.now() + _OUTAGE_SECONDS
+            if clock.now() > give_up:
                 raise self._why_too_few()
             await asyncio.sleep(4 * _LOOK_SECONDS)
-            if runtime.now() < give_up:
+            if clock.now() < give_up:
                 self._failed.clear()
 
     def _why_too_few(self) -> ShardlineError:
-        """One node that takes the save for dead may be a stray from another store, so it takes two to be believed."""
+        """Report an abort only if two nodes say that the save is dead, since one may belong to another store."""
         if sum(isinstance(error, NotFoundError) for error in self._failed.values()) >= 2:
             return NotSavedError("The leader has aborted the save. Its log and `shardline report --failed` say why.")
-        sick = self._nodes().sick  # the leader's words come first, since they have the nodes' names
+        # The leader's words come first, since they have the nodes' names.
+        sick = {node: row.disk_trouble for node, row in self._nodes().rows.items() if row.disk_trouble}
         troubles = [*sick.values(), *(str(error) for node, error in self._failed.items() if node not in sick)]
         return UnavailableError(
             "; ".join(["Fewer than two storage nodes in different failure domains take writes", *troubles[:3]])
@@ -112,14 +119,15 @@ class SegmentWriter:
 
     def _candidates(self) -> dict[str, str]:
         """The nodes to write to, with their domains."""
-        nodes, now = self._nodes(), runtime.now()
-        for node in [node for node, when in self._retry_at.items() if when <= now and node in nodes.up]:
+        nodes, now = self._nodes(), clock.now()
+        for node in [node for node, when in self._retry_at.items() if when <= now and nodes.offers(node)]:
             self._failed.pop(node, None)
             self._retry_at[node] = math.inf
-        usable = {node: domain for node, domain in nodes.domains_by_node().items() if node not in self._failed}
-        well = {node: domain for node, domain in usable.items() if node not in nodes.sick}
-        trusted = {node: domain for node, domain in well.items() if node not in nodes.avoided}
-        prompt = {node: domain for node, domain in trusted.items() if self._slow_until.get(node, 0) < now}
+        trusted, well, usable = (
+            {node: domain for node, domain in nodes.domains_by_node(use).items() if node not in self._failed}
+            for use in (Use.YES, Use.LAST, Use.LAST_RESORT)
+        )
+        prompt = {node: domain for node, domain in trusted.items() if node not in self._slow}
         # Slow and sick nodes are left out only while that does not narrow the stripe.
         widest = self._stripe_for(usable)
         return next(domains for domains in (prompt, trusted, well, usable) if self._stripe_for(domains) == widest)
@@ -133,29 +141,24 @@ class SegmentWriter:
         After losing a node, the segment is sealed as soon as it can be. The rest of its bytes then get a whole stripe
         elsewhere, and a second loss cannot make the host send gigabytes again.
         """
-        streams, checksums, before, began = list[FragmentStream](), [], 0, runtime.now()
+        streams, checksums, before, began = list[FragmentStream](), [], 0, clock.now()
         try:
             for section in range(segment.sections):
                 before = len(streams)
                 async with self._encoded(segment, spans, section) as records:
                     checksums.append(checksums_in(segment, records[0]))
-                    if section == 0:
-                        await self._open(segment, stripe, records, number, streams)
-                    else:
-                        streams = await self._send(
-                            {each: records[each.index] for each in streams}, stripe, runtime.now()
-                        )
+                    streams = await self._send_section(segment, stripe, records, number, streams)
                 if len(streams) < max(before, stripe.needed):
                     break
             if len(streams) >= stripe.needed and len(checksums) < segment.sections:
-                streams = await self._send(dict.fromkeys(streams, SEAL), stripe, runtime.now())
+                streams = await self._send(dict.fromkeys(streams, SEAL), stripe, clock.now())
         finally:
             await close_all(streams)
         if len(streams) < stripe.needed:
             return None
         segment = segment.sealed_at(len(checksums))
         if len(streams) < before:
-            await self._top_up(segment, stripe, spans, number, streams, (runtime.now() - began) / segment.sections)
+            await self._top_up(segment, stripe, spans, number, streams, (clock.now() - began) / segment.sections)
         return Written(segment, slice_spans(spans, 0, segment.size), np.concatenate(checksums))
 
     async def _top_up(
@@ -175,7 +178,7 @@ class SegmentWriter:
         """
         domains, holders = self._candidates(), {each.node for each in durable}
         order = self._placement_order(domains, stripe, number)
-        free = [node for node in order if node not in holders and self._slow_until.get(node, 0) < runtime.now()]
+        free = [node for node in order if node not in holders and node not in self._slow]
         taken = [domain for node, domain in self._nodes().domains_by_node().items() if node in holders]
         streams = self._new_streams(segment, durable, first_with_room(free, domains, stripe.per_domain, taken))
         try:
@@ -184,7 +187,7 @@ class SegmentWriter:
                     return
                 async with self._encoded(segment, spans, section) as records:
                     parts = {each: records[each.index] for each in streams}
-                    streams = await self._send(parts, stripe, runtime.now() - 2 * section_seconds, len(durable))
+                    streams = await self._send(parts, stripe, clock.now() - 2 * section_seconds, len(durable))
         finally:
             await close_all(streams)
 
@@ -198,7 +201,8 @@ class SegmentWriter:
             yield records
 
     def _placement_order(self, domains: dict[str, str], stripe: Stripe, number: int) -> list[str]:
-        return placement_order(domains, self._nodes().weights, stripe, f"{self._save.run} {self._save.serial}", number)
+        seed = f"{self._save.run} {self._save.serial}"
+        return placement_order(domains, self._nodes().weights(), stripe, seed, number)
 
     def _new_streams(self, segment: Segment, others: list[FragmentStream], nodes: list[str]) -> list[FragmentStream]:
         """Give each fragment that the other streams do not carry to one of the nodes, as far as those go."""
@@ -208,19 +212,36 @@ class SegmentWriter:
             for index, node in zip(missing, nodes, strict=False)
         ]
 
-    async def _open(
+    async def _send_section(
         self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int, streams: list[FragmentStream]
-    ) -> None:
-        """Add a stream for each fragment, by sending a node the first section. Another is tried for each that fails."""
-        started, domains, taken = runtime.now(), self._candidates(), list[str]()
-        untried = self._placement_order(domains, stripe, number)
-        while new := self._new_streams(segment, streams, first_with_room(untried, domains, stripe.per_domain, taken)):
-            tried, nodes = {each: records[each.index] for each in new}, {each.node for each in new}
-            untried = [node for node in untried if node not in nodes]
-            streams += (opened := await self._send(tried, stripe, started, len(streams)))
-            taken += [domains[each.node] for each in opened]
-            if len(streams) >= stripe.needed:  # a spare fragment does not wait for each disk of a slow server in turn
-                taken += [domains[each.node] for each in tried if each not in opened and each.node not in self._failed]
+    ) -> list[FragmentStream]:
+        """Return the streams that have taken it. There are none before a segment's first section, which opens them."""
+        if not streams:
+            return await self._open(segment, stripe, records, number)
+        return await self._send({each: records[each.index] for each in streams}, stripe, clock.now())
+
+    async def _open(
+        self, segment: Segment, stripe: Stripe, records: list[memoryview], number: int
+    ) -> list[FragmentStream]:
+        """Open a stream for each fragment, by sending a node the first section. Try another for each that fails."""
+        started, domains, taken = clock.now(), self._candidates(), list[str]()
+        untried, streams = self._placement_order(domains, stripe, number), list[FragmentStream]()
+        try:
+            while new := self._new_streams(
+                segment, streams, first_with_room(untried, domains, stripe.per_domain, taken)
+            ):
+                tried, nodes = {each: records[each.index] for each in new}, {each.node for each in new}
+                untried = [node for node in untried if node not in nodes]
+                streams += (opened := await self._send(tried, stripe, started, len(streams)))
+                taken += [domains[each.node] for each in opened]
+                # The stripe is safe, so do not wait for each disk of a slow server in turn.
+                if len(streams) >= stripe.needed:
+                    slow = (each.node for each in tried if each not in opened and each.node not in self._failed)
+                    taken += [domains[node] for node in slow]
+        except BaseException:  # the caller has not got the streams yet, so it cannot close them
+            await close_all(streams)
+            raise
+        return streams
 
     async def _send(
         self,
@@ -234,7 +255,7 @@ class SegmentWriter:
         kept_up: list[FragmentStream] = []
         try:
             await self._await_puts(puts, stripe, section_started, sent_before)
-            self._tally.outrun(node for put, node in puts.items() if not put.done())
+            self._stats.outrun(node for put, node in puts.items() if not put.done())
             kept_up = [stream for stream, put in zip(records, puts, strict=True) if put.done() and put.result()]
         finally:
             await close_all((stream for stream in records if stream not in kept_up), *puts)
@@ -243,25 +264,29 @@ class SegmentWriter:
     async def _await_puts(
         self, puts: dict[asyncio.Task[bool], str], stripe: Stripe, section_started: float, sent_before: int
     ) -> None:
-        """Wait for all: for spare ones about as long again, and for needed ones a few times as long as half took."""
-        started, half_at, enough_at, pending = runtime.now(), None, None, set(puts)
+        """Wait for the puts, but give up on nodes that are much slower than the others.
+
+        Once the stripe has enough, the rest get about as long again. Until then, they get a few times as long as the
+        first half took.
+        """
+        started, half_at, enough_at, pending = clock.now(), None, None, set(puts)
         while pending:
             await asyncio.wait(pending, timeout=_LOOK_SECONDS, return_when=asyncio.FIRST_COMPLETED)
             pending = {put for put, node in puts.items() if not put.done() and self._is_alive(node)}
-            now = runtime.now()
+            now = clock.now()
             sent = sent_before + sum(put.done() and put.result() for put in puts)
             if sent >= stripe.needed:
                 enough_at = enough_at or now
-                # So patience doubles with each node that is tried: on a busy store, all of them have a queue.
+                # The wait doubles with each substitute that is tried, since on a busy store they all have a queue.
                 is_late = now - enough_at > max(_STRAGGLER_SECONDS_MIN, enough_at - section_started)
                 if is_late and not any(self._may_be_a_hiccup(puts[put], section_started) for put in pending):
                     self.avoid(puts[put] for put in pending)
                     return
             elif sent >= len(pending):
                 half_at = half_at or now
-                # A node that has us wait for our turn is busy. It is judged by what it does with the turn.
+                # A node that has queued the request is busy and not slow, so time it from when it last said so.
                 since = max([half_at, *(self._last_busy(puts[put]) for put in pending)])
-                are_sick = all(puts[put] in self._nodes().sick for put in pending)
+                are_sick = all(self._nodes().is_sick(puts[put]) for put in pending)
                 seconds_min = _STRAGGLER_SECONDS_MIN if are_sick else _CRAWLER_SECONDS_MIN
                 is_late = now - since > max(seconds_min, 4 * (half_at - started))
                 if is_late and (sent >= 2 or self._can_spare({puts[put] for put in pending})):
@@ -271,31 +296,31 @@ class SegmentWriter:
     def _may_be_a_hiccup(self, node: str, section_started: float) -> bool:
         """A node that is given up in mid-stream loses all that it has taken, so once in a save it gets more time."""
         seconds = min(_HICCUP_FRACTION * (section_started - self._began), _HICCUP_SECONDS_MAX)
-        return runtime.now() < self._hiccup_until.setdefault(node, runtime.now() + seconds)
+        return clock.now() < self._hiccup_until.setdefault(node, clock.now() + seconds)
 
     def _can_spare(self, nodes: set[str]) -> bool:
-        """One prompt node is a poor measure of the others, so it counts only if the segment can go elsewhere."""
+        """Whether a stripe fits without these nodes. If not, one quick node is too little reason to drop them."""
         return self._stripe_for({node: each for node, each in self._candidates().items() if node not in nodes}).k >= 1
 
     def _is_alive(self, node: str) -> bool:
-        """The leader may have missed a word that we have heard, and a place in a long queue is worth keeping."""
-        return node in self._nodes().up or runtime.now() - self._last_busy(node) < CONTROL_SECONDS
+        """A node that has just queued our request is alive even if the leader doubts it, so keep our place."""
+        return self._nodes().offers(node) or clock.now() - self._last_busy(node) < CONTROL_SECONDS
 
     def _last_busy(self, node: str) -> float:
         """When the node last said to wait. The queue in front of a sick disk may never move, so it does not count."""
-        return 0 if node in self._nodes().sick else self._last_queued.get(node, 0)
+        return 0 if self._nodes().is_sick(node) else self._last_queued.get(node, 0)
 
     def _hear(self, node: str, message: Message) -> None:
         if isinstance(message, Queued):
-            self._last_queued[node] = runtime.now()
+            self._last_queued[node] = clock.now()
 
     async def _put(self, stream: FragmentStream, records: memoryview) -> bool:
         try:
-            with self._tally.request(stream.node, len(records)):
+            with self._stats.request(stream.node, len(records)):
                 await stream.send(records)
         except ShardlineError as error:
             self._failed[stream.node] = error
             if isinstance(error.__cause__, ConnectionError):
-                self._retry_at.setdefault(stream.node, runtime.now() + _OUTAGE_SECONDS)
+                self._retry_at.setdefault(stream.node, clock.now() + _OUTAGE_SECONDS)
             return False
         return True

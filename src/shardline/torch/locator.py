@@ -19,7 +19,7 @@ from shardline.torch import tensors
 from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder
 from shardline.torch.tree import Tree
 from shardline.worker.sources import LocatedState, Sources
-from shardline.worker.state import Box, Flat
+from shardline.worker.state import Box, FlatState
 
 _PLACEMENT = attrgetter("_spec.mesh", "_spec.placements", "_spec.tensor_meta")
 
@@ -130,11 +130,11 @@ class Locator:
             else:
                 (arrays if name in tree.shards or name in tree.arrays else values)[name] = leaf
         if arrays:
-            sources.add_arrays_of(Flat(arrays))
+            sources.add_arrays_of(FlatState(arrays))
         return LocatedState(values, sources)
 
     def _work_out(self, name: str, tensor: Tensor, local: Tensor) -> _Kept | None:
-        boxes = Flat({name: self._sharder.shards(name, tensor)}).boxes  # This refuses what cannot be saved.
+        boxes = FlatState({name: self._sharder.shards(name, tensor)}).boxes  # This refuses what cannot be saved.
         if len(boxes) != 1 or boxes[0].shape != local.shape or not (local.is_cpu or local.is_cuda):
             return None
         strides = tuple(stride * local.itemsize for stride in local.stride())

@@ -1,4 +1,4 @@
-"""The shared memory into which a rank copies its state, taken so that the host's ranks together never run it out."""
+"""A rank's arenas, whose memory it takes in small steps so that the ranks of a host cannot together exhaust it."""
 
 import contextlib
 import math
@@ -10,18 +10,18 @@ import numpy as np
 
 from shardline.errors import StagingError
 from shardline.limits import MIB
-from shardline.memory import available_bytes
-from shardline.wire.local import Arena
-from shardline.worker.foreign import PageLocker
-from shardline.worker.sideline import Sideline
+from shardline.rpc.host_channel import Arena
+from shardline.runtime.memory import available_bytes
+from shardline.worker.copy_thread import CopyThread
+from shardline.worker.devices import PageLocker
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
-"""Lets plain values grow."""
+"""Extra room in each arena, so that it can be reused when plain values grow a little."""
 _TOUCHED_AT_ONCE = 8 * MIB
 _RESERVE_BYTES = 64 * MIB
-"""Staging leaves this much of the host's memory free. It covers eight ranks that have looked and not yet touched."""
+"""Staging leaves this much memory free, since eight ranks may each be about to touch pages that they saw free."""
 _SHARES = 128
-"""After one look at the host's memory a rank takes at most one of this many shares, since others have looked too."""
+"""A rank takes at most 1/128 of the free memory before it checks again, since other ranks count on it too."""
 
 _page_locked: weakref.WeakSet[Arena] = weakref.WeakSet()
 
@@ -37,14 +37,14 @@ def lock_pages_once(arena: Arena, locker: PageLocker) -> None:
 class ArenaSlot:
     """Holds one arena, which it allocates on first use and replaces when the state outgrows it."""
 
-    def __init__(self, rank: int, sideline: Sideline) -> None:
+    def __init__(self, rank: int, copy_thread: CopyThread) -> None:
         self._rank = rank
         self._arena: Arena | None = None
         self._touched_bytes = 0
         self._is_touching = False
         self._awaits_lock = False
-        self._sideline = sideline
-        self._has_own_sideline = False
+        self._copy_thread = copy_thread
+        self._has_own_copy_thread = False
 
     @property
     def is_ready(self) -> bool:
@@ -62,8 +62,8 @@ class ArenaSlot:
     def reserve(self, size: int, locker: PageLocker | None) -> None:
         """Prepare an empty slot on a thread of its own, since the copies into other slots would queue behind it."""
         if self._arena is None:
-            if not self._has_own_sideline:
-                self._sideline, self._has_own_sideline = Sideline(), True
+            if not self._has_own_copy_thread:
+                self._copy_thread, self._has_own_copy_thread = CopyThread(), True
             with contextlib.suppress(StagingError):
                 self._begin_touching(self._arena_of(size), locker=locker)
 
@@ -77,8 +77,8 @@ class ArenaSlot:
 
     def release(self) -> None:
         self._is_touching, self._arena = False, None
-        if self._has_own_sideline:
-            self._sideline.close()
+        if self._has_own_copy_thread:
+            self._copy_thread.close()
 
     def _arena_of(self, size: int) -> Arena:
         self._stop_touching()
@@ -89,16 +89,16 @@ class ArenaSlot:
 
     def _touch(self, arena: Arena, deadline: float) -> None:
         shortage = self._begin_touching(arena, deadline)
-        self._sideline.finish()
+        self._copy_thread.finish()
         self._is_touching = False
         if shortage:
             raise StagingError(shortage[0])
 
     def _begin_touching(self, arena: Arena, deadline: float = math.inf, locker: PageLocker | None = None) -> list[str]:
-        """Take the arena's pages, since the first write to one costs many times the copy.
+        """Touch the arena's pages in the background, since a first write to a page costs many times the copy.
 
-        The host's other ranks are taking theirs too, so look again before each step. No rank waits for another, and
-        one that has died leaves nothing to clear away. If memory runs short, the returned list gets the reason.
+        The host's other ranks do the same, so check the free memory before each step. That needs no lock, which a dead
+        rank could leave held. If memory runs short, the reason is appended to the returned list.
         """
         shortage: list[str] = []
 
@@ -121,13 +121,13 @@ class ArenaSlot:
             self._awaits_lock = False
 
         self._is_touching, self._awaits_lock = True, locker is not None
-        self._sideline.run(touch)
+        self._copy_thread.run(touch)
         return shortage
 
     def _stop_touching(self) -> None:
         if self._is_touching:
             self._is_touching = False
-            self._sideline.finish()
+            self._copy_thread.finish()
 
 
 def _allocate(size: int, rank: int) -> Arena:

@@ -1,4 +1,4 @@
-"""The front door for a training loop."""
+"""`Checkpointer`, through which a training loop saves and restores its state."""
 
 import contextlib
 import logging
@@ -22,34 +22,34 @@ from shardline.errors import (
     StagingError,
     UnavailableError,
 )
-from shardline.format.records import Verdict, check_run_name
+from shardline.format.records import SaveOutcome, check_run_name
 from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
-from shardline.wire import agent_api as api
-from shardline.wire.config import parse_store, token_from_environment
-from shardline.wire.coordinator_api import LaunchId, Member, Steps
-from shardline.wire.messages import Done
-from shardline.wire.tls import tls_from_environment
-from shardline.wire.tokens import job_token
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
+from shardline.protocol.messages import Done
+from shardline.rpc.auth.tls import tls_from_environment
+from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.config import parse_store, token_from_environment
+from shardline.worker.agent_client import AgentClient
 from shardline.worker.continuity import InvalidSaveError
+from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress
-from shardline.worker.filling import Filling
 from shardline.worker.flights import Flight
-from shardline.worker.link import AgentLink
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
 from shardline.worker.patterns import Patterns
 from shardline.worker.pinned import Pinned
-from shardline.worker.sideline import Sideline
+from shardline.worker.restore import RestoreTarget
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
 
 log = logging.getLogger("shardline")
 
-_VERDICT_SECONDS = 2.0
-"""How long after a save's deadline `commit` and `close` still wait to hear of it."""
+_OUTCOME_SECONDS = 2.0
+"""How long `commit` and `close` wait for a save's outcome after its deadline has passed."""
 _STEPS_SECONDS_MAX = 30.0
 _INT64 = range(-(1 << 63), 1 << 63)
 _PERIODS = range(1001)
-"""Each checkpoint is part of its run's record, and etcd takes 1.5 MiB at most."""
+"""These are limited because the run's record lists each checkpoint, and etcd stores at most 1.5 MiB in one."""
 
 
 @dataclass
@@ -59,9 +59,9 @@ class _Copying:
     save: Save
     started: float
     copier: threading.Lock = field(default_factory=threading.Lock)
-    """Taken for good by whoever makes the copy, or calls it off."""
+    """The thread that makes or cancels the copy takes this and never releases it, so only one of those happens."""
     has_returned: bool = False
-    """Until `save` has, only a signal handler can see this, and it must not wait for the call that it interrupted."""
+    """Whether `save` has returned. A signal handler that waited for a save which it had interrupted would hang."""
 
     @property
     def can_be_waited_for(self) -> bool:
@@ -69,9 +69,9 @@ class _Copying:
 
 
 class Checkpointer:
-    """One rank's handle on a run. Use it from one thread at a time.
+    """Saves and restores one rank's part of a run. Each rank makes one, and uses it from one thread at a time.
 
-        with Checkpointer(store, "llama-400b", rank=rank, world_size=n, launch=token) as ckpt:
+        with Checkpointer(store, "llama-400b", rank=rank, world_size=n, launch=launch) as ckpt:
             last = ckpt.restore(state)
             for step in range((last or 0) + 1, end):
                 train(state)
@@ -79,23 +79,25 @@ class Checkpointer:
                     ckpt.save(step, state)
             ckpt.commit(end, state)
 
-    The constructor returns when all ranks have joined. Times are seconds.
+    The constructor returns when all ranks have joined. All times are in seconds.
 
     store: the coordinators, as `shardline://host:port,...`. The token comes from `SHARDLINE_TOKEN`.
-    launch: equal on all workers of one start, and new for each start. Its first save fences older launches.
-    host: which agent to use; by default, the machine's name.
-    read_only: restores only, and fences nobody.
+    run: the name of the training run, which stays the same when the job restarts.
+    launch: a name that is equal on all ranks and new for each start of the job. Once a launch has saved, older launches
+        can commit nothing more.
+    host: the name under which workers share an agent; by default, the machine's name.
+    read_only: the launch may only restore, and does not disturb a job that is saving the run.
     overwrite: lets the first save do something other than continue the run, such as begin it again.
-    keep_last: how many checkpoints remain after each commit. A new run has 3.
-    keep_every: steps that are multiples of it remain too, until an operator releases them.
-    keep_hourly, keep_daily: so does the last checkpoint of each of that many hours, and days. These three are off at 0.
-        All four belong to the run, so a launch that leaves one out follows what the run was last given.
-    commit_every: how often a snapshot is committed while all is well.
+    keep_last: how many of the newest checkpoints retention keeps. A new run keeps 3.
+    keep_every: also keep the steps that are multiples of this, until an operator releases them.
+    keep_hourly, keep_daily: also keep the last checkpoint of each of that many hours or days. These two and
+        `keep_every` are off at 0. The run remembers all four, so one that is left out keeps its last value.
+    commit_every: how often the store commits a snapshot while nothing fails.
     mirror: whether each host's part of a snapshot is copied to a second host. That takes twice the memory.
     may_differ: glob patterns for the tensors of which one rank's copy will do. Other copies that differ fail the save.
-    stall_limit: a local copy that takes longer is given up, and the save has failed.
-    save_deadline: a save that is not complete by then is aborted.
-    timeout: bounds joining, and a restore that makes no progress.
+    stall_limit: a save fails if copying the state to shared memory takes longer than this.
+    save_deadline: the store aborts a save that is not complete this long after the call.
+    timeout: how long to wait for all ranks to join, and for a restore that makes no progress.
     """
 
     def __init__(
@@ -130,7 +132,9 @@ class Checkpointer:
         self._save_deadline = _seconds("save_deadline", save_deadline)
         self._timeout = timeout = _seconds("timeout", timeout)
 
-        member = Member(secrets.randbits(63), self.rank, self.world_size, bool(read_only), overwrite=bool(overwrite))
+        member = LaunchMember(
+            secrets.randbits(63), self.rank, self.world_size, bool(read_only), overwrite=bool(overwrite)
+        )
         member.keep_last = _if_named("keep_last", keep_last, range(1, _INT64.stop))
         member.keep_every = _if_named("keep_every", keep_every, range(_INT64.stop))
         member.keep_hourly = _if_named("keep_hourly", keep_hourly, _PERIODS)
@@ -140,15 +144,17 @@ class Checkpointer:
         patterns = Patterns("may_differ", may_differ)
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
-        self._sideline = Sideline()
-        self._stager = Stager(self.rank, self.world_size, self._sideline, patterns)
+        self._copy_thread = CopyThread()
+        self._stager = Stager(self.rank, self.world_size, self._copy_thread, patterns)
         self._copyings: list[_Copying] = []
         self._last_save_began = -math.inf
         self._called_at = time.monotonic()
         """When the program last called `save` or `snapshot`. A subclass may walk the state before `_save` begins."""
         self._is_closed = False
         self._pid = os.getpid()
-        self._link = AgentLink(store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager)
+        self._link = AgentClient(
+            store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
+        )
         self._protocol = self._link.protocol
         try:
             self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
@@ -162,18 +168,21 @@ class Checkpointer:
         return self._protocol.last_commit
 
     def prepare(self, state: State) -> None:
-        """Get the staging memory ready, so that the first save is as quick as the rest."""
+        """Allocate the shared memory for this state now, so that the first save is as quick as the rest."""
         self._prepare(state)
 
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
-        """Copy the state and return. Trouble in the store is an outcome, and never raises.
+        """Copy the state to shared memory and return, while the agent uploads it. All ranks call this.
 
-        It raises `LaunchError` if the launch is fenced, and `InvalidInputError` if the state cannot be saved. Some
-        faults of a program show only once all ranks have saved. After two of those in a row, the next call raises,
-        unless the program has looked at the `status` of either.
+        The save is skipped if the previous one is still in flight. A failure in the store does not raise here, but
+        shows in the outcome of the returned `Save`.
 
-        With `overlap` it does not wait for the copy. Plain values are taken now, but leave the arrays alone until
-        `Save.wait_staged()` has returned.
+        This raises `LaunchError` if a newer launch has fenced this one, and `InvalidInputError` if the state cannot be
+        saved. Some mistakes, such as shards that leave a gap, show only once all ranks have saved. After two such
+        failures in a row the next call raises, unless the program has read the `status` of either.
+
+        With `overlap`, this returns before the arrays are copied, so do not change them until `Save.wait_staged()` has
+        returned. Plain values may be changed at once.
         """
         self._called_at = time.monotonic()
         return self._save(step, state, overlap, is_snapshot=False)
@@ -188,14 +197,15 @@ class Checkpointer:
         return self._save(step, state, overlap, is_snapshot=True)
 
     def commit(self, step: int, state: State) -> None:
-        """For a save that must not be missed, such as a job's last. All ranks call this.
+        """Save the state and wait for its commit. All ranks call this for a step that must not be missed.
 
-        Wait for a save in flight, save, and return when the step is committed. Otherwise raise `NotSavedError`.
+        It first waits for a save in flight. It raises `NotSavedError` unless it hears that the step is committed.
         """
         self._require_writer("commit")
         self._call_off_interrupted_save()
         self._wait_within_deadline(snapshots=False)
-        self._link.locked(self._protocol.forget_failures)  # this save may succeed where they failed, and raises itself
+        # Earlier failures must not stop this save, which may succeed.
+        self._link.locked(self._protocol.forget_failures)
         try:
             save = self.save(step, state)
         except ShardlineError as error:
@@ -211,8 +221,8 @@ class Checkpointer:
     def restore(self, state: State, step: int | None = None, *, rewind: bool = False) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
 
-        All ranks call this, and all get the same step. If it raises, the arrays hold no usable state. Every call
-        counts, also one that raised, so after an error all ranks try again, or none does.
+        All ranks call this, and all get the same step: the latest, unless `step` names one. If it raises, the arrays
+        hold no usable state. The ranks' calls are matched by count, so after an error all must try again, or none.
 
         With `rewind` the step also becomes the run's latest, so that a crash does not undo the rollback. That aborts
         the run's uncommitted saves, and fences older launches.
@@ -252,14 +262,14 @@ class Checkpointer:
         return self._link.ask_for(api.AskSteps, Steps, min(self._timeout, _STEPS_SECONDS_MAX)).steps
 
     def close(self) -> None:
-        """Wait, within its deadline, for a save in flight. Commit the newest snapshot if the last commit is older.
+        """Wait for a save in flight, up to its deadline, and commit the newest snapshot if the last commit is older.
 
-        Raise `NotSavedError` if that fails. Also raise it if the last save's step is not committed, and the program
-        has not looked at its `status`. A last snapshot that was skipped, or that some ranks had stopped before, only
-        gets a warning, since the one before it is committed in its place.
+        Raise `NotSavedError` if that commit fails, or if the last save's step is not committed and the program has not
+        read its `status`. If the last snapshot was skipped, or some ranks stopped before it, this only logs a warning,
+        since the snapshot before it is committed instead.
 
-        While an exception other than `sys.exit(0)` is on its way, do none of this, unless the last save was made after
-        it was raised. A rank that has failed must exit at once, so that the job can restart. The agent goes on.
+        If the program is leaving with an exception other than `sys.exit(0)`, this waits only for a local copy, so that
+        the job can restart, and the agent finishes the upload. But a save made after the exception is waited for.
         """
         self._finish(exception_on_its_way())
 
@@ -274,7 +284,7 @@ class Checkpointer:
         else:
             self._finish(error)
 
-    # The next five are not for training loops, but `shardline.torch` and `shardline.transfer` build on them.
+    # The next five are not for training loops, but `shardline.torch` and `shardline.admin.transfer` build on them.
 
     def _prepare_if_possible(self, state: State) -> None:
         try:
@@ -284,7 +294,7 @@ class Checkpointer:
 
     @contextlib.contextmanager
     def _pinning(self, step: int | None, rewind: bool = False) -> Iterator[Pinned | None]:
-        """Counts as one restore, however much is read within it."""
+        """Have the leader choose and pin a checkpoint. This counts as one restore, however much the caller reads."""
         self._require_open()
         point = None
         try:
@@ -305,8 +315,8 @@ class Checkpointer:
         finally:
             self._link.locked(partial(self._protocol.end_restore, point))
 
-    def _fill(self, pinned: Pinned, state: State) -> Filling:
-        filling = Filling(state, self.rank, self.world_size, pinned.checkpoint.world_size)
+    def _fill(self, pinned: Pinned, state: State) -> RestoreTarget:
+        filling = RestoreTarget(state, self.rank, self.world_size, pinned.checkpoint.world_size)
         if self._may_touch_arena():
             with contextlib.suppress(StagingError):  # `prepare` will say so
                 self._stager.begin_preparing(filling.layout)
@@ -324,7 +334,7 @@ class Checkpointer:
             )
 
     def _decline(self, step: int, is_snapshot: bool, error: BaseException) -> None:
-        """For a caller that fails before it gets to `save`. The other ranks must not wait for this one."""
+        """Fail the attempt for a caller that raised before it could save, so that other ranks do not wait for it."""
         self._require_writer("save")
         save, is_invalid = Save(_integer("step", step, _INT64)), isinstance(error, InvalidInputError)
         self._link.locked(partial(self._protocol.decline, save, is_snapshot, error, is_invalid))
@@ -336,7 +346,7 @@ class Checkpointer:
                 self._stager.prepare(state)
             except StagingError:
                 with contextlib.suppress(UnavailableError):
-                    self._link.ask_for(api.LetGo, Done, CONTROL_SECONDS)
+                    self._link.ask_for(api.EvictWarmCache, Done, CONTROL_SECONDS)
                 self._stager.prepare(state)
 
     def _may_touch_arena(self) -> bool:
@@ -349,15 +359,16 @@ class Checkpointer:
         copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
         try:
             earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot))
-            if isinstance(flight, Verdict):
+            if isinstance(flight, SaveOutcome):
                 log_trouble(flight)
                 save._copy_is_over.set()
-                if running := [each for each in earlier if each.has_returned]:  # the state may not be changed before
+                # A skipped save's `wait_staged` must wait for an earlier save that is still copying the state.
+                if running := [each for each in earlier if each.has_returned]:
                     save._copy_is_over = running[-1].save._copy_is_over
                 return save
             copy = self._plan(state, flight, started + self._stall_limit)
             flight.stall_seconds = time.monotonic() - self._called_at if overlap else 0
-            self._sideline.run(partial(self._stage, copying, flight, copy))
+            self._copy_thread.run(partial(self._stage, copying, flight, copy))
             if not overlap:
                 save._copy_is_over.wait()
             copying.has_returned = True
@@ -366,7 +377,7 @@ class Checkpointer:
             raise
         return save
 
-    def _begin_save(self, copying: _Copying, is_snapshot: bool) -> tuple[list[_Copying], Flight | Verdict]:
+    def _begin_save(self, copying: _Copying, is_snapshot: bool) -> tuple[list[_Copying], Flight | SaveOutcome]:
         earlier = self._copyings_in_flight()
         self._copyings = [*earlier, copying]
         return earlier, self._protocol.begin_save(copying.save, is_snapshot)
@@ -396,20 +407,20 @@ class Checkpointer:
             flight.stall_seconds = flight.stall_seconds or copied[1] - self._called_at
             with self._link.lock:
                 self._protocol.stage(flight, copy.layout, samples, copy.arena, deadline, copied)
-                verdicts = self._protocol.fail_if_unsent()
-            for verdict in verdicts:
-                log_trouble(verdict)
+                outcomes = self._protocol.fail_if_unsent()
+            for outcome in outcomes:
+                log_trouble(outcome)
         except Exception as error:
-            # The store has no part in the copy, so a job whose copies keep failing or overrunning must be told.
+            # The store cannot cause this failure, so count it against the program. Repeats then raise.
             reason = f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}."
             self._give_up(flight, reason, is_invalid=True)
         finally:
             copying.save._copy_is_over.set()
 
     def _abandon(self, copying: _Copying, error: BaseException) -> None:
-        """`save` is about to raise. The other ranks must not wait for this one, and its state is about to change."""
+        """Before `save` raises, cancel its copy and tell the other ranks. If the copy has begun, wait for it."""
         if isinstance(error, StagingError):
-            self._link.locked(partial(self._link.send, api.LetGo(call=0)))
+            self._link.locked(partial(self._link.send, api.EvictWarmCache(call=0)))
         copying.save._note_raising(error)
         for flight in self._link.locked(self._protocol.flights.undecided):  # it waits for a `_begin_save` under way
             if flight.save is copying.save:
@@ -420,19 +431,19 @@ class Checkpointer:
                 copying.save._copy_is_over.wait()
 
     def _call_off_interrupted_save(self) -> None:
-        """A signal handler cannot wait for the save that it has interrupted, and its commit must not be skipped."""
+        """Cancel a save that a signal handler has interrupted. It would make the handler's `commit` be skipped."""
         for copying in self._link.locked(self._copyings_in_flight):
             flight = next((each for each in self._protocol.flights.undecided() if each.save is copying.save), None)
             if flight and not (flight.attempt.is_snapshot or copying.has_returned) and copying.copier.acquire(False):
                 copying.save._copy_is_over.set()
-                verdict = Verdict(flight.attempt, "skipped", f"On rank {self.rank}, a commit took its place.")
-                self._link.locked(partial(self._protocol.give_up, verdict))
+                outcome = SaveOutcome(flight.attempt, "skipped", f"On rank {self.rank}, a commit took its place.")
+                self._link.locked(partial(self._protocol.give_up, outcome))
 
     def _give_up(self, flight: Flight, reason: str, is_invalid: bool) -> None:
-        """Once it is staged, a save is no longer this rank's to fail."""
+        """Fail a save that is still copying. A staged one is left alone, since the leader may commit it."""
         if flight.is_copying:
-            log_trouble(verdict := Verdict(flight.attempt, "failed", reason, is_invalid=is_invalid))
-            self._link.locked(partial(self._protocol.give_up, verdict))
+            log_trouble(outcome := SaveOutcome(flight.attempt, "failed", reason, is_invalid=is_invalid))
+            self._link.locked(partial(self._protocol.give_up, outcome))
 
     def _wait_within_deadline(self, snapshots: bool) -> None:
         """Wait for the save in flight, and for snapshots if asked. Their outcomes may still be unknown afterwards."""
@@ -440,12 +451,12 @@ class Checkpointer:
         for copying in self._copyings_in_flight():
             if copying.save in saves and copying.can_be_waited_for:
                 copying.save.wait_staged()
-                copying.save._until_over(copying.started + self._save_deadline + _VERDICT_SECONDS - time.monotonic())
+                copying.save._until_over(copying.started + self._save_deadline + _OUTCOME_SECONDS - time.monotonic())
 
     def _finish_saves(self) -> None:
         self._wait_within_deadline(snapshots=True)
         if closing := self._link.locked(self._protocol.begin_closing):
-            closing._until_over(self._save_deadline + _VERDICT_SECONDS)
+            closing._until_over(self._save_deadline + _OUTCOME_SECONDS)
 
     def _finish(self, leaving: BaseException | None) -> None:
         if is_crash(leaving, self._last_save_began):
@@ -462,7 +473,7 @@ class Checkpointer:
         finally:
             self._link.close()
             self._stager.release()
-            self._sideline.close()
+            self._copy_thread.close()
             for flight in self._protocol.flights.undecided():
                 log.warning("Closed before the outcome of step %d was known.", flight.save.step)
             with self._link.lock:

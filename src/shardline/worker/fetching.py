@@ -10,9 +10,9 @@ from numpy.typing import NDArray
 from shardline.native.copy import HASH_GATHERED_SAMPLE, HASH_SAMPLE, HASH_WHOLE, Copies, sampled_positions
 from shardline.plan.boxes import Ints, padded
 from shardline.plan.layout import Holdings, sizes_of
-from shardline.wire.local import Arena
+from shardline.rpc.host_channel import Arena
 from shardline.worker.arenas import lock_pages_once
-from shardline.worker.foreign import DeviceArray, Index, Read, Transfer
+from shardline.worker.devices import DeviceArray, Index, Read, Transfer
 from shardline.worker.state import Array, locate
 
 Hashed = dict[int, tuple[Array, int]]
@@ -20,7 +20,7 @@ Hashed = dict[int, tuple[Array, int]]
 
 
 class Fetcher:
-    """Serves one layout. `box_of_row` has, for each of its rows, the position of that box in `Sources`."""
+    """Copies one layout's arrays from devices. `box_of_row` gives each row's position in `Sources`."""
 
     def __init__(self, held: Holdings, owned: Holdings, offsets: Ints, hash_modes: Ints, box_of_row: Ints) -> None:
         self._held, self._owned, self._offsets, self._box_of_row = held, owned, offsets, box_of_row

@@ -1,4 +1,4 @@
-"""A rank's saves and snapshots that have an arena, the states that they go through, and which arena the next gets."""
+"""Tracks a rank's flights, which are its saves and snapshots that occupy an arena, and picks the next one's arena."""
 
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -6,14 +6,14 @@ from typing import Protocol
 
 from shardline.format.records import Attempt
 from shardline.limits import ARENAS
+from shardline.protocol.agent_api import Staged
+from shardline.protocol.coordinator_api import SnapshotStatus, Successor
+from shardline.rpc.host_channel import Arena
 from shardline.states import transition
-from shardline.wire.agent_api import Staged
-from shardline.wire.coordinator_api import SnapshotStatus, Successor
-from shardline.wire.local import Arena
 from shardline.worker.outcome import Save
 
 
-class State(Enum):
+class StateOnWorker(Enum):
     COPYING = auto()
     STAGED = auto()
     """The agent has the arena, and the outcome is not known yet."""
@@ -23,10 +23,10 @@ class State(Enum):
 
 
 _NEXT = {
-    State.COPYING: {State.STAGED, State.ENDED},
-    State.STAGED: {State.KEPT, State.ENDED},
-    State.KEPT: {State.ENDED},
-    State.ENDED: set(),
+    StateOnWorker.COPYING: {StateOnWorker.STAGED, StateOnWorker.ENDED},
+    StateOnWorker.STAGED: {StateOnWorker.KEPT, StateOnWorker.ENDED},
+    StateOnWorker.KEPT: {StateOnWorker.ENDED},
+    StateOnWorker.ENDED: set(),
 }
 
 
@@ -44,7 +44,7 @@ class Flight:
     """Whether this rank missed the attempt before."""
     sequence: int
     """How many saves and snapshots this rank has begun, this one included."""
-    state: State = State.COPYING
+    state: StateOnWorker = StateOnWorker.COPYING
     slot: int = 0
     staged: tuple[Staged, Arena] | None = None
     is_sent: bool = False
@@ -54,7 +54,7 @@ class Flight:
 
     @property
     def is_copying(self) -> bool:
-        return self.state is State.COPYING
+        return self.state is StateOnWorker.COPYING
 
     def is_after(self, other: "Flight | None") -> bool:
         return other is None or self.sequence > other.sequence
@@ -74,7 +74,7 @@ class Flights:
         return self._flights
 
     def undecided(self) -> list[Flight]:
-        return [each for each in self._flights if each.state in (State.COPYING, State.STAGED)]
+        return [each for each in self._flights if each.state in (StateOnWorker.COPYING, StateOnWorker.STAGED)]
 
     def find(self, attempt: Attempt) -> Flight | None:
         return next((each for each in self._flights if each.attempt == attempt), None)
@@ -83,7 +83,7 @@ class Flights:
         return all(each.slot != slot for each in self._flights)
 
     def add(self, flight: Flight) -> str:
-        """Give it a slot, or return why it must be skipped."""
+        """Give the flight an arena's slot and return "", or return why it must be skipped."""
         free = list(filter(self.is_free, range(ARENAS)))
         saving = next((each for each in self._flights if not each.attempt.is_snapshot), None)
         if saving and not flight.attempt.is_snapshot:
@@ -96,9 +96,9 @@ class Flights:
         self._flights = [*self._flights, flight]
         return ""
 
-    def move(self, flight: Flight, state: State) -> None:
+    def move(self, flight: Flight, state: StateOnWorker) -> None:
         flight.state = transition(_NEXT, flight.state, state)
-        if state is State.ENDED:
+        if state is StateOnWorker.ENDED:
             self._flights, flight.staged = [each for each in self._flights if each is not flight], None
         elif self._successor:
             self._reserve(2)
@@ -121,15 +121,16 @@ class Flights:
             self._arenas.reserve(slot)
 
     def _reluctance(self, slot: int) -> tuple[bool, ...]:
-        """The trainer's time comes first. Then spare what a successor is reading, and then the last commit."""
+        """Prefer an arena that is ready, then one that no newer launch reads, then one without the last commit."""
         is_read = self._successor is not None and self._committed.get(slot) in self._successor.steps
         return not self._arenas.is_ready(slot), is_read, [slot] == list(self._committed)[-1:]
 
 
 def _worth(snapshot: Flight) -> tuple[bool, bool, int]:
-    """A save that finds no free arena takes the one that matters least: that of the newest snapshot with no outcome.
+    """Rank the snapshots for a save that finds no free arena, and must overwrite the lowest.
 
-    The agent notices by the arena's generation. The newest held snapshot is the last to be taken.
+    The newest snapshot with no outcome goes first, and the newest held one last. The agent notices the overwrite
+    because the arena's generation changes.
     """
     outcome = snapshot.status.outcome if snapshot.status else None
     return outcome is not None, outcome == "held", snapshot.sequence if outcome else -snapshot.sequence

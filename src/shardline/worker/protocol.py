@@ -1,7 +1,7 @@
 """One rank's side of the protocol, with no I/O, no clock and no waiting.
 
-The owner makes the copies, carries the messages and makes sure that calls do not overlap. flights.py has the states of
-a save, and the choice of its arena.
+`AgentClient` carries its messages and keeps calls from overlapping, and `Checkpointer` makes the copies. flights.py has
+the states of a save, and the choice of its arena.
 """
 
 from collections import deque
@@ -10,14 +10,14 @@ from collections.abc import Callable
 import msgspec
 
 from shardline.errors import InvalidInputError, LaunchError, NotSavedError
-from shardline.format.records import ResumePoint, Verdict
-from shardline.wire import agent_api as api
-from shardline.wire.coordinator_api import LaunchId, Member, SnapshotStatus
-from shardline.wire.local import Arena, SharedMemory
-from shardline.wire.messages import Message
+from shardline.format.records import ResumePoint, SaveOutcome
+from shardline.protocol import agent_api as api
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
+from shardline.protocol.messages import Message
+from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.attempts import Attempts
 from shardline.worker.continuity import Continuity, ProcessMemory
-from shardline.worker.flights import Arenas, Flight, Flights, State
+from shardline.worker.flights import Arenas, Flight, Flights, StateOnWorker
 from shardline.worker.outcome import Commit, Save
 
 Send = Callable[[Message, SharedMemory | None], bool]
@@ -34,13 +34,13 @@ _COMMITS_REMEMBERED = 10_000
 
 class WorkerProtocol:
     def __init__(
-        self, launch: LaunchId, member: Member, send: Send, arenas: Arenas, memory: ProcessMemory | None = None
+        self, launch: LaunchId, member: LaunchMember, send: Send, arenas: Arenas, memory: ProcessMemory | None = None
     ) -> None:
         self.member = member
         self.fenced = ""
         """Why the launch can commit nothing more, once the agent has said so."""
         self.no_agent = ""
-        """Why no agent can be had. The owner sets this once saves should fail, and no longer wait for one."""
+        """Why there is no agent. `AgentClient` sets this once saves should fail rather than wait for one."""
         self.continuity = Continuity(launch.run, member.overwrite, memory or ProcessMemory())
         self.flights = Flights(arenas)
         self.last_commit: Commit | None = None
@@ -52,7 +52,7 @@ class WorkerProtocol:
         self._last_save: Flight | None = None
         self._last_snapshot: Flight | None = None
         self._last_not_skipped: Flight | None = None
-        """Of the saves and snapshots that have an outcome."""
+        """The newest save or snapshot that has an outcome other than "skipped"."""
         self._last_whole: Flight | None = None
         """The newest snapshot that was held or staged, since the last restore."""
         self._closing: Save | None = None
@@ -62,7 +62,7 @@ class WorkerProtocol:
         self._unequal_restores = ""
         """Names the ranks, if the last save failed because they had made different numbers of restores."""
         self._committed_steps: deque[int] = deque(maxlen=_COMMITS_REMEMBERED)
-        """Since the last restore."""
+        """The steps committed since the last restore."""
         self._refusals: deque[api.Refused] = deque(maxlen=_REFUSALS_REPEATED)
 
     @property
@@ -81,63 +81,63 @@ class WorkerProtocol:
         self.member.epoch = admitted.epoch
         self.continuity.note_joined(admitted.epoch, not self.member.read_only, admitted.run_has_checkpoints)
 
-    def begin_save(self, save: Save, is_snapshot: bool = False) -> Flight | Verdict:
-        """Put the save in flight, or skip it and return that verdict. Raise if the program must be stopped."""
+    def begin_save(self, save: Save, is_snapshot: bool = False) -> Flight | SaveOutcome:
+        """Put the save in flight, or skip it and return that outcome. Raise if the program must be stopped."""
         if error := self._why_not_to_save(save.step):
             self.forget_failures()
-            # The other ranks have had their own word of the cause, and must not raise for it a second time.
+            # The other ranks hear of the cause themselves, and would raise twice if this counted as invalid.
             self.decline(save, is_snapshot, error, is_invalid=False)
             raise error
         flight = self._new_flight(save, is_snapshot)
         if reason := self.flights.add(flight):
             return self._end_unflown(
-                flight, Verdict(flight.attempt, "skipped", f"On rank {self.member.rank}, {reason}")
+                flight, SaveOutcome(flight.attempt, "skipped", f"On rank {self.member.rank}, {reason}")
             )
         self.continuity.note_save()
         return flight
 
     def decline(self, save: Save, is_snapshot: bool, error: BaseException, is_invalid: bool) -> None:
-        """The call to `save` raises before it is in flight. The other ranks must not wait for this one."""
+        """Fail a save whose call raises before it is in flight, so that the other ranks do not wait for it."""
         flight = self._new_flight(save, is_snapshot)
         save._note_raising(error)
-        self._end_unflown(flight, Verdict(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
+        self._end_unflown(flight, SaveOutcome(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
         if not self.flights.undecided():
             self._last_not_skipped = flight
 
     def stage(
         self, flight: Flight, layout: bytes, samples: bytes, arena: Arena, deadline: float, copied: tuple[float, float]
     ) -> None:
-        """The copy is complete, and the arena is the agent's until it gives it back."""
-        if flight.state is State.COPYING:
+        """Hand the arena with the finished copy to the agent, which has it until the flight ends."""
+        if flight.state is StateOnWorker.COPYING:
             points = self.continuity.points
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
             staged.sequence, staged.generation = flight.sequence, arena.generation
             staged.stall_seconds = flight.stall_seconds
             flight.staged = staged, arena
-            self.flights.move(flight, State.STAGED)
+            self.flights.move(flight, StateOnWorker.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
 
-    def fail_if_unsent(self) -> list[Verdict]:
-        """A staged save that no agent has been sent cannot commit, so this rank may fail it by itself."""
+    def fail_if_unsent(self) -> list[SaveOutcome]:
+        """Fail the staged saves that never reached an agent. They cannot commit, so the leader need not be asked."""
         unsent = [each for each in self.flights.undecided() if each.staged and not each.is_sent and self.no_agent]
-        verdicts = [Verdict(flight.attempt, "failed", self.no_agent) for flight in unsent]
-        for verdict in verdicts:
-            self.give_up(verdict)
-        return verdicts
+        outcomes = [SaveOutcome(flight.attempt, "failed", self.no_agent) for flight in unsent]
+        for outcome in outcomes:
+            self.give_up(outcome)
+        return outcomes
 
-    def give_up(self, verdict: Verdict) -> None:
-        self._conclude(self._refuse(verdict))
+    def give_up(self, outcome: SaveOutcome) -> None:
+        self._conclude(self._refuse(outcome))
 
-    def awaits(self, verdict: Verdict) -> bool:
-        """A save that is still being copied does not: it hears its verdict again once it is staged."""
-        flight = self.flights.find(verdict.attempt)
+    def awaits(self, outcome: SaveOutcome) -> bool:
+        """Whether the outcome is for a staged flight. One that is still copying is told again once it is staged."""
+        flight = self.flights.find(outcome.attempt)
         return flight is not None and flight.staged is not None
 
-    def unheard_commits(self, news: api.LaunchNews) -> list[Verdict]:
-        """What the news says of commits in the background, as far as this rank has not heard it from any agent."""
+    def unheard_commits(self, news: api.LaunchNews) -> list[SaveOutcome]:
+        """Return the outcomes of background commits in `news` that no agent has told this rank before."""
         commit, failure = news.snapshot_commit, news.commit_failure
         unheard = [commit] if commit and commit != self._news.snapshot_commit else []
-        return unheard + ([failure.verdict] if failure and failure != self._news.commit_failure else [])
+        return unheard + ([failure.outcome] if failure and failure != self._news.commit_failure else [])
 
     def hear(self, news: api.News, wall_time: float) -> None:
         match news:
@@ -146,16 +146,16 @@ class WorkerProtocol:
             case api.Whole(status):
                 self._hear_status(status)
             case api.LaunchNews():
-                for verdict in self.unheard_commits(news):
-                    self._hear_background_commit(verdict, wall_time)
+                for outcome in self.unheard_commits(news):
+                    self._hear_background_commit(outcome, wall_time)
                 self._news = news
                 self.flights.expect_successor(news.successor)
-            case api.Decided(verdict) if self.awaits(verdict):
-                if verdict.status == "committed":
-                    self._note_commit(verdict, wall_time)
-                self._conclude(verdict)
-            case api.Decided(verdict):
-                self._attempts.learn(verdict.attempt)
+            case api.Decided(outcome) if self.awaits(outcome):
+                if outcome.status == "committed":
+                    self._note_commit(outcome, wall_time)
+                self._conclude(outcome)
+            case api.Decided(outcome):
+                self._attempts.learn(outcome.attempt)
 
     def forget_failures(self) -> None:
         """The next `save` will not raise for any save before it."""
@@ -163,7 +163,7 @@ class WorkerProtocol:
         self._unequal_restores = ""
 
     def begin_restore(self) -> int:
-        """Return its number. Every call counts, also one that raises, so that all ranks count alike."""
+        """Return the restore's number. Every call counts, even one that raises, so that all ranks count alike."""
         self._is_restoring = True
         return self.member.restores_done
 
@@ -187,7 +187,7 @@ class WorkerProtocol:
             self._send(refusal, None)
 
     def begin_closing(self) -> Save | None:
-        """Ask for the newest snapshot to be committed, unless it is. Return a save that ends as that commit does."""
+        """Ask for the newest snapshot to be committed if it is not yet. Return a `Save` for that commit."""
         if (newest := self._last_whole) is None or newest.sequence <= self._committed_sequence:
             return None
         self._closing, self.member.is_closing = Save(newest.attempt.step), True
@@ -199,7 +199,7 @@ class WorkerProtocol:
         """Return the error to raise if the program would otherwise take its last save or snapshot for done."""
         undecided = self.flights.undecided()
         for flight in self.flights.all():
-            self.flights.move(flight, State.ENDED)
+            self.flights.move(flight, StateOnWorker.ENDED)
             flight.save._settle(None)
         if self._closing and (why := self._closing._why_not_committed()):
             return NotSavedError(f"The last snapshot, of step {self._closing.step}, {why}")
@@ -245,81 +245,81 @@ class WorkerProtocol:
             self._last_save = flight
         return flight
 
-    def _end_unflown(self, flight: Flight, verdict: Verdict) -> Verdict:
-        flight.save._settle(self._refuse(verdict))
-        return verdict
+    def _end_unflown(self, flight: Flight, outcome: SaveOutcome) -> SaveOutcome:
+        flight.save._settle(self._refuse(outcome))
+        return outcome
 
-    def _refuse(self, verdict: Verdict) -> Verdict:
-        self._refusals.append(api.Refused(verdict))
+    def _refuse(self, outcome: SaveOutcome) -> SaveOutcome:
+        self._refusals.append(api.Refused(outcome))
         self._send(self._refusals[-1], None)
-        return verdict
+        return outcome
 
     def _hear_status(self, status: SnapshotStatus) -> None:
-        if (flight := self.flights.find(status.attempt)) and flight.state is State.STAGED:
+        if (flight := self.flights.find(status.attempt)) and flight.state is StateOnWorker.STAGED:
             flight.status = status
             self.flights.reserve_all()  # the agent has found room for them on the host
             if status.outcome:
-                self._decide(flight, Verdict(status.attempt, status.outcome), State.KEPT)
+                self._decide(flight, SaveOutcome(status.attempt, status.outcome), StateOnWorker.KEPT)
 
-    def _hear_background_commit(self, verdict: Verdict, wall_time: float) -> None:
-        if verdict.status == "committed":
-            self._note_commit(verdict, wall_time)
-            self.continuity.note_verdict(verdict, ())
+    def _hear_background_commit(self, outcome: SaveOutcome, wall_time: float) -> None:
+        if outcome.status == "committed":
+            self._note_commit(outcome, wall_time)
+            self.continuity.note_outcome(outcome, ())
         else:  # it counts as a save that nobody has looked at
-            (save := Save(verdict.attempt.step))._settle(verdict)
-            self._count(Flight(save, verdict.attempt, False, 0), verdict)
-        self._settle_closing(verdict)
+            (save := Save(outcome.attempt.step))._settle(outcome)
+            self._count(Flight(save, outcome.attempt, False, 0), outcome)
+        self._settle_closing(outcome)
 
-    def _note_commit(self, verdict: Verdict, wall_time: float) -> None:
-        self.last_commit = Commit(verdict.attempt.step, wall_time)
-        if flight := self.flights.find(verdict.attempt):
+    def _note_commit(self, outcome: SaveOutcome, wall_time: float) -> None:
+        self.last_commit = Commit(outcome.attempt.step, wall_time)
+        if flight := self.flights.find(outcome.attempt):
             self._committed_sequence = max(self._committed_sequence, flight.sequence)
             self.flights.note_commit(flight)
-        if verdict.attempt.restores == self.member.restores_done:
+        if outcome.attempt.restores == self.member.restores_done:
             self.forget_failures()
-            self._committed_steps.append(verdict.attempt.step)
+            self._committed_steps.append(outcome.attempt.step)
 
-    def _conclude(self, verdict: Verdict) -> None:
-        if flight := self.flights.find(verdict.attempt):
-            if flight.state is State.KEPT:
-                self.flights.move(flight, State.ENDED)
+    def _conclude(self, outcome: SaveOutcome) -> None:
+        if flight := self.flights.find(outcome.attempt):
+            if flight.state is StateOnWorker.KEPT:
+                self.flights.move(flight, StateOnWorker.ENDED)
             else:
-                self._decide(flight, verdict, State.ENDED)
+                self._decide(flight, outcome, StateOnWorker.ENDED)
             self._settle_closing()
 
-    def _decide(self, flight: Flight, verdict: Verdict, state: State) -> None:
-        """In one step, so that a save is skipped exactly while the one before has no outcome."""
+    def _decide(self, flight: Flight, outcome: SaveOutcome, state: StateOnWorker) -> None:
+        """Move the flight on before setting its outcome, or a program that saw the outcome could still be skipped."""
         if flight.staged:
-            self.continuity.note_verdict(verdict, flight.staged[0].resumed)
-        if verdict.status != "skipped" and flight.is_after(self._last_not_skipped):
+            self.continuity.note_outcome(outcome, flight.staged[0].resumed)
+        if outcome.status != "skipped" and flight.is_after(self._last_not_skipped):
             self._last_not_skipped = flight
-        self._count(flight, verdict)
-        flight.lacks_stopped_ranks = verdict.lacks_stopped_ranks
+        self._count(flight, outcome)
+        flight.lacks_stopped_ranks = outcome.lacks_stopped_ranks
         self.flights.move(flight, state)
-        flight.save._settle(verdict)
+        flight.save._settle(outcome)
 
-    def _count(self, flight: Flight, verdict: Verdict) -> None:
-        """A skip, or trouble in the store, neither counts against the program nor shows that its state is sound."""
-        if verdict.attempt.restores != self.member.restores_done:  # a restore has replaced that state
+    def _count(self, flight: Flight, outcome: SaveOutcome) -> None:
+        """Count failures that are the program's fault. A skip or a failure in the store changes no count."""
+        if outcome.attempt.restores != self.member.restores_done:  # a restore has replaced that state
             return
-        if verdict.status in ("held", "staged"):
+        if outcome.status in ("held", "staged"):
             self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
-            # It makes up for snapshots that failed, but says nothing of faults that only a commit finds.
+            # This clears the faults of earlier snapshots, but not those of saves and background commits.
             others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
             self._faults = deque(others, _FAULTS_MAX)
-        elif verdict.has_unequal_restores:
-            self._unequal_restores = verdict.reason
-        elif verdict.is_invalid:
+        elif outcome.has_unequal_restores:
+            self._unequal_restores = outcome.reason
+        elif outcome.is_invalid:
             self._faults.append(flight)
 
-    def _settle_closing(self, news: Verdict | None = None) -> None:
+    def _settle_closing(self, news: SaveOutcome | None = None) -> None:
         if (closing := self._closing) is None or closing._outcome or (newest := self._last_whole) is None:
             return
         if newest.sequence <= self._committed_sequence:
-            closing._settle(Verdict(newest.attempt, "committed"))
+            closing._settle(SaveOutcome(newest.attempt, "committed"))
         elif news and news.attempt == newest.attempt:
             closing._settle(news)
-        elif newest.state is State.ENDED:
+        elif newest.state is StateOnWorker.ENDED:
             failure = self._news.commit_failure
-            reason = failure.verdict.reason if failure and failure.verdict.attempt == newest.attempt else self.fenced
-            closing._settle(Verdict(newest.attempt, "failed", reason or "A part of it has been lost."))
+            reason = failure.outcome.reason if failure and failure.outcome.attempt == newest.attempt else self.fenced
+            closing._settle(SaveOutcome(newest.attempt, "failed", reason or "A part of it has been lost."))

@@ -6,13 +6,13 @@ from typing import Any
 
 import numpy as np
 
-from shardline.worker.foreign import DeviceArray
-from shardline.worker.state import Array, Box, Flat
+from shardline.worker.devices import DeviceArray
+from shardline.worker.state import Array, Box, FlatState
 
 
 @dataclass
 class Sources:
-    """Lists with an entry for each box. There is no new object for each, since those bring on garbage collections."""
+    """Parallel lists with an entry for each box. An object for each box would trigger garbage collections."""
 
     boxes: list[Box] = field(default_factory=list)
     pointers: list[int] = field(default_factory=list)
@@ -40,7 +40,7 @@ class Sources:
         self.on_devices[len(self.boxes)] = array
         self.add_on_host(box, 0, (), owner)
 
-    def add_arrays_of(self, flat: Flat) -> None:
+    def add_arrays_of(self, flat: FlatState) -> None:
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             self.add(box, array)
 

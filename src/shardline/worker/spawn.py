@@ -13,9 +13,9 @@ from pathlib import Path
 from urllib.parse import quote
 
 from shardline.errors import InvalidInputError
-from shardline.wire.local import LISTENER_VARIABLE, agent_address, unix_socket
-from shardline.wire.service import describe_nearest_service, service_address
-from shardline.wire.tls import tls_environment
+from shardline.rpc.auth.tls import tls_environment
+from shardline.rpc.host_address import describe_nearest_service, service_address
+from shardline.rpc.host_channel import LISTENER_VARIABLE, agent_address, unix_socket
 
 log = logging.getLogger("shardline")
 
@@ -38,7 +38,7 @@ class AgentFinder:
         self.trouble = ""
         """Why this worker has no agent, if that is known."""
         self.is_hopeless = False
-        """The trouble has lasted so long that calls should fail, and not wait. A greeting ends it."""
+        """Whether the trouble has lasted so long that calls should fail at once. An agent's greeting resets it."""
         self._agent = store, host, token
         self._host = host
         self._requires_service = _requires_service()
@@ -93,7 +93,7 @@ class AgentFinder:
                 if error.errno != errno.EADDRINUSE:
                     raise
                 return
-            listener.listen(4096)  # of all the workers that try at once, one gets here
+            listener.listen(4096)  # only the one worker whose `bind` succeeded gets here
             if not self._failures:
                 gone = "The host's service agent has gone, and takes over again when it is back."
                 if why := gone if self._had_service else describe_nearest_service(*self._agent):

@@ -1,35 +1,35 @@
-"""The saves and snapshots of one launch on this host. The leader decides, and this follows what its view says."""
+"""The saves and snapshots of one launch on this host. The leader decides, and the host obeys its `LaunchView`."""
 
 import logging
 from collections.abc import Callable
 
 import msgspec
 
+from shardline.agent.context import AgentContext
 from shardline.agent.save import mirror
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.memory import require_room_for_snapshots
-from shardline.agent.save.state import HostSaveState, Staging, State
+from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
 from shardline.agent.save.upload import Uploader
-from shardline.agent.services import Services
 from shardline.errors import DataLossError, ShardlineError, StagingError
-from shardline.format.records import Attempt, SaveId, Status, Verdict
-from shardline.format.timeline import Account
+from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
+from shardline.format.timeline import HostTrace
 from shardline.limits import ARENAS
 from shardline.plan.ranks import name_ranks
-from shardline.wire.agent_api import Decided
-from shardline.wire.coordinator_api import (
+from shardline.protocol.agent_api import Decided
+from shardline.protocol.coordinator_api import (
     HostSave,
     LaunchId,
-    Member,
+    LaunchMember,
+    LaunchView,
     NodeSet,
-    Occasion,
+    OperationId,
     PartFailure,
-    Recount,
-    Upload,
-    View,
+    PutTrace,
+    UploadGrant,
 )
-from shardline.wire.messages import as_shardline_error
-from shardline.wire.tasks import Background
+from shardline.protocol.messages import as_shardline_error
+from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
@@ -38,22 +38,26 @@ _TAKEN = "A save found no free arena, and took that of this snapshot."
 
 class HostSaves:
     def __init__(
-        self, launch: LaunchId, services: Services, members: Callable[[], list[Member]], tell: Callable[[bool], None]
+        self,
+        launch: LaunchId,
+        context: AgentContext,
+        members: Callable[[], list[LaunchMember]],
+        tell: Callable[[bool], None],
     ) -> None:
-        """`members` lists the host's workers that have been admitted. `tell` has the leader told, urgently or not."""
+        """`members` lists the host's workers that have been admitted. `tell(urgently)` schedules a `HostStatus`."""
         self.own: dict[Attempt, HostSaveState] = {}
         self.mirrors = mirror.Mirrors()
-        self.refusals: list[Verdict] = []
-        """What this host or its workers have given up for good."""
+        self.refusals: list[SaveOutcome] = []
+        """The outcomes of the attempts that this host or its workers have aborted for good."""
         self.is_draining = False
         """The agent wants to stop. It takes no new snapshots, and has the newest one committed."""
         self._launch = launch
-        self._services = services
+        self._context = context
         self._members = members
         self._tell = tell
-        self._view: View | None = None
-        self._uploader = Uploader(services, launch, lambda: self._view.nodes if self._view else NodeSet((), 0))
-        self._background = Background()
+        self._view: LaunchView | None = None
+        self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
+        self._background = TaskScope()
         self._layout: HostLayout | None = None
         self._share_with_room = 0
 
@@ -72,28 +76,28 @@ class HostSaves:
         if trouble:
             self._give_up(part, f"The copy of rank {rank} cannot be read. {_explain(trouble)}")
         elif is_new and attempt.is_snapshot and self.is_draining and not staging.staged.repeated:
-            self._give_up(part, f"The agent of host {self._services.host!r} is about to stop.", "skipped")
+            self._give_up(part, f"The agent of host {self._context.host!r} is about to stop.", "skipped")
         for other in list(self.own.values()):
             if other.attempt.is_snapshot and not other.is_unusable and other.is_overwritten:
                 self._give_up(other, _TAKEN, "skipped")
         self._tell(self._has_everyone(part))
 
-    def refuse(self, verdict: Verdict) -> None:
-        self.refusals.append(verdict)
+    def refuse(self, outcome: SaveOutcome) -> None:
+        self.refusals.append(outcome)
         self._tell(True)
 
     def pack(self) -> None:
         for part in list(self.own.values()):
-            if part.state is State.STAGING and not part.is_unusable and self._has_everyone(part):
+            if part.state is StateOnHost.STAGING and not part.is_unusable and self._has_everyone(part):
                 try:
                     self._layout = part.pack(self._layout)
                     self._require_room(part)
                 except StagingError as error:
-                    self._give_up(part, str(error), is_invalid=not self._services.others_hold_memory(self._launch))
+                    self._give_up(part, str(error), is_invalid=not self._context.others_hold_memory(self._launch))
                 except Exception as error:
                     self._give_up(part, f"The state of {name_ranks(part.stagings)} was not packed. {_explain(error)}")
                 else:
-                    part.move(State.PACKED)
+                    part.move(StateOnHost.PACKED)
 
     def describe(self) -> list[HostSave]:
         """Most snapshots are never uploaded, so their timelines are left out until then."""
@@ -104,49 +108,52 @@ class HostSaves:
             for part in self.parts()
         ]
 
-    def conclude_saves(self, view: View) -> None:
-        """This comes before the news of a snapshot's commit, so that the workers hear of commits in their order."""
+    def conclude_saves(self, view: LaunchView) -> None:
+        """Call this before sending the news of a snapshot's commit, so that the workers hear of commits in order."""
         self._conclude_decided(view, snapshots=False)
 
-    def follow(self, view: View, partner: str) -> None:
+    def follow(self, view: LaunchView, partner: str) -> None:
         self._view = view
-        # Arenas go back before outcomes go out. A rank that has waited for an outcome then always has a free one.
+        # Return old arenas before announcing outcomes, so that a rank which waits for an outcome then has a free arena.
         self._conclude_decided(view, snapshots=True)
         statuses = {status.attempt: status for status in view.snapshots}
         for part in self.parts():
             if status := statuses.get(part.attempt):
                 part.learn(status)
-            if part.state is not State.STAGING and not part.is_unusable:
+            if part.state is not StateOnHost.STAGING and not part.is_unusable:
                 self._follow_upload(part, view)
                 self._follow_mirror(part, view, partner)
 
     def give_up_unreported(self, reason: Callable[[Attempt], str]) -> None:
-        """For when the leader cannot be asked. `reason` returns "" for those that should go on waiting."""
+        """End saves and snapshots when the leader cannot be asked.
+
+        `reason` returns "" for those that should wait on.
+        """
         for part in list(self.own.values()):
             if not (why := reason(part.attempt)):
                 continue
             if part.status:
                 part.learn(msgspec.structs.replace(part.status, outcome="staged"))
             elif part.attempt.is_snapshot or not part.may_have_reported:
-                self._refuse_and_conclude(part, Verdict(part.attempt, "failed", why))
+                self._refuse_and_conclude(part, SaveOutcome(part.attempt, "failed", why))
 
-    def _conclude_decided(self, view: View, snapshots: bool) -> None:
-        verdicts = {verdict.attempt: verdict for verdict in reversed(view.verdicts)}
+    def _conclude_decided(self, view: LaunchView, snapshots: bool) -> None:
+        outcomes = {outcome.attempt: outcome for outcome in reversed(view.outcomes)}
         for part in self.parts():
-            if part.attempt.is_snapshot == snapshots and (part.attempt in verdicts or view.fenced):
-                self._conclude(part, verdicts.get(part.attempt) or Verdict(part.attempt, "failed", view.fenced))
+            if part.attempt.is_snapshot == snapshots and (part.attempt in outcomes or view.fenced):
+                self._conclude(part, outcomes.get(part.attempt) or SaveOutcome(part.attempt, "failed", view.fenced))
 
-    def _follow_upload(self, part: HostSaveState, view: View) -> None:
+    def _follow_upload(self, part: HostSaveState, view: LaunchView) -> None:
         upload = view.upload
         if upload and upload.attempt == part.attempt:
             assert part.layout is not None
             if part.upload != upload and (not part.is_mirror or part.layout.digest in view.fallbacks):
                 self._begin_upload(part, upload)
-        elif part.attempt.is_snapshot and part.state is State.UPLOADING and (upload or view.commit_failure):
-            part.move(State.PACKED)  # its commit has failed, or has given way to another
+        elif part.attempt.is_snapshot and part.state is StateOnHost.UPLOADING and (upload or view.commit_failure):
+            part.move(StateOnHost.PACKED)  # its commit has failed, or another has replaced it
             part.upload = None
 
-    def _begin_upload(self, part: HostSaveState, upload: Upload) -> None:
+    def _begin_upload(self, part: HostSaveState, upload: UploadGrant) -> None:
         async def run() -> None:
             try:
                 report = await self._uploader.upload(upload, part)
@@ -155,23 +162,23 @@ class HostSaves:
                     raise _CopyLostError(_TAKEN if part.is_overwritten else "Its copy in memory is damaged.")
             except Exception as error:
                 part.uploading, serial = None, None if isinstance(error, _CopyLostError) else upload.serial
-                part.move(State.PACKED)
+                part.move(StateOnHost.PACKED)
                 reason = f"The upload of {name_ranks(part.stagings)} failed. {_explain(error)}"
                 self._give_up(part, reason, serial=serial)
             else:
-                part.move(State.REPORTED)
+                part.move(StateOnHost.REPORTED)
                 part.report, part.may_have_reported = report, True
                 self._tell(True)
 
-        if part.state is not State.PACKED:
-            part.move(State.PACKED)
-        part.move(State.UPLOADING)
+        if part.state is not StateOnHost.PACKED:
+            part.move(StateOnHost.PACKED)
+        part.move(StateOnHost.UPLOADING)
         part.upload, part.uploading = upload, self._background.spawn(run())
 
-    def _follow_mirror(self, part: HostSaveState, view: View, partner: str) -> None:
+    def _follow_mirror(self, part: HostSaveState, view: LaunchView, partner: str) -> None:
         async def run() -> None:
             try:
-                await mirror.send(self._services.client, self._launch, part, partner)
+                await mirror.send(self._context.client, self._launch, part, partner)
             except Exception as error:
                 log.warning("Step %d was not mirrored to %s. %s", part.attempt.step, partner, _explain(error))
                 part.has_mirror_failed = True
@@ -185,7 +192,7 @@ class HostSaves:
             part.partner, part.mirroring = partner, self._background.spawn(run())
 
     def _require_room(self, part: HostSaveState) -> None:
-        """The workers take their other arenas, and the partner its mirror, only after a snapshot has passed this."""
+        """Check for memory at the first snapshot and when the state grows, before more arenas and mirrors take it."""
         assert part.layout is not None
         share = sum(part.layout.arena_sizes)
         if not part.attempt.is_snapshot or part.may_have_reported or share <= self._share_with_room:
@@ -196,7 +203,7 @@ class HostSaves:
         try:
             require_room_for_snapshots(share, taken, is_mirrored)
         except StagingError:
-            self._services.keeper.forget_orphans()
+            self._context.keeper.forget_orphans()
             require_room_for_snapshots(share, taken, is_mirrored)
         self._share_with_room = share
 
@@ -208,41 +215,44 @@ class HostSaves:
         is_invalid: bool = False,
         serial: int | None = None,
     ) -> None:
-        """A save that may have been reported can commit, and a snapshot may have a mirror. The leader decides."""
-        verdict = Verdict(part.attempt, status, reason, is_invalid=is_invalid).abridged()
+        """Abort a save here if that is safe, and otherwise report the failure and let the leader decide.
+
+        A save whose upload may have been reported can still commit, and so can a snapshot that has a mirror.
+        """
+        outcome = SaveOutcome(part.attempt, status, reason, is_invalid=is_invalid).abridged()
         if part.attempt.is_snapshot or part.may_have_reported:
-            part.failure = PartFailure(verdict, serial)
+            part.failure = PartFailure(outcome, serial)
             self._tell(True)
         else:
-            self._refuse_and_conclude(part, verdict)
+            self._refuse_and_conclude(part, outcome)
 
-    def _refuse_and_conclude(self, part: HostSaveState, verdict: Verdict) -> None:
-        self.refuse(verdict)
-        self._conclude(part, verdict)
+    def _refuse_and_conclude(self, part: HostSaveState, outcome: SaveOutcome) -> None:
+        self.refuse(outcome)
+        self._conclude(part, outcome)
 
-    def _conclude(self, part: HostSaveState, verdict: Verdict) -> None:
+    def _conclude(self, part: HostSaveState, outcome: SaveOutcome) -> None:
         attempt, report = part.attempt, part.report
         if part.is_mirror:
             self.mirrors.drop(part)
             return
-        if part.status and (part.status.outcome or verdict.status in ("failed", "skipped")):
+        if part.status and (part.status.outcome or outcome.status in ("failed", "skipped")):
             # A snapshot that was whole may have a mirror, from which it could still commit. So it has not "failed".
-            verdict = Verdict(attempt, part.status.outcome or "staged")
+            outcome = SaveOutcome(attempt, part.status.outcome or "staged")
         del self.own[attempt]
-        part.move(State.DONE)
-        if report and verdict.status == "failed":
-            self._services.keeper.settle(SaveId(self._launch.run, report.upload.serial), verdict)
+        part.move(StateOnHost.DONE)
+        if report and outcome.status == "failed":
+            self._context.keeper.settle(SaveId(self._launch.run, report.upload.serial), outcome)
         for staging in part.stagings.values():
             if staging.link:
-                staging.link.send(Decided(verdict))
-        if verdict.status not in ("held", "staged"):
-            log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, verdict.status, verdict.reason)
-        if verdict.status == "failed" and (account := self._account(part)):
-            occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
-            self._services.recount(Recount(occasion, account))
+                staging.link.send(Decided(outcome))
+        if outcome.status not in ("held", "staged"):
+            log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, outcome.status, outcome.reason)
+        if outcome.status == "failed" and (account := self._account(part)):
+            operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
+            self._context.recount(PutTrace(operation, account))
 
-    def _account(self, part: HostSaveState) -> Account | None:
-        return part.account(self._services.host, {each.rank for each in self._members()})
+    def _account(self, part: HostSaveState) -> HostTrace | None:
+        return part.account(self._context.host, {each.rank for each in self._members()})
 
     def _has_everyone(self, part: HostSaveState) -> bool:
         return all(member.rank in part.stagings for member in self._members() if not member.left)

@@ -1,17 +1,17 @@
-"""Who the workers of a launch are. Pure, and rebuilt from what agents tell after a change of leader."""
+"""Who the workers of a launch are. Pure, and rebuilt from the agents' status after a change of leader."""
 
 import math
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
-from shardline.coordinator.rules import Intent
+from shardline.coordinator.records.rules import Intent
 from shardline.format.records import Launch, ResumePoint, RetentionChange
 from shardline.plan.ranks import name_absent
-from shardline.wire.coordinator_api import Member, Watch
+from shardline.protocol.coordinator_api import LaunchMember, Watch
 
 _STALL_SECONDS = 1.0
 _SILENT_WORKER_SECONDS = 3.0
-"""Beyond the time for which the leader may hold its agent's call. A worker that lives speaks every second."""
+"""This is added to the time for which the leader holds the agent's `Watch`. A live worker reports every second."""
 
 
 @dataclass
@@ -23,14 +23,17 @@ class _Agent:
 
 class Membership:
     def __init__(self) -> None:
-        self.members: dict[int, Member] = {}
+        self.members: dict[int, LaunchMember] = {}
         self.hosts: dict[int, str] = {}
         """The name of each rank's host."""
         self.departed: set[int] = set()
         self.broken = ""
-        """A mistake among the first to join. There is no telling whose, so it fails them all."""
+        """Why the joining workers do not fit together.
+
+        The leader cannot tell which is wrong, so it refuses them all.
+        """
         self.digest: int | None = None
-        """Set once every rank is there. Nobody is dropped after that."""
+        """A digest of the members' nonces, set once every rank has joined. No member is removed after that."""
         self.closing: set[int] = set()
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self._agents: dict[int, _Agent] = {}
@@ -39,7 +42,7 @@ class Membership:
         self._last_look: float | None = None
         self._stalled_seconds = 0.0
 
-    def add(self, member: Member, launch: Launch, host: str, now: float) -> str:
+    def add(self, member: LaunchMember, launch: Launch, host: str, now: float) -> str:
         """Take in a member, or news of one. Return the reason if it does not belong."""
         holder = self.members.get(member.rank)
         is_holder = holder is not None and holder.nonce == member.nonce
@@ -47,7 +50,7 @@ class Membership:
             if is_holder:
                 del self.members[member.rank]
             return ""
-        if not is_holder and not member.epoch and (problem := _misfit(member, launch, is_taken=holder is not None)):
+        if not is_holder and not member.epoch and (problem := _mismatch(member, launch, is_taken=holder is not None)):
             if self.digest is None and launch.roster is None:
                 self.broken = self.broken or problem
             return problem
@@ -82,10 +85,10 @@ class Membership:
             self._workers_heard[rank] = now - watch.worker_silence[rank]
 
     def stalled_seconds(self, now: float) -> float:
-        """Return how long the leader has stood still in all. Its hosts' silence meanwhile says nothing of them.
+        """Return how long the leader has been stalled in all. That time must not count as the hosts' silence.
 
-        The launch's loop calls this in each round, so a long gap between two calls is such a stall. Everybody who
-        judges a silence calls it too, since after a stall another launch's loop may be the first to run.
+        The launch's loop calls this in each round, so a long gap between two calls is a stall. Code that measures a
+        silence calls it too, since after a stall another launch's loop may be the first to run.
         """
         last = now if self._last_look is None else self._last_look
         seconds, self._last_look = now - last, max(last, now)
@@ -103,7 +106,7 @@ class Membership:
         return self._agents[agent].address if agent in self._agents else ""
 
     def heard_ranks(self, since: float) -> set[int]:
-        """Those whose workers have shown since then that they are alive."""
+        """The ranks whose workers have shown since then that they are alive."""
         return {rank for rank, at in self._workers_heard.items() if at > since} - self.departed
 
     def are_workers_failing(self, world_size: int, now: float) -> bool:
@@ -143,7 +146,7 @@ def _agree(choose: Callable[[set[int]], int], values: Iterable[int | None]) -> i
     return choose(named) if named else None
 
 
-def _misfit(member: Member, launch: Launch, is_taken: bool) -> str:
+def _mismatch(member: LaunchMember, launch: Launch, is_taken: bool) -> str:
     who = f"In launch {launch.token!r}, rank {member.rank}"
     if member.world_size != launch.world_size:
         return f"{who} has a world size of {member.world_size}, but another rank has world_size={launch.world_size}."

@@ -1,24 +1,24 @@
-"""A restart's wait for what the job had staged when it died, and an operator's flush.
+"""Makes a restart wait for the work that the failed job had staged, and serves an operator's flush.
 
-At the real size an upload takes most of a minute, and restoring before it commits would redo all the work since the
-checkpoint before. The wait costs only the launch that restores: a launch that is still running goes on undisturbed.
+At full size an upload takes most of a minute. A job that restored before it committed would redo all the work since the
+previous checkpoint. Only the launch that restores has to wait. A launch that is still running is not disturbed.
 """
 
 import asyncio
 import logging
 from collections.abc import Iterable, Mapping
 
-from shardline import runtime
-from shardline.coordinator import rules
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
-from shardline.coordinator.launch.save import LeaderSave, State
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_lost
+from shardline.coordinator.records import rules
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run
 from shardline.limits import RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
-from shardline.wire.operator_api import Flush, Flushed
+from shardline.protocol.operator_api import Flush, Flushed
+from shardline.runtime import clock
 
 log = logging.getLogger(__name__)
 
@@ -41,7 +41,7 @@ class Rescue:
 
 
 class _Wait:
-    """For one other launch."""
+    """A restore's wait for the saves and snapshots of one other launch."""
 
     def __init__(self, saves: Saves, step: int | None, is_read_only: bool, now: float) -> None:
         self._saves = saves
@@ -49,7 +49,10 @@ class _Wait:
         self._is_read_only = is_read_only
         self._began = now
         self._deadlines: dict[LeaderSave, float] | None = None
-        """Of the saves that were in flight when the wait began. An import puts its own off for as long as it runs."""
+        """The deadlines of the saves in flight when the wait began.
+
+        They are copied, since an import extends its own.
+        """
         self._failures_before: int | None = None
         """None until this wait has asked for a snapshot to be committed."""
 
@@ -69,7 +72,7 @@ class _Wait:
     def _awaits_save(self, save: LeaderSave, deadline: float, now: float) -> bool:
         if save not in self._saves.in_flight():
             return False
-        if save.state in (State.COMMITTING, State.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
+        if save.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
             return True
         if now > deadline or not save.is_whole:
             return False
@@ -81,7 +84,10 @@ class _Wait:
         return not silent
 
     def _awaits_snapshot(self, now: float) -> bool:
-        """A job that lives commits by its own clock, so the restore waits only until each worker has been heard."""
+        """Whether to wait on for a snapshot.
+
+        A live job commits on its own schedule, so stop once all its workers are heard.
+        """
         saves, membership, world_size = self._saves, self._saves.membership, self._saves.record.world_size
         wanted = [each for each in saves.uncommitted_snapshots() if self._step in (None, each.attempt.step)]
         if not wanted or len(membership.heard_ranks(self._began)) == world_size:
@@ -105,8 +111,8 @@ class _Wait:
 
 async def await_rescue(launches: Iterable[Saves], step: int | None) -> Flushed:
     """For a reader that must know a checkpoint's names before it joins a launch, as `dcp.load` must."""
-    rescue, until = Rescue(launches, step, True, runtime.now()), runtime.now() + _HOLD_SECONDS
-    while not (is_over := rescue.is_over(runtime.now())) and runtime.now() < until:
+    rescue, until = Rescue(launches, step, True, clock.now()), clock.now() + _HOLD_SECONDS
+    while not (is_over := rescue.is_over(clock.now())) and clock.now() < until:
         await asyncio.sleep(RETRY_SECONDS)
     return Flushed(is_over)
 
@@ -127,7 +133,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -
     if target is None or (record and record.committed_sequence >= target[1]):
         return Flushed(True, target, run.checkpoints[-1].step if run.checkpoints else None)
     owner = launches.get(target[0])
-    why = owner.commit_failure.verdict.reason if owner and owner.commit_failure else ""
+    why = owner.commit_failure.outcome.reason if owner and owner.commit_failure else ""
     wanted = [each for each in owner.uncommitted_snapshots() if each.sequence >= target[1]] if owner else []
     if owner is None or all(is_lost(each, now) for each in wanted):
         cause = rules.why_fenced(run, record) or why or "The job has rolled it back, or its hosts do not answer."

@@ -3,7 +3,7 @@
     COLLECTING -> STAGED -> UPLOADING -> COMMITTING -> RECORDING -> COMMITTED
 
 A save goes straight through. A snapshot stops at `STAGED`, and most are dropped there when a newer one replaces them.
-Its outcome, "held" or "staged", is apart from its state, so that a slow mirror never holds up a commit.
+Its outcome, "held" or "staged", is separate from its state, so that a slow mirror never holds up a commit.
 """
 
 import asyncio
@@ -15,41 +15,41 @@ from typing import NamedTuple
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.format.manifest import Index
-from shardline.format.records import Attempt, Verdict
+from shardline.format.records import Attempt, SaveOutcome
 from shardline.plan.boxes import Tensor
 from shardline.plan.ranks import name_ranks
-from shardline.plan.save import Share, Twins
+from shardline.plan.save import ReplicaPairs, UploadAssignment
+from shardline.protocol.coordinator_api import SlowHost, SnapshotOutcome, UploadGrant
 from shardline.states import transition
-from shardline.wire.coordinator_api import SlowHost, SnapshotOutcome, Upload
 
 _IN_TOUCH_SECONDS = 2.0
 
 
-class State(Enum):
+class StateOnLeader(Enum):
     COLLECTING = auto()
     """Some ranks have staged it."""
     STAGED = auto()
-    """Every rank has staged it, and the layouts fit together. A new leader resumes here what its predecessor knew."""
+    """Every rank has staged it, and the layouts fit together. A new leader resumes inherited saves here."""
     UPLOADING = auto()
     """The save is open in the catalog, and the hosts write their segments."""
     COMMITTING = auto()
     """The leader compares copies, writes the manifest and asks the nodes what they hold."""
     RECORDING = auto()
-    """The commit is on its way to the catalog and to a quorum of nodes. Nothing but that write may decide it now."""
+    """The commit is on its way to the catalog and to a quorum of nodes. Only that write can decide the save now."""
     COMMITTED = auto()
     ENDED = auto()
     """It was aborted, or it is a snapshot that nobody needs any more. The hosts give its arenas back."""
 
 
 _NEXT = {
-    State.COLLECTING: {State.STAGED, State.ENDED},
-    State.STAGED: {State.UPLOADING, State.ENDED},
-    # A save goes back to be planned again. A snapshot also goes back when its commit fails or gives way to another.
-    State.UPLOADING: {State.COMMITTING, State.STAGED, State.ENDED},
-    State.COMMITTING: {State.RECORDING, State.STAGED, State.ENDED},
-    State.RECORDING: {State.COMMITTED, State.STAGED, State.ENDED},
-    State.COMMITTED: {State.ENDED},
-    State.ENDED: set(),
+    StateOnLeader.COLLECTING: {StateOnLeader.STAGED, StateOnLeader.ENDED},
+    StateOnLeader.STAGED: {StateOnLeader.UPLOADING, StateOnLeader.ENDED},
+    # A save goes back to be planned again. A snapshot also goes back when its commit fails or is superseded.
+    StateOnLeader.UPLOADING: {StateOnLeader.COMMITTING, StateOnLeader.STAGED, StateOnLeader.ENDED},
+    StateOnLeader.COMMITTING: {StateOnLeader.RECORDING, StateOnLeader.STAGED, StateOnLeader.ENDED},
+    StateOnLeader.RECORDING: {StateOnLeader.COMMITTED, StateOnLeader.STAGED, StateOnLeader.ENDED},
+    StateOnLeader.COMMITTED: {StateOnLeader.ENDED},
+    StateOnLeader.ENDED: set(),
 }
 
 
@@ -57,33 +57,33 @@ class CachedPlan(NamedTuple):
     """All that can be worked out from layouts alone. It serves every save until one of them changes."""
 
     digest: bytes
-    shares: dict[bytes, Share]
+    shares: dict[bytes, UploadAssignment]
     tensors: list[Tensor]
-    twins: Twins
+    twins: ReplicaPairs
     page_index: Index
 
 
 @dataclass(eq=False)
 class LeaderSave:
     barrier: SaveBarrier
-    state: State = State.COLLECTING
+    state: StateOnLeader = StateOnLeader.COLLECTING
     sequence: int = 0
     """Its place among the launch's saves and snapshots, as rank 0 counts them. It is known from `STAGED` on."""
     plan: CachedPlan | None = None
-    upload: Upload | None = None
+    upload: UploadGrant | None = None
     upload_deadline: float = math.inf
     """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
     upload_began: float = 0
-    committing: asyncio.Task[Verdict | None] | None = None
-    """It returns the verdict if the commit has failed."""
-    refusal: Verdict | None = None
+    committing: asyncio.Task[SaveOutcome | None] | None = None
+    """It returns the outcome if the commit has failed."""
+    refusal: SaveOutcome | None = None
     """A host or a worker has given it up for good."""
     outcome: SnapshotOutcome | None = None
     has_mirror_failed: bool = False
     stopping_agents: set[int] = field(default_factory=set)
-    """Those that hold a part of it, and have been told to stop."""
+    """The agents that hold a part of it, and have been told to stop."""
     holds_up_since: float = math.inf
-    """Since when one of those has been in touch, and has been waiting for it."""
+    """Since when a stopping agent has been waiting for this save, while in contact with the leader."""
     is_given_up: bool = False
     """It is of no use any more, most often because a restart has gone ahead without it."""
 
@@ -97,7 +97,7 @@ class LeaderSave:
 
     @property
     def is_whole(self) -> bool:
-        return self.state is not State.COLLECTING or self.barrier.is_complete
+        return self.state is not StateOnLeader.COLLECTING or self.barrier.is_complete
 
     @property
     def is_sound(self) -> bool:
@@ -106,26 +106,26 @@ class LeaderSave:
 
     @property
     def deadline(self) -> float:
-        is_waiting_for_ranks = self.state is State.COLLECTING
+        is_waiting_for_ranks = self.state is StateOnLeader.COLLECTING
         return self.upload_deadline if self.is_snapshot and not is_waiting_for_ranks else self.barrier.deadline
 
-    def move(self, state: State) -> None:
+    def move(self, state: StateOnLeader) -> None:
         self.state = transition(_NEXT, self.state, state)
-        if state in (State.STAGED, State.ENDED):
+        if state in (StateOnLeader.STAGED, StateOnLeader.ENDED):
             self.upload = None
             if self.committing:
                 self.committing.cancel()
                 self.committing = None
 
     def lost_ranks(self, now: float, seconds: float = LOST_HOST_SECONDS) -> set[int]:
-        """Those that have yet to be uploaded, and whose hosts are silent. A host whose upload failed can try again."""
+        """The ranks that are not uploaded yet and whose hosts are silent. A host whose upload failed can try again."""
         silent = self.barrier.silent_ranks(now, seconds)
         return silent and silent & self.barrier.silent_ranks(now, seconds, self.upload)
 
-    def why_not_to_wait(self, membership: Membership, now: float) -> Verdict | None:
-        """A dead job's lost host may return with its part, but that is not worth holding up an agent that must stop.
+    def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
+        """Fail a dead job's save if it waits for a silent host, and so holds up another agent that must stop.
 
-        The time counts only while that agent is heard, since otherwise it may be the leader that is cut off.
+        The time counts only while the leader hears the stopping agent. Otherwise the leader itself may be cut off.
         """
         is_awaited = any(membership.silence(each, now) < _IN_TOUCH_SECONDS for each in self.stopping_agents)
         self.holds_up_since = min(self.holds_up_since, now) if is_awaited and membership.departed else math.inf
@@ -133,7 +133,7 @@ class LeaderSave:
             reason = (
                 f"An agent must stop, and step {self.attempt.step} lacks {name_ranks(silent)}, whose host is silent."
             )
-            return Verdict(self.attempt, "failed", reason)
+            return SaveOutcome(self.attempt, "failed", reason)
         return None
 
     def slowest_hosts(self, now: float) -> list[SlowHost]:

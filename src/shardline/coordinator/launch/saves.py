@@ -9,31 +9,31 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from shardline import runtime
-from shardline.coordinator import rules
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
 from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
-from shardline.coordinator.launch.save import LeaderSave, State
-from shardline.coordinator.services import Services
+from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
+from shardline.coordinator.records import rules
 from shardline.errors import InvalidInputError, UnavailableError
-from shardline.format.records import Attempt, Checkpoint, Launch, Run, Verdict
+from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveOutcome
 from shardline.plan.ranks import name_ranks
-from shardline.wire.coordinator_api import (
+from shardline.protocol.coordinator_api import (
     CommitFailure,
-    GetShare,
+    GetUploadAssignment,
     HostSave,
-    HostShare,
+    HostStatus,
     LaunchId,
-    Occasion,
-    Report,
+    OperationId,
     SnapshotStatus,
-    Tell,
-    Upload,
+    UploadAssignmentReply,
+    UploadGrant,
+    UploadResult,
 )
-from shardline.wire.messages import as_shardline_error
+from shardline.protocol.messages import as_shardline_error
+from shardline.runtime import clock
 
 T = TypeVar("T")
 
@@ -44,48 +44,50 @@ _NEWS_KEPT = 32
 
 
 class Saves:
-    def __init__(self, launch: LaunchId, membership: Membership, services: Services, wake: Callable[[], None]) -> None:
+    def __init__(
+        self, launch: LaunchId, membership: Membership, context: LeaderContext, wake: Callable[[], None]
+    ) -> None:
         """`wake` has `advance` called soon."""
         self.live: dict[Attempt, LeaderSave] = {}
         self.membership = membership
         self.mirroring = snapshots.Mirroring(membership)
-        self.schedule = snapshots.Schedule(membership, runtime.now())
+        self.schedule = snapshots.Schedule(membership, clock.now())
         self.commit_failure: CommitFailure | None = None
         self._hosts_due = -math.inf
         self._launch = launch
-        self._services = services
-        self._ledger = services.ledger
-        self._figures = services.figures[launch.run]
+        self._context = context
+        self._records = context.records
+        self._figures = context.figures[launch.run]
         self._wake = wake
         self._planner = Planner()
         self._is_accepted = False
-        self._endings: dict[Attempt, Verdict] = {}
-        self._news: deque[Verdict] = deque(maxlen=_NEWS_KEPT)
+        self._endings: dict[Attempt, SaveOutcome] = {}
+        self._news: deque[SaveOutcome] = deque(maxlen=_NEWS_KEPT)
 
     @property
     def record(self) -> Launch:
         token = self._launch.token
-        return rules.find_launch(self._ledger.run(self._launch.run), token) or Launch(token, 0, 0, False)
+        return rules.find_launch(self._records.run(self._launch.run), token) or Launch(token, 0, 0, False)
 
     def resume(self) -> None:
-        """Take over a launch that began under an earlier leader. Its hosts will tell the rest."""
-        now = runtime.now()
-        if rules.may_have_staged_work(self._ledger.run(self._launch.run), self.record):
+        """Take over a launch that began under an earlier leader. Its hosts will report what the catalog lacks."""
+        now = clock.now()
+        if rules.may_have_staged_work(self._records.run(self._launch.run), self.record):
             self._hosts_due = now + LOST_HOST_SECONDS
         if opened := self.record.open:
             save = self._save(opened.attempt, now, opened.deadline_seconds)
             save.sequence, save.upload_deadline = opened.sequence, now + opened.deadline_seconds
-            save.move(State.STAGED)
+            save.move(StateOnLeader.STAGED)
             if opened.is_rescue:
                 self.schedule.request(opened.sequence, True, now)
 
-    def hear(self, tell: Tell) -> list[bytes]:
+    def hear(self, tell: HostStatus) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
-        now, decided = runtime.now(), {verdict.attempt for verdict in rules.verdicts(self.record)}
+        now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self.record)}
         self._planner.layouts.update(tell.layouts)
-        if not self._is_accepted:  # a new leader goes on with its predecessor's clock
+        if not self._is_accepted:  # a new leader continues the old leader's schedule of commits
             self.schedule.last_commit = min(self.schedule.last_commit, now - tell.seconds_since_commit)
-        for number, refusal in enumerate(map(Verdict.abridged, tell.refusals)):
+        for number, refusal in enumerate(map(SaveOutcome.abridged, tell.refusals)):
             if refusal.attempt in decided or refusal.attempt in self._endings:
                 continue
             if refusal.attempt in self.live or (refusal.status == "failed" and number >= tell.old_refusals):
@@ -108,13 +110,13 @@ class Saves:
         return is_early and len(self.membership.members) < self.record.world_size
 
     def in_flight(self) -> list[LeaderSave]:
-        """Those that are on their way to a commit."""
+        """The saves, and the snapshot that is open in the catalog, if there is one."""
         opened = self.opened()
         return [each for each in self.live.values() if not each.is_snapshot or each is opened]
 
     def snapshots(self) -> list[LeaderSave]:
-        """Those that are whole, oldest first."""
-        whole = (each for each in self.live.values() if each.is_snapshot and each.state is not State.COLLECTING)
+        """The snapshots that every rank has staged, oldest first."""
+        whole = (each for each in self.live.values() if each.is_snapshot and each.state is not StateOnLeader.COLLECTING)
         return sorted(whole, key=lambda each: each.sequence)
 
     def uncommitted_snapshots(self) -> list[LeaderSave]:
@@ -123,21 +125,23 @@ class Saves:
         return [each for each in newer if not (each.is_given_up or rules.why_undone(record, each.attempt))]
 
     def opened(self) -> LeaderSave | None:
-        """The one that is open in the catalog."""
+        """The save or snapshot that is open in the catalog."""
         return self.live.get(opened.attempt) if (opened := self.record.open) else None
 
     def statuses(self) -> list[SnapshotStatus]:
         return [SnapshotStatus(each.attempt, each.sequence, each.outcome) for each in self.snapshots()]
 
-    def verdicts(self) -> list[Verdict]:
-        return [*rules.verdicts(self.record), *self._news]
+    def outcomes(self) -> list[SaveOutcome]:
+        return [*rules.outcomes(self.record), *self._news]
 
-    def share(self, request: GetShare) -> HostShare:
+    def share(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         plan = save.plan if (save := self.opened()) else None
         if plan is None or plan.digest != request.plan_digest or request.layout_digest not in plan.shares:
             raise UnavailableError("the plan for this save is not ready")
         share = plan.shares[request.layout_digest]
-        return HostShare(np.packbits(share.uploads).tobytes(), np.packbits(share.hashes).tobytes(), share.first_segment)
+        return UploadAssignmentReply(
+            np.packbits(share.uploads).tobytes(), np.packbits(share.hashes).tobytes(), share.first_segment
+        )
 
     async def advance(self, fenced: str) -> None:
         for save in list(self.live.values()):
@@ -151,149 +155,150 @@ class Saves:
         save.has_mirror_failed |= told.has_mirror_failed
         if told.is_urgent:
             save.stopping_agents.add(agent)
-        if told.status and save.is_snapshot:  # an earlier leader may have said so
-            if save.state is State.COLLECTING:
+        if told.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
+            if save.state is StateOnLeader.COLLECTING:
                 save.sequence = told.status.sequence
-                save.move(State.STAGED)
+                save.move(StateOnLeader.STAGED)
                 self.schedule.note_snapshot(now)
             save.outcome = "held" if told.status.outcome == "held" else save.outcome or told.status.outcome
 
     async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
         """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""
         try:
-            verdict = await (self._open(save) if opens else self._advance(save, fenced))
+            outcome = await (self._open(save) if opens else self._advance(save, fenced))
         except Exception as error:
-            verdict = _verdict_of(save.attempt, error)
-        if verdict and save.attempt in self.live:
-            await self._fail(save, verdict.abridged())
+            outcome = _outcome_of(save.attempt, error)
+        if outcome and save.attempt in self.live:
+            await self._fail(save, outcome.abridged())
 
-    async def _advance(self, save: LeaderSave, fenced: str) -> Verdict | None:
-        """Return the verdict if the save, or a snapshot's commit, has failed."""
+    async def _advance(self, save: LeaderSave, fenced: str) -> SaveOutcome | None:
+        """Return the outcome if the save, or a snapshot's commit, has failed."""
         if save.committing and save.committing.done():
             failure, save.committing = save.committing.result(), None
             if failure is None:
                 self._note_commit(save)
             elif self._is_open(save):
                 return failure
-        if (save.state is State.RECORDING and save.committing) or save.attempt not in self.live:
+        if (save.state is StateOnLeader.RECORDING and save.committing) or save.attempt not in self.live:
             return None
-        # If only some ranks have restored, every snapshot of the rest looks rolled back. The barrier tells which it is.
-        lacks_ranks = save.is_snapshot and save.state is State.COLLECTING and not save.barrier.is_complete
+        # If only some ranks have restored, the others' snapshots look rolled back. Let the barrier diagnose that case.
+        lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
         if reason := fenced or ("" if lacks_ranks else rules.why_undone(self.record, save.attempt)):
             if not (fenced or save.is_snapshot):
-                return Verdict(save.attempt, "failed", reason)
-            self._end(save, Verdict(save.attempt, "failed", reason))  # the record that says so has also closed it
-        elif verdict := save.why_not_to_wait(self.membership, runtime.now()):
+                return SaveOutcome(save.attempt, "failed", reason)
+            # the fence or restore has closed it in the catalog
+            self._end(save, SaveOutcome(save.attempt, "failed", reason))
+        elif outcome := save.why_not_to_wait(self.membership, clock.now()):
             save.is_given_up = True
-            return verdict
-        elif save.state is State.COLLECTING:
+            return outcome
+        elif save.state is StateOnLeader.COLLECTING:
             return await self._collect(save)
-        elif save.state is not State.COMMITTED and save.upload and not self._is_open(save):
+        elif save.state is not StateOnLeader.COMMITTED and save.upload and not self._is_open(save):
             self._give_way(save)
-        elif save.state is State.STAGED and (self._is_open(save) or not save.is_snapshot):
+        elif save.state is StateOnLeader.STAGED and (self._is_open(save) or not save.is_snapshot):
             return self._why_upload_fails(save) or await self._open(save)
-        elif save.state is State.UPLOADING:
+        elif save.state is StateOnLeader.UPLOADING:
             return await self._follow_upload(save)
         return None
 
-    async def _collect(self, save: LeaderSave) -> Verdict | None:
-        barrier, now = save.barrier, runtime.now()
-        if verdict := save.refusal or barrier.failure:
-            return verdict
+    async def _collect(self, save: LeaderSave) -> SaveOutcome | None:
+        barrier, now = save.barrier, clock.now()
+        if outcome := save.refusal or barrier.failure:
+            return outcome
         if not await self._planner.plan(save, self.live.values()):
             others = [each.barrier for each in self.live.values()]
-            return barrier.why_never_whole(now, self.record.restores, others, self.verdicts())
-        if save.is_snapshot and not self._is_accepted:  # this fences older launches, and later it would change nothing
+            return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
+        if save.is_snapshot and not self._is_accepted:  # this fences older launches, and is needed only once
             token, intent = self._launch.token, self.membership.intent(barrier.resumed)
             if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
                 return None
             self._is_accepted = True
-        if save.state is State.COLLECTING:  # unless a host has said meanwhile that an earlier leader did this
+        if save.state is StateOnLeader.COLLECTING:  # a host's status may have moved it to STAGED during an await
             save.sequence = barrier.sequences.get(0, 0)
-            save.move(State.STAGED)
+            save.move(StateOnLeader.STAGED)
         self._figures.stall_seconds = barrier.stall_seconds
         if save.is_snapshot:
             self.schedule.note_snapshot(now)
             return None
         return await self._open(save)
 
-    async def _open(self, save: LeaderSave) -> Verdict | None:
+    async def _open(self, save: LeaderSave) -> SaveOutcome | None:
         """Open the save in the catalog, which closes any other of this launch, and let the hosts upload."""
-        if reason := self._services.fleet.why_saves_are_refused():
-            return Verdict(save.attempt, "failed", reason)
+        if reason := self._context.registry.why_saves_are_refused():
+            return SaveOutcome(save.attempt, "failed", reason)
         if not (plan := await self._planner.plan(save, self.live.values())):
             return None
         if save.is_snapshot and not self._is_open(save):
-            save.upload_deadline = runtime.now() + self.membership.save_deadline
+            save.upload_deadline = clock.now() + self.membership.save_deadline
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
-        attempt, seconds = save.attempt, save.deadline - runtime.now()
+        attempt, seconds = save.attempt, save.deadline - clock.now()
         is_rescue = save.is_snapshot and self.schedule.is_rescue
         if serial := await self._update(
             lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
         ):
-            self._is_accepted, save.upload = True, Upload(save.attempt, serial, plan.digest)
-            save.upload_began = runtime.now()
-            save.move(State.UPLOADING)
+            self._is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
+            save.upload_began = clock.now()
+            save.move(StateOnLeader.UPLOADING)
             self._wake()
         return None
 
-    async def _follow_upload(self, save: LeaderSave) -> Verdict | None:
+    async def _follow_upload(self, save: LeaderSave) -> SaveOutcome | None:
         assert save.upload
         if save.upload.plan_digest != save.barrier.plan_digest():  # a new agent has found more of its host's ranks
-            save.move(State.STAGED)
+            save.move(StateOnLeader.STAGED)
             return await self._open(save)
         if not save.refusal and (reports := save.barrier.reports(save.upload)):
             self._begin_commit(save, reports)
             return None
         return self._why_upload_fails(save)
 
-    def _why_upload_fails(self, save: LeaderSave) -> Verdict | None:
-        barrier, now = save.barrier, runtime.now()
-        if verdict := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
-            return verdict
+    def _why_upload_fails(self, save: LeaderSave) -> SaveOutcome | None:
+        barrier, now = save.barrier, clock.now()
+        if outcome := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
+            return outcome
         # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
         is_impatient = save.is_snapshot or save.is_given_up or self.schedule.is_requested
         if is_impatient and (silent := barrier.silent_ranks(now, LOST_HOST_SECONDS, save.upload)):
             who = "A restore" if save.is_given_up else "The leader"
             reason = f"{who} did not wait for step {save.attempt.step}: the host of {name_ranks(silent)} is silent."
-            return Verdict(save.attempt, "failed", reason)
+            return SaveOutcome(save.attempt, "failed", reason)
         return barrier.why_overdue(now, save.deadline, save.upload)
 
-    def _begin_commit(self, save: LeaderSave, reports: list[Report]) -> None:
+    def _begin_commit(self, save: LeaderSave, reports: list[UploadResult]) -> None:
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
         is_rescue = save.is_snapshot and self.schedule.is_rescue
 
         def rule(run: Run, checkpoint: Checkpoint, warnings: tuple[str, ...]) -> None:
             rules.commit_save(run, token, msgspec.structs.replace(checkpoint, is_rescue=is_rescue), warnings, intent)
 
-        async def run() -> Verdict | None:
+        async def run() -> SaveOutcome | None:
             try:
-                await commit(self._services, self._launch.run, self.record, save, reports, rule)
+                await commit(self._context, self._launch.run, self.record, save, reports, rule)
             except Exception as error:
-                return _verdict_of(save.attempt, error)
+                return _outcome_of(save.attempt, error)
             return None
 
-        save.move(State.COMMITTING)
-        save.committing = self._services.background.spawn(run())
+        save.move(StateOnLeader.COMMITTING)
+        save.committing = self._context.background.spawn(run())
         save.committing.add_done_callback(lambda _: self._wake())
 
     def _note_commit(self, save: LeaderSave) -> None:
         self.schedule.note_commit(save.sequence, save.upload_began)
         self._figures.saves["committed"] += 1
-        self._figures.commit_seconds = runtime.now() - (save.upload_began if save.is_snapshot else save.barrier.began)
+        self._figures.commit_seconds = clock.now() - (save.upload_began if save.is_snapshot else save.barrier.began)
         log.info("Run %r committed step %d", self._launch.run, save.attempt.step)
-        if not save.is_snapshot:  # its hosts read the verdict in the run's record
-            save.move(State.ENDED)
+        if not save.is_snapshot:  # its hosts read the outcome in the run's record
+            save.move(StateOnLeader.ENDED)
             del self.live[save.attempt]
 
     def _give_way(self, save: LeaderSave) -> None:
-        """Another save has been opened in its place. If it is no snapshot, that has put its verdict in the catalog."""
-        save.move(State.STAGED if save.is_snapshot else State.ENDED)
+        """Another save was opened in its place. Unless this is a snapshot, the catalog already lists it as failed."""
+        save.move(StateOnLeader.STAGED if save.is_snapshot else StateOnLeader.ENDED)
         if not save.is_snapshot:
             del self.live[save.attempt]
 
     async def _advance_snapshots(self) -> None:
-        now, whole, opened = runtime.now(), self.snapshots(), self.opened()
+        now, whole, opened = clock.now(), self.snapshots(), self.opened()
         for snapshot in self.mirroring.advance(whole, now):
             self._figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         if self.mirroring.attempt and not self.mirroring.partners:
@@ -301,51 +306,53 @@ class Saves:
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         for snapshot in [] if self.awaits_hosts(now) else snapshots.needless(whole, self.record.committed_sequence):
             if snapshot is not opened and not snapshot.committing:
-                self._end(snapshot, Verdict(snapshot.attempt, "staged"))
-        is_saving = any(not each.is_snapshot and each.state is not State.COLLECTING for each in self.live.values())
+                self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
+        is_saving = any(
+            not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
+        )
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
         if chosen and not is_saving:
             await self._step(chosen, opens=True)
 
-    async def _fail(self, save: LeaderSave, verdict: Verdict) -> None:
+    async def _fail(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         """A failure that the leader decides is final only once the catalog has it, since we may have been deposed.
 
-        That is needless if a host has given the save up for good, or if it is a snapshot that was never whole: a host
-        reports such a one as failed only while it has the sole copy of its part, which it then drops.
+        Two failures need no write unless the save is open. One is a save that a host has aborted for good. The other is
+        a snapshot that was never complete: its hosts hold the only copies of their parts, and drop them when it fails.
         """
-        if save.state is State.COMMITTING:  # its task must not reach the catalog while we wait for that
-            save.move(State.STAGED)
+        if save.state is StateOnLeader.COMMITTING:  # cancel the commit, or it could succeed while we record the abort
+            save.move(StateOnLeader.STAGED)
         if self._is_open(save) or not (save.is_snapshot or save.refusal):
-            # If a commit's own outcome was in doubt, the mandate has ended and this raises: nobody hears "failed".
-            await self._update(lambda run: rules.abort_save(run, self._launch.token, verdict))
-        if not save.is_snapshot or save.state is State.COLLECTING:
-            self._end(save, verdict)
+            # If the commit's write may have succeeded, we no longer lead and this raises. So no host hears "failed".
+            await self._update(lambda run: rules.abort_save(run, self._launch.token, outcome))
+        if not save.is_snapshot or save.state is StateOnLeader.COLLECTING:
+            self._end(save, outcome)
             return
-        if save.state is not State.STAGED:
-            save.move(State.STAGED)
-        self._note_failure(save, verdict)
+        if save.state is not StateOnLeader.STAGED:
+            save.move(StateOnLeader.STAGED)
+        self._note_failure(save, outcome)
         self._figures.saves["failed"] += 1
-        self.schedule.note_failure(runtime.now())
-        self.commit_failure = CommitFailure(runtime.new_id(), verdict)
-        save.is_given_up |= verdict.is_invalid  # the same bytes would fail in the same way
+        self.schedule.note_failure(clock.now())
+        self.commit_failure = CommitFailure(clock.new_id(), outcome)
+        save.is_given_up |= outcome.is_invalid  # the same bytes would fail in the same way
 
-    def _end(self, save: LeaderSave, verdict: Verdict) -> None:
-        """A snapshot that was whole keeps its outcome, whatever ends it."""
-        if save.is_snapshot and save.state is not State.COLLECTING:
-            verdict = Verdict(save.attempt, save.outcome or "staged")
-        elif verdict.status == "failed":
-            self._note_failure(save, verdict)
-        save.move(State.ENDED)
+    def _end(self, save: LeaderSave, outcome: SaveOutcome) -> None:
+        """A snapshot that every rank has staged ends as "held" or "staged", whatever the reason for ending it."""
+        if save.is_snapshot and save.state is not StateOnLeader.COLLECTING:
+            outcome = SaveOutcome(save.attempt, save.outcome or "staged")
+        elif outcome.status == "failed":
+            self._note_failure(save, outcome)
+        save.move(StateOnLeader.ENDED)
         del self.live[save.attempt]
-        self._remember(verdict, is_new=verdict.status in ("failed", "skipped"))
-        self._announce(verdict)
+        self._remember(outcome, is_new=outcome.status in ("failed", "skipped"))
+        self._announce(outcome)
 
-    def _note_failure(self, save: LeaderSave, verdict: Verdict) -> None:
+    def _note_failure(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         attempt = save.attempt
-        log.warning("Run %r aborted step %d: %s", self._launch.run, attempt.step, verdict.reason)
-        save.barrier.chronicle.fail(verdict.reason, self.membership.hosts, runtime.now())
-        occasion = Occasion(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
-        self._services.diary.keep(occasion, save.barrier.chronicle)
+        log.warning("Run %r aborted step %d: %s", self._launch.run, attempt.step, outcome.reason)
+        save.barrier.trace_builder.fail(outcome.reason, self.membership.hosts, clock.now())
+        operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
+        self._context.recent_traces.keep(operation, save.barrier.trace_builder)
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save
@@ -356,22 +363,22 @@ class Saves:
             self.live[attempt] = LeaderSave(barrier)
         return self.live[attempt]
 
-    def _remember(self, verdict: Verdict, is_new: bool) -> None:
-        (self._figures.snapshots if verdict.attempt.is_snapshot else self._figures.saves)[verdict.status] += is_new
-        self._endings[verdict.attempt] = verdict
+    def _remember(self, outcome: SaveOutcome, is_new: bool) -> None:
+        (self._figures.snapshots if outcome.attempt.is_snapshot else self._figures.saves)[outcome.status] += is_new
+        self._endings[outcome.attempt] = outcome
         if len(self._endings) > _ENDINGS_REMEMBERED:
             del self._endings[next(iter(self._endings))]
 
-    def _announce(self, verdict: Verdict) -> None:
-        if verdict not in self._news:
-            self._news.append(verdict)
+    def _announce(self, outcome: SaveOutcome) -> None:
+        if outcome not in self._news:
+            self._news.append(outcome)
 
     async def _update(self, rule: Callable[[Run], T]) -> T:
-        return await self._ledger.update(self._launch.run, rule)
+        return await self._records.update(self._launch.run, rule)
 
 
-def _verdict_of(attempt: Attempt, error: Exception) -> Verdict:
+def _outcome_of(attempt: Attempt, error: Exception) -> SaveOutcome:
     is_refused = isinstance(error, rules.NotContinuingError)
     is_invalid = isinstance(error, InvalidInputError) and not is_refused
     reason = str(as_shardline_error(error, "coordinator"))
-    return Verdict(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)
+    return SaveOutcome(attempt, "failed", reason, is_invalid=is_invalid, is_refused=is_refused)

@@ -1,92 +1,99 @@
-"""One launch, as the leader sees it. Nothing here is lost with the leader that agents cannot tell again."""
+"""One launch, as the leader sees it. A new leader rebuilds all this from the catalog and the agents' status."""
 
 import asyncio
 import contextlib
 from collections.abc import Mapping
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
-from shardline import runtime
-from shardline.coordinator import rules
-from shardline.coordinator.exchange import Exchange, linger_seconds
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.owners import OwnerAssignment, linger_seconds
 from shardline.coordinator.launch.rescue import Rescue
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import fallbacks
-from shardline.coordinator.services import Services
+from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
 from shardline.format.records import Launch
-from shardline.plan.sharing import DUE_MAX
-from shardline.wire.coordinator_api import (
+from shardline.plan.restore.owners import DUE_MAX
+from shardline.protocol.coordinator_api import (
+    Demand,
     Homes,
+    HostStatus,
+    HostStatusReply,
     LaunchId,
+    LaunchView,
     Progress,
     Successor,
-    Tell,
-    Told,
-    View,
-    Want,
     Watch,
     Watched,
     Watermark,
 )
-from shardline.wire.messages import Failure
-from shardline.wire.tasks import Background, Pulse, wait_for_event
+from shardline.protocol.messages import Failure
+from shardline.runtime import clock
+from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
 _TICK_SECONDS = 0.1
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
-"""A large launch pauses between rounds, or the leader would look all its ranks over once for each host's news."""
+"""A large launch pauses between rounds. Otherwise each host's status would make the leader scan all the ranks."""
 _IDLE_SECONDS = 60.0
 _HOLD_SECONDS_MAX = 30.0
 _RANKS_LISTED_PER_SECOND = 10_000
 
 
+class _AskedRestore(NamedTuple):
+    step: int | None
+    """None asks for the latest."""
+    rewinds: bool
+
+
 class LaunchState:
     def __init__(
-        self, launch: LaunchId, sessions: Mapping[LaunchId, "LaunchState"], services: Services, pin_seconds: float
+        self, launch: LaunchId, sessions: Mapping[LaunchId, "LaunchState"], context: LeaderContext, pin_seconds: float
     ) -> None:
         self._id = launch
         self._sessions = sessions
-        self._ledger = services.ledger
-        self._library = services.library
+        self._records = context.records
+        self._manifest_store = context.manifest_store
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership()
-        self.saves = Saves(launch, self._membership, services, self._has_news.set)
-        self._exchanges: dict[int, Exchange] = {}
-        self._background = Background()
-        self._asked_steps: dict[int, int | None] = {}
-        self._rewinds: set[int] = set()
+        self.saves = Saves(launch, self._membership, context, self._has_news.set)
+        self._exchanges: dict[int, OwnerAssignment] = {}
+        self._background = TaskScope()
+        self._asked_restores: dict[int, _AskedRestore] = {}
+        """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
-        self._agents_heard = self._workers_heard = runtime.now()
+        self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
-        self._changed = Pulse()
+        self._changed = Notifier()
         self._partners: dict[int, str] = {}
         if self._launch:
             self.saves.resume()
-        self._view = self._look(runtime.new_id(), 0)
+        self._view = self._look(clock.new_id(), 0)
 
     @property
     def _launch(self) -> Launch | None:
-        return rules.find_launch(self._ledger.run(self._id.run), self._id.token)
+        return rules.find_launch(self._records.run(self._id.run), self._id.token)
 
-    async def tell(self, tell: Tell) -> Told:
-        self._agents_heard = runtime.now()
+    async def tell(self, tell: HostStatus) -> HostStatusReply:
+        self._agents_heard = clock.now()
         if not self._launch and not tell.epoch and tell.members:
             token, first = self._id.token, tell.members[0]
             active = {other.token for other in self._sessions if other.run == self._id.run}
-            await self._ledger.update(
+            await self._records.update(
                 self._id.run,
                 lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
             )
         self._is_known_to_hosts = True
         self._has_news.set()
-        launch, fenced, now = self._launch, self._why_fenced(), runtime.now()
+        launch, fenced, now = self._launch, self._why_fenced(), clock.now()
         self._membership.hear_agent(tell.agent, now, tell.address)
-        told = Told(self._view.session, launch.epoch if launch else tell.epoch)
-        told.run_has_checkpoints = bool(self._ledger.run(self._id.run).checkpoints)
+        told = HostStatusReply(self._view.session, launch.epoch if launch else tell.epoch)
+        told.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
         members = sorted(tell.members, key=lambda member: not member.epoch)
         misfits = {member.nonce: self._membership.add(member, launch, tell.host, now) for member in members if launch}
@@ -102,13 +109,13 @@ class LaunchState:
         if launch and not fenced:
             told.unknown_layouts = self.saves.hear(tell)
         if tell.restores:
-            self._rewinds |= tell.rewinds & (tell.restores.keys() - self._asked_steps.keys())
-            self._asked_steps = tell.restores | self._asked_steps
-            self._workers_heard = runtime.now()
+            for number, step in tell.restores.items():
+                self._asked_restores.setdefault(number, _AskedRestore(step, number in tell.rewinds))
+            self._workers_heard = clock.now()
         return told
 
     async def watch(self, watch: Watch) -> Watched:
-        self._agents_heard = runtime.now()
+        self._agents_heard = clock.now()
         if watch.workers_are_alive:
             self._workers_heard = self._agents_heard
         hold = min(watch.hold_seconds, _HOLD_SECONDS_MAX)
@@ -119,25 +126,25 @@ class LaunchState:
             return (self._view.session, self._view.version) != (watch.session, watch.version)
 
         has_changed = await self._changed.until(differs, hold)
-        self._membership.hear_agent(watch.agent, runtime.now())
+        self._membership.hear_agent(watch.agent, clock.now())
         return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""))
 
-    async def want(self, want: Want) -> Homes:
-        exchange = self._exchange(want.restore.number)
-        return await exchange.ask(want) if exchange else Homes(is_ready=True)
+    async def want(self, want: Demand) -> Homes:
+        owner_assignment = self._owner_assignment(want.restore.number)
+        return await owner_assignment.ask(want) if owner_assignment else Homes(is_ready=True)
 
     async def progress(self, progress: Progress) -> Watermark:
-        exchange = self._exchange(progress.restore.number)
-        return await exchange.hear(progress) if exchange else Watermark(DUE_MAX)
+        owner_assignment = self._owner_assignment(progress.restore.number)
+        return await owner_assignment.hear(progress) if owner_assignment else Watermark(DUE_MAX)
 
-    def _exchange(self, number: int) -> Exchange | None:
+    def _owner_assignment(self, number: int) -> OwnerAssignment | None:
         launch = self._launch
         pin = next((pin for pin in launch.pins if pin.number == number), None) if launch else None
         if not (launch and pin and pin.checkpoint):  # the pin has expired, so the other hosts have long finished
             return None
         if number not in self._exchanges:
             linger = linger_seconds(launch.world_size, pin.checkpoint.size)
-            self._exchanges[number] = Exchange(launch.world_size, linger, self._background)
+            self._exchanges[number] = OwnerAssignment(launch.world_size, linger, self._background)
         return self._exchanges[number]
 
     async def run(self) -> None:
@@ -146,7 +153,7 @@ class LaunchState:
         while not (self._is_idle() and is_end_recorded):
             await wait_for_event(self._has_news, _TICK_SECONDS)
             self._has_news.clear()
-            self._membership.stalled_seconds(runtime.now())
+            self._membership.stalled_seconds(clock.now())
             await self._finish_joining()
             await self._settle_pins()
             if len(self._membership.members) > len(self._membership.departed):
@@ -171,61 +178,56 @@ class LaunchState:
         launch, token = self._launch, self._id.token
         is_writer = launch is not None and not launch.read_only and not self._why_fenced()
         if launch and is_writer and launch.has_ended != has_ended and launch.roster is not None:
-            await self._ledger.update(self._id.run, lambda run: rules.set_ended(run, token, has_ended))
+            await self._records.update(self._id.run, lambda run: rules.set_ended(run, token, has_ended))
 
     async def _finish_joining(self) -> None:
         launch, roster = self._launch, self._membership.digest
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
-            await self._ledger.update(self._id.run, lambda run: rules.complete_launch(run, launch.token, roster))
+            await self._records.update(self._id.run, lambda run: rules.complete_launch(run, launch.token, roster))
 
     async def _settle_pins(self) -> None:
         token = self._id.token
-        while self._asked_steps:
-            number = min(self._asked_steps)
+        while self._asked_restores:
+            number = min(self._asked_restores)
             if self._must_wait(number):
                 break
-            step, rewinds, overwrite = (
-                self._asked_steps.pop(number),
-                number in self._rewinds,
-                self._membership.may_overwrite(),
-            )
-            self._rewinds.discard(number)
+            (step, rewinds), overwrite = self._asked_restores.pop(number), self._membership.may_overwrite()
             pin = partial(
                 rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
             )
-            await self._ledger.update(self._id.run, pin)
+            await self._records.update(self._id.run, pin)
         if launch := self._launch:
-            are_gone = runtime.now() - self._workers_heard > self._pin_seconds
+            are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
             self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
-                await self._ledger.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
+                await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
-        launch, now = self._launch, runtime.now()
-        if launch is None or number < launch.restores or number in self._rewinds:
+        launch, asked, now = self._launch, self._asked_restores[number], clock.now()
+        if launch is None or number < launch.restores or asked.rewinds:
             return False
         if self._rescue is None:
             others = [each for name, each in self._sessions.items() if name.run == self._id.run and each is not self]
-            self._rescue = Rescue([each.saves for each in others], self._asked_steps[number], launch.read_only, now)
+            self._rescue = Rescue([each.saves for each in others], asked.step, launch.read_only, now)
         if self._rescue.is_over(now):
             self._rescue = None
         return self._rescue is not None
 
     def _absent(self, launch: Launch) -> str:
-        """Listing the ranks takes longer the more there are, and so many more hosts ask. So reuse the answer."""
-        if runtime.now() >= self._absent_until:
+        """Cache the answer, since in a large launch it takes longer to work out and more hosts ask for it."""
+        if clock.now() >= self._absent_until:
             self._absent_ranks = self._membership.absent(launch)
-            self._absent_until = runtime.now() + launch.world_size / _RANKS_LISTED_PER_SECOND
+            self._absent_until = clock.now() + launch.world_size / _RANKS_LISTED_PER_SECOND
         return self._absent_ranks
 
     def _why_fenced(self) -> str:
         launch = self._launch
         # Before any host has spoken, a launch with no record is a new one.
-        return rules.why_fenced(self._ledger.run(self._id.run), launch) if launch or self._is_known_to_hosts else ""
+        return rules.why_fenced(self._records.run(self._id.run), launch) if launch or self._is_known_to_hosts else ""
 
     def _is_idle(self) -> bool:
         launch = self._launch
@@ -233,31 +235,31 @@ class LaunchState:
         if is_saving or self._rescue or (launch and (launch.pins or launch.open)):
             return False
         have_all_left = launch is not None and len(self._membership.departed) == launch.world_size
-        return (have_all_left and not self.saves.live) or runtime.now() - self._agents_heard > _IDLE_SECONDS
+        return (have_all_left and not self.saves.live) or clock.now() - self._agents_heard > _IDLE_SECONDS
 
     def _successor(self, launch: Launch) -> Successor | None:
-        newer = [] if launch.read_only else rules.successors(self._ledger.run(self._id.run), launch)
+        newer = [] if launch.read_only else rules.successors(self._records.run(self._id.run), launch)
         steps = {pin.checkpoint.step for each in newer for pin in each.pins if pin.checkpoint}
         return Successor(tuple(sorted(steps))) if newer else None
 
-    def _look(self, session: int, version: int) -> View:
+    def _look(self, session: int, version: int) -> LaunchView:
         launch, fenced = self._launch or Launch(self._id.token, 0, 0, False), self._why_fenced()
         upload = opened.upload if (opened := self.saves.opened()) else None
-        return View(
+        return LaunchView(
             session,
             version,
             joining_is_over=launch.roster is not None or bool(self._membership.broken or fenced),
             fenced=fenced,
             upload=upload,
-            nodes=self._library.nodes(),
-            verdicts=self.saves.verdicts(),
+            nodes=self._manifest_store.nodes(),
+            outcomes=self.saves.outcomes(),
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
             awaits_upload=self._rescue is not None,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
-            fallbacks=fallbacks(opened, self._membership, runtime.now())
+            fallbacks=fallbacks(opened, self._membership, clock.now())
             if opened and upload and opened.is_snapshot
             else [],
             snapshot_commit=launch.last_snapshot_commit,

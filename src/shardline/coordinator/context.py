@@ -1,0 +1,38 @@
+"""What all launches under one leader share."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from shardline.coordinator.election.leadership import Leadership
+from shardline.coordinator.launch.warm import WarmLookup
+from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.registry import NodeRegistry
+from shardline.coordinator.records.store import Records
+from shardline.coordinator.status.traces import RecentTraces
+from shardline.coordinator.upkeep.tolerance import Tolerances
+from shardline.rpc.client import Client
+from shardline.runtime.tasks import TaskScope
+
+
+@dataclass
+class RunMeasurements:
+    """What this leader has seen of one run. Only `status` and the metrics read it."""
+
+    saves: Counter[str] = field(default_factory=Counter)
+    """By status. The commit of a snapshot counts as a save."""
+    snapshots: Counter[str] = field(default_factory=Counter)
+    stall_seconds: float | None = None
+    commit_seconds: float | None = None
+
+
+class LeaderContext:
+    def __init__(self, leadership: Leadership, client: Client, background: TaskScope, nodes_planned: int) -> None:
+        self.leadership = leadership
+        self.background = background
+        self.registry = NodeRegistry(client, background)
+        self.records = Records(leadership, self.registry)
+        self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
+        self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
+        self.keepers = WarmLookup(client.as_job(), background)
+        self.recent_traces = RecentTraces()
+        self.figures = defaultdict[str, RunMeasurements](RunMeasurements)

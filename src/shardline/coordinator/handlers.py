@@ -1,0 +1,207 @@
+"""Answers the requests that need a leader which is serving."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from typing import TypeVar
+
+import numpy as np
+
+from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.rescue import await_rescue, flush
+from shardline.coordinator.launch.state import LaunchState
+from shardline.coordinator.records import rules
+from shardline.coordinator.records.store import copy_of
+from shardline.coordinator.status.overview import Overview
+from shardline.coordinator.status.traces import TraceBuilder
+from shardline.coordinator.upkeep.drain import set_draining
+from shardline.coordinator.upkeep.repair import Repair
+from shardline.errors import NotFoundError, RefusedError, UnavailableError
+from shardline.format.records import Attempt, Launch, Run, check_run_name
+from shardline.format.timeline import pack_timeline
+from shardline.protocol import coordinator_api as api
+from shardline.protocol import operator_api
+from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
+from shardline.runtime import clock
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+_OfLaunch = api.HostStatus | api.Watch | api.GetUploadAssignment | api.Demand | api.Progress | api.PutTrace
+_OfManifest = api.GetManifestHeader | api.GetPages | api.GetListings | api.Locate | api.Describe
+_Listing = api.ListSteps | api.Find | api.GetTrace | api.ListCheckpoints | operator_api.AwaitRescue
+_OfOperator = (
+    operator_api.GetStatus
+    | operator_api.LocateAll
+    | operator_api.Remove
+    | operator_api.Keep
+    | operator_api.Rewind
+    | operator_api.Flush
+    | operator_api.Drain
+)
+
+JobRequest = _OfLaunch | _OfManifest | _Listing
+Request = JobRequest | _OfOperator
+
+_CRASHED_SECONDS = 3.0
+"""After a launch's `LaunchState` crashes, its hosts get the error for this long. Then a new one replaces it."""
+
+
+class Handlers:
+    def __init__(self, context: LeaderContext, repair: Repair, address: str, pin_seconds: float) -> None:
+        self._context = context
+        self._records, self._registry, self._manifest_store = context.records, context.registry, context.manifest_store
+        self._pin_seconds = pin_seconds
+        self._sessions: dict[api.LaunchId, LaunchState] = {}
+        self._crashes: dict[api.LaunchId, Failure] = {}
+        self.overview = Overview(context, repair, self._sessions, address)
+
+    def resume_launches(self) -> None:
+        for run in self._records.runs.values():
+            for launch in run.launches:
+                if _needs_watching(run, launch):
+                    self._launch_state(api.LaunchId(run.name, launch.token))
+
+    async def serve(self, request: Request) -> Message:
+        if isinstance(request, _OfLaunch):
+            return await self._serve_launch(request)
+        if isinstance(request, _OfManifest):
+            return await self._read_manifest(request)
+        await self._context.leadership.confirm()  # or a deposed leader would answer from outdated records
+        return await (self._list(request) if isinstance(request, _Listing) else self._obey(request))
+
+    async def _serve_launch(self, request: _OfLaunch) -> Message:
+        match request:
+            case api.HostStatus(launch, epoch):
+                if epoch and not rules.find_launch(self._records.run(launch.run), launch.token):
+                    # The host was admitted, but we have no record of its launch. Either it was pruned, or a newer
+                    # leader admitted it. So check that we still lead before we tell the host that it is fenced.
+                    await self._context.leadership.confirm()
+                return await self._launch_state(launch).tell(request)
+            case api.Watch():
+                return await self._launch_state(request.launch).watch(request)
+            case api.GetUploadAssignment():
+                return self._launch_state(request.launch).saves.share(request)
+            case api.Demand(restore):
+                return await self._launch_state(restore.launch).want(request)
+            case api.Progress(restore):
+                return await self._launch_state(restore.launch).progress(request)
+            case api.PutTrace(operation):
+                record = rules.find_launch(self._records.run(operation.launch.run), operation.launch.token)
+                self._context.recent_traces.hear(request, record, self._save_in_flight(operation), clock.now())
+                return Done()
+
+    async def _read_manifest(self, request: _OfManifest) -> Message:
+        save, keepers = request.save, self._context.keepers
+        manifest = await self._manifest_store.manifest(save)
+        match request:
+            case api.GetManifestHeader():
+                keepers.begin_asking(save, manifest.keepers)
+                return api.ManifestHeaderReply(manifest.index.root.outline())
+            case api.GetPages(numbers=numbers):
+                return api.Pages(_pick(manifest.index.pages, numbers))
+            case api.GetListings(keys=keys):
+                numbers = manifest.index.root.pages_of_keys(np.frombuffer(keys, "<i8", len(keys) // 8))
+                return api.Pages(_pick(manifest.index.pages, numbers))
+            case api.Locate(sections=sections):
+                numbers = manifest.segments_with(sections)
+                keepers.begin_asking(save, manifest.keepers)
+                kept_by = await keepers.of(save, numbers)
+                placements = await self._manifest_store.locate(save, numbers)
+                for placement, keeper in zip(placements, kept_by, strict=True):
+                    placement.keeper = keeper
+                return api.Placements(placements, manifest.first_sections[numbers].tolist())
+            case api.Describe():
+                return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
+
+    async def _list(self, request: _Listing) -> Message:
+        match request:
+            case operator_api.AwaitRescue(run, step):
+                launches = [each.saves for name, each in self._sessions.items() if name.run == run]
+                return await await_rescue(launches, step)
+            case api.ListSteps(run):
+                return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
+            case api.GetTrace(run, kind):
+                trace_builder = self._context.recent_traces.last(run, kind)
+                return api.TraceReply(pack_timeline(trace_builder.timeline(self._records.store.nodes)))
+            case api.Find(run, step):
+                return api.Found(rules.require_step(self._records.run(run), step))
+            case api.ListCheckpoints():
+                return api.Checkpoints(await self._context.tolerances.describe_all())
+
+    async def _obey(self, request: _OfOperator) -> Message:
+        match request:
+            case operator_api.GetStatus():
+                return self.overview.status()
+            case operator_api.LocateAll(save):
+                return api.Placements(await self._registry.placements(save, await self._manifest_store.segments(save)))
+            case operator_api.Remove(run, serials, is_dry_run=True):
+                rules.remove_checkpoints(copy_of(self._records.run(run)), serials)
+            case operator_api.Remove(run, serials):
+                await self._records.update(run, lambda record: rules.remove_checkpoints(record, serials))
+                await self._records.require_witnessed(run, frees_space=True)
+                log.warning("An operator removed saves %s of run %r", serials, run)
+            case operator_api.Keep(run, step, is_kept):
+                await self._records.update(run, lambda record: rules.set_kept(record, step, is_kept))
+                await self._records.require_witnessed(run)
+            case operator_api.Rewind(run, step, overwrite):
+                await self._records.update(run, lambda record: rules.rewind(record, step, overwrite))
+                await self._records.require_witnessed(run)
+                log.warning("An operator rewound run %r to step %d", run, step)
+            case operator_api.Flush(run):
+                launches = {name.token: each.saves for name, each in self._sessions.items() if name.run == run}
+                return flush(request, self._records.run(run), launches, clock.now())
+            case operator_api.Drain(node, is_draining):
+                if is_draining and (reason := self._registry.why_saves_are_refused()):
+                    raise RefusedError(f"No node can be drained yet. {reason}")
+                await self._records.update_store(lambda store: set_draining(store, node, is_draining))
+        return Done()
+
+    def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
+        launch_state = self._sessions.get(operation.launch)
+        attempt = Attempt(operation.step, operation.number, operation.restores)
+        save = launch_state.saves.live.get(attempt) if launch_state else None
+        return save.barrier.trace_builder if save else None
+
+    def _launch_state(self, launch: api.LaunchId) -> LaunchState:
+        if crash := self._crashes.get(launch):
+            raise crash.error()
+        if launch not in self._sessions:
+            check_run_name(launch.run)
+            self._sessions[launch] = launch_state = LaunchState(
+                launch, self._sessions, self._context, self._pin_seconds
+            )
+            self._context.background.spawn(self._run_launch_state(launch, launch_state))
+        return self._sessions[launch]
+
+    async def _run_launch_state(self, launch: api.LaunchId, launch_state: LaunchState) -> None:
+        try:
+            with contextlib.suppress(UnavailableError):  # this coordinator no longer leads, and will soon stop
+                await launch_state.run()
+        except Exception as error:
+            self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
+        finally:
+            del self._sessions[launch]
+        if launch in self._crashes:
+            await asyncio.sleep(_CRASHED_SECONDS)
+            del self._crashes[launch]
+            run = self._records.run(launch.run)
+            if (record := rules.find_launch(run, launch.token)) and _needs_watching(run, record):
+                self._launch_state(launch)
+
+
+def _needs_watching(run: Run, launch: Launch) -> bool:
+    """Whether a launch needs a `LaunchState` even if none of its hosts calls.
+
+    Its open saves and pins must still expire, and a restart must wait for hosts that may have work to rescue.
+    """
+    return bool(launch.open or launch.pins) or rules.may_have_staged_work(run, launch)
+
+
+def _pick(parts: list[T], numbers: list[int]) -> list[T]:
+    """Return these parts. Repeats are refused, since a small request could then ask for a reply of any size."""
+    if len(set(numbers)) < len(numbers) or max(numbers, default=-1) >= len(parts):
+        raise NotFoundError("The manifest has no such part, or one was asked for twice.")
+    return [parts[number] for number in numbers]

@@ -1,0 +1,179 @@
+"""Says which nodes must hold a copy of a commit, and which nodes a new leader must hear from. Pure.
+
+The store's record has a `Quorum`, which lists the nodes that are witnesses. A commit must be copied to witnesses in
+`needed` failure domains, and a new leader may leave fewer domains than that unheard. So if its catalog lacks a commit,
+it hears from a node that has it.
+
+The leader takes dead nodes out of the quorum, and puts them back when they return. A rollback of the catalog can undo
+that change like any other. So commits need both quorums until enough of the former one's nodes hold the record that
+replaces it. Whichever quorum an old catalog names, enough of its nodes then hold the next change. journal/witnesses.md
+has the whole argument.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+
+from shardline.coordinator.nodes.health import NodeState, count_domains
+from shardline.coordinator.records.lineage import is_majority
+from shardline.format.records import STORE_KEY, Quorum, RecordCopy, Store, Term
+
+WITNESSES_MIN = 2
+
+_DOMAINS_KEPT = 3
+"""The fewest domains that a quorum shrinks to. With two, the loss of either would stop commits for good."""
+_SMALL_STORE_DOMAINS = 6
+"""In a store of up to this many domains, a commit needs any two. A new leader may then leave only one unheard."""
+
+Nodes = Collection[NodeState]
+
+
+def quorum_of(nodes: Nodes) -> Quorum:
+    """In a larger store, a new leader hears two witnesses of every commit, in case one of them has an old disk."""
+    count = count_domains(nodes)
+    if count < WITNESSES_MIN:  # such a store commits no save, but a new leader must still hear from its nodes
+        needed = min(WITNESSES_MIN, len(nodes))
+        return Quorum({node.name: node.name for node in nodes}, needed, needed - 1)
+    witnesses = {node.name: node.domain for node in nodes}
+    if count <= _SMALL_STORE_DOMAINS:
+        return Quorum(witnesses, needed=WITNESSES_MIN, silent_max=1)
+    silent_max = max(2, count // 8)
+    return Quorum(witnesses, silent_max + 2, silent_max)
+
+
+def is_enough(store: Store, holders: Nodes, nodes: Nodes) -> bool:
+    """Whether copies on `holders` suffice for a commit.
+
+    They must also span two of the domains that nodes now report.
+    """
+    is_spread = count_domains(holders) >= min(WITNESSES_MIN, count_domains(each for each in nodes if each.node_report))
+    return is_spread and all(_count(quorum, holders) >= quorum.needed for quorum in store.quorums)
+
+
+def is_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
+    return is_enough(store, _holders(note, nodes), nodes)
+
+
+def is_inherited_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
+    """Like `is_commit_witnessed`, but a leader must be able to start in a store of two domains with one down."""
+    holders, up = _holders(note, nodes), [node for node in nodes if node.up]
+    return _is_all_that_can_be(store, holders, up) and all(
+        _count(quorum, holders) >= min(quorum.needed, len(set(quorum.witnesses.values())) - quorum.silent_max)
+        for quorum in store.quorums
+    )
+
+
+def is_witnessed_as_far_as_possible(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
+    """Do not count on nodes that are down or cannot write, since restores must work with fewer nodes than commits."""
+    willing = [node for node in nodes if node.up and not node.has_refused(note)]
+    return _is_all_that_can_be(store, _holders(note, nodes), willing)
+
+
+def meets_every_witness(store: Store, heard: Nodes) -> bool:
+    """Whether a new leader has heard from a witness of every commit.
+
+    A node with an empty disk knows nothing, so it does not count. But once all have answered, waiting cannot help.
+    """
+    unknown = {store.quorum.witnesses[name] for name in unheard(store, heard)}
+    return len(unknown) <= store.quorum.silent_max or store.nodes.keys() <= {node.name for node in heard}
+
+
+def unheard(store: Store, heard: Nodes) -> list[str]:
+    return sorted(store.quorum.witnesses.keys() - {node.name for node in heard if STORE_KEY in node.note_versions})
+
+
+def next_quorums(store: Store, notes: Mapping[str, RecordCopy], nodes: Nodes) -> tuple[Quorum, Quorum | None]:
+    """Return what the record should have as its quorum, and as its former quorum. Usually neither changes."""
+    current, former = store.quorum, store.former_quorum
+    members = [node for node in nodes if node.name in store.nodes and not node.is_leaving]
+    if not current.witnesses:
+        return quorum_of(members), None
+    if STORE_KEY not in notes or (former and not _can_replace(former, _holders(notes[STORE_KEY], nodes))):
+        return current, former
+    ready = _ready(notes[STORE_KEY], nodes)
+    wanted = quorum_of(_choose(members, current, ready))
+    if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
+        return current, None
+    has_all_notes = all(_count(wanted, _holders(note, nodes)) >= wanted.needed for note in notes.values())
+    return (wanted, current) if has_all_notes else (current, None)
+
+
+def forced_quorum(store: Store, store_note: RecordCopy, nodes: Nodes) -> Quorum | None:
+    """The quorum for `recover --force` in a serving store. None if it would not help, or the leader needs no help."""
+    ready = [node for node in _ready(store_note, nodes) if node.name in store.nodes]
+    return quorum_of(ready) if _is_stuck(store, nodes) and count_domains(ready) >= WITNESSES_MIN else None
+
+
+def can_witness(store: Store, nodes: Nodes) -> bool:
+    """Whether a commit could be expected to find its witnesses now."""
+    return is_enough(store, _able(nodes), nodes)
+
+
+def could_outvote(store: Store, term: Term, nodes: Nodes, soon: bool = False) -> list[str]:
+    """Name the witnesses that do not know the term, if they are enough to vote that it ran in a cloned store.
+
+    With `soon`, a node that can take record copies counts as knowing the term already.
+    """
+    aware = [node for node in nodes if node.knows(term)] + (_able(nodes) if soon else [])
+    return next((_missing(quorum, aware) for quorum in store.quorums if not _is_half(quorum, aware)), [])
+
+
+def prevents_failover(store: Store, nodes: Nodes) -> bool:
+    return _is_stuck(store, nodes) and not meets_every_witness(store, [node for node in nodes if node.up])
+
+
+def unable(store: Store, nodes: Nodes) -> list[NodeState]:
+    """The witnesses that are down, or cannot write."""
+    return [node for node in nodes if store.is_witness(node.name) and not node.can_witness]
+
+
+def is_about_to_join(store: Store, node: NodeState, nodes: Nodes) -> bool:
+    is_wanted = node.can_witness and not node.is_leaving and node.name not in store.quorum.witnesses
+    return is_wanted and not _is_stuck(store, nodes)
+
+
+def _choose(members: Nodes, current: Quorum, ready: Nodes) -> list[NodeState]:
+    """Witnesses stay until they fail, and other nodes join once they have caught up."""
+    candidates = [node for node in members if node.name in current.witnesses or node in ready]
+    well = {node.domain for node in candidates if not node.has_failed}
+    kept = sorted({node.domain for node in candidates} - well)[: max(_DOMAINS_KEPT - len(well), 0)]
+    return [node for node in candidates if not node.has_failed or node.domain in kept]
+
+
+def _is_stuck(store: Store, nodes: Nodes) -> bool:
+    return not all(_can_replace(quorum, _able(nodes)) for quorum in store.quorums)
+
+
+def _can_replace(quorum: Quorum, holders: Nodes) -> bool:
+    """This takes half of the witnesses too, or after a rollback the rest could outvote them as a clone's nodes."""
+    return _is_half(quorum, holders) and _count(quorum, holders) >= quorum.needed
+
+
+def _is_half(quorum: Quorum, nodes: Nodes) -> bool:
+    return not is_majority(len(_missing(quorum, nodes)), len(quorum.witnesses))
+
+
+def _is_all_that_can_be(store: Store, holders: Nodes, candidates: Nodes) -> bool:
+    return count_domains(holders) >= min(WITNESSES_MIN, count_domains(candidates)) and all(
+        _count(quorum, holders) >= min(quorum.needed, _count(quorum, candidates)) for quorum in store.quorums
+    )
+
+
+def _holders(note: RecordCopy, nodes: Nodes) -> list[NodeState]:
+    return [node for node in nodes if node.holds(note)]
+
+
+def _able(nodes: Nodes) -> list[NodeState]:
+    return [node for node in nodes if node.can_witness]
+
+
+def _ready(store_note: RecordCopy, nodes: Nodes) -> list[NodeState]:
+    """The leader sends the store's record last, so a node that holds it has caught up."""
+    return _holders(store_note, _able(nodes))
+
+
+def _missing(quorum: Quorum, nodes: Iterable[NodeState]) -> list[str]:
+    return sorted(quorum.witnesses.keys() - {node.name for node in nodes})
+
+
+def _count(quorum: Quorum, nodes: Iterable[NodeState]) -> int:
+    """Count the domains as the record lists them, since a later leader has nothing else to judge silent nodes by."""
+    return len({quorum.witnesses[node.name] for node in nodes if node.name in quorum.witnesses})

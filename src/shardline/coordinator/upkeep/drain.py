@@ -1,0 +1,89 @@
+"""Takes a node out of the store. Repair moves what it holds; this decides when it may go.
+
+    in service -> draining -> drained
+               <-
+
+A drained node's name is never used again, so even a deposed leader is right when it tells that node to empty itself.
+"""
+
+import logging
+from collections.abc import Collection
+from functools import partial
+
+from shardline.coordinator.nodes.fragment_map import FragmentMap
+from shardline.coordinator.nodes.health import NodeState
+from shardline.coordinator.nodes.manifests import ManifestStore
+from shardline.coordinator.nodes.registry import NodeRegistry, ask
+from shardline.coordinator.records import rules
+from shardline.coordinator.records.quorum import WITNESSES_MIN
+from shardline.coordinator.records.store import Records
+from shardline.errors import NotFoundError, RefusedError
+from shardline.format.records import SaveId, Store
+from shardline.storage.placement import choose_code
+
+log = logging.getLogger(__name__)
+
+
+def set_draining(store: Store, name: str, is_draining: bool) -> None:
+    if name in store.drained and not is_draining:
+        raise RefusedError(f"{name} is drained already. To bring it back, start it with another --name.")
+    if name in store.drained or (name in store.nodes and (name in store.draining) == is_draining):
+        return
+    if name not in store.nodes:
+        raise NotFoundError(f"The store has no node named {name!r}. `shardline status` lists them.")
+    if not is_draining:
+        store.draining.remove(name)
+        return
+    in_service = store.nodes.keys() - store.draining
+    now, then = (len(set(map(store.domain_of, names))) for names in (in_service, in_service - {name}))
+    if then < WITNESSES_MIN or choose_code(then, then)[1] < choose_code(now, now)[1]:
+        raise RefusedError(
+            f"With {then} failure domains, new saves would have less redundancy. Add a node in a new domain first."
+        )
+    store.draining.append(name)
+
+
+class Drainer:
+    def __init__(self, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
+        self._records = records
+        self._registry = registry
+        self._manifest_store = manifest_store
+        self._whole: dict[SaveId, object] = {}
+        """For each checkpoint found whole on the nodes that stay, the registry's versions at that time."""
+
+    async def release(self) -> None:
+        """Remove the draining nodes from the store, if every checkpoint is whole without them.
+
+        Checking them all can take longer than the time between two commits, so each call builds on the last.
+        """
+        saves = [save for save, _ in self._manifest_store.checkpoints()]
+        self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
+        for save in (each for each in saves if each not in self._whole):
+            looks, staying = (self._registry.version_of(save), self._registry.nodes_version()), self._registry.staying()
+            if await ask(await self._manifest_store.fragment_map(save), partial(_is_all_on, staying)):
+                self._whole[save] = looks
+        await self._records.update_store(self._let_go)
+
+    def _let_go(self, store: Store) -> None:
+        # Nothing is awaited between this check and `dismiss`, so no commit can come to rely on the node meanwhile.
+        saves = [save for save, _ in self._manifest_store.checkpoints()]
+        if self._still_whole(saves) == saves:
+            idle = [node for name in store.draining if not self._holds_open_save(node := self._registry.nodes[name])]
+            for name in [node.name for node in idle if self._records.release_witness(node)]:
+                self._registry.dismiss(name)
+                del store.nodes[name]
+                store.domains.pop(name, None)
+                store.draining.remove(name)
+                store.drained.append(name)
+                log.info("%s is drained", name)
+
+    def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
+        nodes_version = self._registry.nodes_version()
+        return [save for save in saves if self._whole.get(save) == (self._registry.version_of(save), nodes_version)]
+
+    def _holds_open_save(self, node: NodeState) -> bool:
+        return any(save.serial in rules.open_serials(self._records.run(save.run)) for save in node.holdings)
+
+
+def _is_all_on(nodes: Collection[NodeState], fragment_map: FragmentMap) -> bool:
+    return not (fragment_map.among(nodes).lacking() > 0).any()

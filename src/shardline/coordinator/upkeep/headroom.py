@@ -1,0 +1,36 @@
+"""How much of each disk repair leaves free. Pure.
+
+Retention deletes a checkpoint only after the next one has committed. So if repair filled the disks, no save could
+commit, nothing would be deleted, and the store would stay full for good.
+"""
+
+from collections.abc import Iterable
+
+from shardline.coordinator.nodes.health import NodeState
+from shardline.format.records import Checkpoint, Run
+from shardline.limits import RESERVED_BYTES
+
+_SAVES = 2
+"""Room is kept for the next save, and one more as slack for uneven placement, a pinned checkpoint or a second run."""
+
+
+def headroom_fraction(runs: Iterable[Run], nodes: Iterable[NodeState]) -> float:
+    """The part of these nodes' disks that the next saves of the largest run would take.
+
+    Saves load each node in proportion to its size, so one fraction serves for all.
+    """
+    largest = max((_stored_bytes(run.checkpoints[-1]) for run in runs if run.checkpoints), default=0)
+    total = sum(node.node_report.total_bytes for node in nodes if node.node_report)
+    return _SAVES * largest / total if total else 0
+
+
+def is_short_of_room(node: NodeState, fraction: float, unreported_bytes: int = 0) -> bool:
+    """`unreported_bytes` are those that the node may have taken since it last said how much it has free."""
+    if node.node_report is None:
+        return False
+    return node.node_report.free_bytes - unreported_bytes < RESERVED_BYTES + fraction * node.node_report.total_bytes
+
+
+def _stored_bytes(checkpoint: Checkpoint) -> float:
+    """The size with parity. The record lacks the data's k and m, but the manifest was written with the same."""
+    return checkpoint.size * max((each.width / each.k for each in checkpoint.manifest), default=1)
