@@ -47,7 +47,7 @@ The guard clones and samples all tensors on the host with one native copy each (
 
 ## A second try at the limit of 10 ms, which missed it too
 
-"Keep the whole plan of a call between saves, and use the memory of clones again" compares all signatures in one pass and keeps the tables of the native copies.
+Commit 0673f02 compares all signatures in one pass and keeps the tables of the native copies.
 On one rank of a loaded machine, the call's CPU time fell from 5.7 to 4.8 ms in one run of each. We had expected 3.5 ms. On 16 ranks no gain has been shown:
 
 | Code | Steps | Lost on the slowest rank (ms) | CPU in the call (ms) | Lost with no calls (ms) |
@@ -61,5 +61,8 @@ No run added a full collection. Our wrong guess was that Python's work and the G
 The slowest lost 13.7 ms with the library's threads under `SCHED_BATCH`, 13.9 ms without the hop to another thread, and 14.2 ms with those threads also kept off the trainer's core.
 We kept none of these, since they ran once each and in that order. Pinning each trainer to a core of its own removed the wait for a core, but that trial ran on the busy host and gave 19.3 ms. It should be repeated.
 
-The clones now go into memory that an earlier call used, once no copy holds it any more. For 16 MiB of clones, with the allocator made to give freed pages back between calls,
+In that commit the clones also went into memory that an earlier call used, once no copy holds it any more. For 16 MiB of clones, with the allocator made to give freed pages back between calls,
 the walk and the guard took 0.8 to 0.9 ms of CPU and under one page fault, against 2.6 to 2.7 ms and 519 faults. The 50 ms of [the lost-time benchmark](lost-time.md) was not measured again.
+
+**The commit was removed again.** It added 130 lines to the code that decides which bytes are saved, and showed no gain on 16 ranks. Using the clones' memory again helps only tensors that have no owner and are in host memory,
+since a device's allocator already does that. The next try should begin with the wait for a core, which is the largest item.

@@ -53,7 +53,7 @@ That was too little slack, so the leader now [begins the older upload after 2 s]
 
 The first run missed both ratios, at 5.3 and 2.3, because a mirrored snapshot cost 50 ms and one with no mirror 16 ms. We suspected the agents' work on the mirror. But the slow calls had about 500 page faults on the
 trainer's own thread. No module owned the benchmark's tensors, so each call cloned up to 16 MiB of them into new memory. With a module as their owner, as in a real trainer, the faults went, and the costs were 11.4 and 9.6 ms.
-We changed the benchmark and not the library. A trainer that passes bare tensors or Shards with `overlap` still pays for the clones, though their memory has since been [used again](cost-of-a-call.md).
+We changed the benchmark and not the library. A trainer that passes bare tensors or Shards with `overlap` still pays for the clones. [Using their memory again](cost-of-a-call.md) was tried, and saved about 2 ms of that.
 
 Somebody who did not make that change checked it, and found it fair: a real trainer's weights have an owner, DCP gets the very same tensors, and the guard still finds the module by itself and watches them all.
 But it was made after a miss and helps only Shardline, so the ratios hold only for tensors that have an owner, and the 5.3 and 2.3 stand for bare tensors until those are measured again.

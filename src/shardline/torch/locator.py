@@ -7,12 +7,9 @@ Nor is any tensor or storage, so the trainer's memory is freed exactly when it w
 """
 
 import weakref
-from collections.abc import Iterator
-from itertools import compress, filterfalse, repeat
-from operator import attrgetter, eq, mul
 from typing import Any, NamedTuple
 
-from torch import Tensor, UntypedStorage
+import numpy as np
 from torch.distributed.tensor import DTensor
 
 from shardline.torch import tensors
@@ -21,91 +18,14 @@ from shardline.torch.tree import Tree
 from shardline.worker.sources import LocatedState, Sources
 from shardline.worker.state import Box, FlatState
 
-_PLACEMENT = attrgetter("_spec.mesh", "_spec.placements", "_spec.tensor_meta")
-
-
-class _Reading:
-    """What one save reads of the tensors whose local part is an ordinary tensor with a storage.
-
-    It reads one property of all the tensors at a time, since `map` then runs no Python code for each tensor.
-    """
-
-    def __init__(self, named: dict[str, Any]) -> None:
-        self.names, self.tensors = list(named), list(named.values())
-        self.locals = [each._local_tensor if type(each) is DTensor else each for each in self.tensors]
-        if not set(map(type, self.locals)).issubset(PLAIN_TYPES):
-            self._keep_only([type(local) in PLAIN_TYPES for local in self.locals])
-        if any(map(attrgetter("is_nested"), self.locals)):
-            self._keep_only([not local.is_nested for local in self.locals])
-        try:
-            self._read_addresses()
-        except RuntimeError:
-            self._keep_only(list(map(_has_address, self.locals)))
-            self._read_addresses()
-
-    def _keep_only(self, wanted: list[bool]) -> None:
-        self.names = list(compress(self.names, wanted))
-        self.tensors = list(compress(self.tensors, wanted))
-        self.locals = list(compress(self.locals, wanted))
-
-    def _read_addresses(self) -> None:
-        self.storages = list(map(Tensor.untyped_storage, self.locals))
-        self.pointers = list(map(Tensor.data_ptr, self.locals))
-
-    def signatures(self) -> Iterator[tuple[object, ...]]:
-        """For each tensor, everything that its box depends on. This is lazy, so that few objects exist at a time."""
-        views: Iterator[object] = repeat(None)
-        if not all(map(tensors.is_on_host, self.locals)):
-            views = (
-                None if tensors.is_on_host(local) else (weakref.ref(storage), storage.data_ptr(), pointer)
-                for local, storage, pointer in zip(self.locals, self.storages, self.pointers, strict=True)
-            )
-        return zip(
-            self.names,
-            (_PLACEMENT(each) if type(each) is DTensor else None for each in self.tensors),
-            map(attrgetter("dtype"), self.locals),
-            map(tuple, map(attrgetter("shape"), self.locals)),
-            map(Tensor.is_conj, self.locals),
-            map(Tensor.is_neg, self.locals),
-            map(UntypedStorage.nbytes, self.storages),
-            views,
-            map(Tensor.stride, self.locals),
-            strict=False,
-        )
-
 
 class _Kept(NamedTuple):
     """A tensor of which this rank holds exactly one box, in ordinary memory."""
 
+    signature: tuple[object, ...]
     box: Box
     strides: tuple[int, ...]
     on_device: InStorage | None
-
-
-class _Plan:
-    """What follows from a list of signatures. It never changes, so a signal handler's save cannot see half of one."""
-
-    def __init__(self, kept: dict[tuple[object, ...], _Kept | None]) -> None:
-        self.kept = kept
-        """By signature, in the state's order. None stands for a tensor that has to be worked out at every save."""
-        self._has_box = [each is not None for each in kept.values()]
-        self._sources = Sources()
-        for box, strides, on_device in filter(None, kept.values()):
-            if on_device:
-                self._sources.add_on_device(box, on_device, None)
-            else:
-                self._sources.add_on_host(box, 1, strides, None)
-        self.names = {box.name for box in self._sources.boxes}
-
-    def fits(self, reading: _Reading) -> bool:
-        return len(reading.names) == len(self.kept) and all(map(eq, reading.signatures(), self.kept))
-
-    def sources_at(self, reading: _Reading) -> Sources:
-        sources = self._sources.copy()
-        # The plan has 1 in place of each address on the host, and 0 for a box on a device.
-        sources.pointers = list(map(mul, sources.pointers, compress(reading.pointers, self._has_box)))
-        sources.keep_alive = list(reading.storages)
-        return sources
 
 
 class Locator:
@@ -113,38 +33,45 @@ class Locator:
 
     def __init__(self, sharder: Sharder) -> None:
         self._sharder = sharder
-        self._plan = _Plan({})
+        self._kept: dict[str, _Kept] = {}
 
     def locate(self, tree: Tree) -> LocatedState:
-        plan, reading = self._plan, _Reading(tree.tensors)
-        if not plan.fits(reading):
-            rows = zip(reading.names, reading.tensors, reading.locals, strict=True)
-            pairs = zip(reading.signatures(), rows, strict=True)
-            plan = self._plan = _Plan({key: plan.kept.get(key) or self._work_out(*row) for key, row in pairs})
-        sources, values, arrays = plan.sources_at(reading), dict[str, Any](), dict[str, Any]()
-        for name in filterfalse(plan.names.__contains__, tree.flat):
-            leaf = tree.flat[name]
-            if name in tree.tensors:
+        sources, values, arrays, kept = Sources(), dict[str, Any](), dict[str, Any](), dict[str, _Kept]()
+        for name, leaf in tree.flat.items():
+            if name not in tree.tensors:
+                (arrays if name in tree.shards or isinstance(leaf, np.ndarray) else values)[name] = leaf
+            elif found := self._add_with_kept_box(name, leaf, sources):
+                kept[name] = found
+            else:
                 shards = self._sharder.shards(name, leaf)
                 (arrays if shards else values)[name] = shards  # An empty list says that this rank holds no part.
-            else:
-                (arrays if name in tree.shards or name in tree.arrays else values)[name] = leaf
-        if arrays:
-            sources.add_arrays_of(FlatState(arrays))
+        sources.add_arrays_of(FlatState(arrays))
+        self._kept = kept
         return LocatedState(values, sources)
 
-    def _work_out(self, name: str, tensor: Tensor, local: Tensor) -> _Kept | None:
-        boxes = FlatState({name: self._sharder.shards(name, tensor)}).boxes  # This refuses what cannot be saved.
-        if len(boxes) != 1 or boxes[0].shape != local.shape or not (local.is_cpu or local.is_cuda):
+    def _add_with_kept_box(self, name: str, tensor: Any, sources: Sources) -> _Kept | None:
+        """Return None, and add nothing, for a tensor that has to be worked out at every save."""
+        local, placement = tensor, None
+        if type(tensor) is DTensor:
+            local, spec = tensor._local_tensor, tensor._spec
+            placement = spec.mesh, spec.placements, spec.tensor_meta
+        if type(local) not in PLAIN_TYPES:
             return None
-        strides = tuple(stride * local.itemsize for stride in local.stride())
-        return _Kept(boxes[0], strides, None if tensors.is_on_host(local) else InStorage(local))
-
-
-def _has_address(tensor: Tensor) -> bool:
-    """A sparse tensor has none."""
-    try:
-        tensor.untyped_storage(), tensor.data_ptr()
-    except RuntimeError:
-        return False
-    return True
+        try:
+            storage, pointer, shape, strides = local.untyped_storage(), local.data_ptr(), local.shape, local.stride()
+        except RuntimeError:  # It is sparse or nested.
+            return None
+        view = None if tensors.is_on_host(local) else (weakref.ref(storage), storage.data_ptr(), pointer)
+        signature = placement, local.dtype, strides, local.is_conj(), local.is_neg(), storage.nbytes(), view, *shape
+        kept = self._kept.get(name)
+        if kept is None or kept.signature != signature:
+            boxes = FlatState({name: self._sharder.shards(name, tensor)}).boxes  # This refuses what cannot be saved.
+            if len(boxes) != 1 or boxes[0].shape != shape or not (local.is_cpu or local.is_cuda):
+                return None
+            strides = tuple(stride * local.itemsize for stride in strides)
+            kept = _Kept(signature, boxes[0], strides, InStorage(local) if view else None)
+        if kept.on_device:
+            sources.add_on_device(kept.box, kept.on_device, storage)
+        else:
+            sources.add_on_host(kept.box, pointer, kept.strides, storage)
+        return kept

@@ -8,7 +8,6 @@ from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from itertools import chain
-from operator import itemgetter
 from typing import Any
 
 import numpy as np
@@ -43,7 +42,6 @@ Contents = Callable[[str], list[Tensor]]
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank
 _PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
 _SCALARS = frozenset((bool, int, float, str, type(None)))
-_ONLY_STRINGS, _KEY = frozenset([str]), itemgetter(0)
 
 
 class Tree:
@@ -56,8 +54,6 @@ class Tree:
         self.tensors: dict[str, torch.Tensor] = {}
         self.shards: dict[str, list[Shard]] = {}
         """The entries that the program gave as Shards."""
-        self.arrays: set[str] = set()
-        """The names of the NumPy arrays."""
         self.objects: dict[str, Any] = {}
         """Those whose `state_dict()` was taken."""
         self._numbered: dict[str, tuple[Any, Any]] = {}
@@ -73,10 +69,7 @@ class Tree:
             self._add(name, self._sharder.shards(name, value) if self._sharder else value)
         elif type(value) is dict:  # An optimizer has one for each parameter, and the tests below are slow.
             self._enter(name, value)
-        elif type(value) in _SCALARS:
-            self._add(name, self._plain(name, value))
         elif isinstance(value, np.ndarray):
-            self.arrays.add(name)
             self._add(name, value)
         elif _is_array(value):
             self.shards[name] = [value] if isinstance(value, Shard) else list(value)
@@ -128,7 +121,7 @@ class Tree:
         return PerRank(to_plain(name, value.state_dict() if is_stateful(value) else value))
 
     def _plain(self, name: str, value: Any) -> Any:
-        return value if type(value) in _SCALARS else to_plain(name, value)
+        return to_plain(name, value)
 
 
 class TreeOutline(Tree):
@@ -342,8 +335,6 @@ def _items(branch: Any) -> list[tuple[Any, Any]]:
     """In order of name. Objects' `state_dict` and `load_state_dict` may use collectives, so ranks that had built their
     dicts in different orders would deadlock.
     """
-    if isinstance(branch, dict) and _ONLY_STRINGS.issuperset(map(type, branch)):
-        return sorted(branch.items(), key=_KEY)  # This gives the same order, and runs no Python code for each key.
     if isinstance(branch, Mapping):
         return sorted(branch.items(), key=lambda item: f"{item[0]}")
     return list(enumerate(branch))

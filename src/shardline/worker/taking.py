@@ -4,14 +4,12 @@ Each is one native copy for all the boxes together, so its cost hardly grows wit
 """
 
 import math
-import weakref
-from collections import deque
 from collections.abc import Set
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import ARENAS, DIMENSIONS_MAX
+from shardline.limits import DIMENSIONS_MAX
 from shardline.native.copy import Copies
 from shardline.plan.boxes import Ints, c_strides, expand, padded, product, starts_of
 from shardline.worker.sources import Sources
@@ -37,7 +35,6 @@ class Taking:
             (position, tuple(strides[: len(sources.boxes[position].shape)]))
             for position, strides in zip(cloned, self._clones.target_strides.tolist(), strict=True)
         ]
-        self._spare_memory: deque[NDArray[np.uint8]] = deque(maxlen=ARENAS)
         self._samples = _gather_of_samples(sources, sampled)
 
     def fits(self, sources: Sources, cloned_names: Set[str]) -> bool:
@@ -45,62 +42,36 @@ class Taking:
 
     def clone(self, sources: Sources) -> None:
         """Point the sources at copies of the boxes that are to be cloned."""
-        if not self._strides_of_clones:
-            return
-        sources.keep_alive.append(memory := self._borrow_memory())
-        self._clones.into(memory, np.array(sources.pointers, np.int64)).run(math.inf)
+        sources.keep_alive.append(memory := self._clones.run(np.array(sources.pointers, np.int64)))
         pointers = (memory.ctypes.data + self._clones.starts).tolist()
         for (position, strides), pointer in zip(self._strides_of_clones, pointers, strict=True):
             sources.pointers[position], sources.strides[position] = pointer, strides
 
-    def sample(self, sources: Sources) -> "Sample":
-        return Sample(self._samples, np.array(sources.pointers, np.int64))
+    def sample(self, pointers: Ints) -> NDArray[np.uint8]:
+        return self._samples.run(pointers)
 
-    def _borrow_memory(self) -> NDArray[np.uint8]:
-        """Use an earlier call's memory again, since the first write to a new page costs many times the copy.
-
-        The caller gets a view, and the memory becomes spare only when nobody holds that view any more. A copy holds it
-        for as long as it may read, so no later call can overwrite the clones of a save that is still in flight.
-        """
-        try:
-            memory = self._spare_memory.pop()
-        except IndexError:
-            memory = np.empty(self._clones.size, np.uint8)
-        weakref.finalize(view := memory[:], self._spare_memory.append, memory).atexit = False
-        return view
-
-
-class Sample:
-    """A few items of each box that is not cloned, as they were when this was made."""
-
-    def __init__(self, gather: "_Gather", pointers: Ints) -> None:
-        self._gather, self._memory = gather, np.empty(gather.size, np.uint8)
-        self._copies = gather.into(self._memory, pointers)
-        self._first = self._read()
-
-    def first_changed(self) -> int | None:
-        """Read the same items again, and return the position of a box in which they differ."""
-        if self._read() == self._first:
+    def first_changed(self, pointers: Ints, sample: NDArray[np.uint8]) -> int | None:
+        """Sample again, and return the position of a box whose items differ from the earlier sample."""
+        again = self.sample(pointers)
+        if again.tobytes() == sample.tobytes():
             return None
-        first = np.flatnonzero(self._memory != np.frombuffer(self._first, np.uint8))[0]
-        return int(self._gather.positions[np.searchsorted(self._gather.starts, first, side="right") - 1])
-
-    def _read(self) -> bytes:
-        self._copies.run(math.inf)
-        return self._memory.tobytes()
+        first = np.flatnonzero(again != sample)[0]
+        return int(self._samples.positions[np.searchsorted(self._samples.starts, first, side="right") - 1])
 
 
 class _Gather:
-    """Copies parts of boxes end to end. A part begins at its offset, in the box at its position."""
+    """Copies parts of boxes end to end into new memory. A part begins at its offset, in the box at its position."""
 
     def __init__(self, positions: Ints, offsets: Ints, itemsizes: Ints, counts: Ints, strides: Ints) -> None:
         sizes = product(counts) * itemsizes
         self.positions, self.starts, self.target_strides = positions, starts_of(sizes), c_strides(counts, itemsizes)
-        self.size = int(sizes.sum())
+        self._size = int(sizes.sum())
         self._copies = Copies.of(offsets, self.starts, itemsizes, counts, strides, self.target_strides)
 
-    def into(self, memory: NDArray[np.uint8], pointers: Ints) -> Copies:
-        return self._copies.moved(pointers[self.positions], memory.ctypes.data)
+    def run(self, pointers: Ints) -> NDArray[np.uint8]:
+        memory = np.empty(self._size, np.uint8)
+        self._copies.moved(pointers[self.positions], memory.ctypes.data).run(math.inf)
+        return memory
 
 
 def _geometry(sources: Sources, positions: list[int]) -> tuple[Ints, Ints, Ints]:

@@ -1,6 +1,5 @@
 """A save reuses what the one before worked out. That must never give a stale byte, nor keep the trainer's memory."""
 
-import ctypes
 import gc
 import secrets
 import threading
@@ -8,7 +7,6 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-import numpy as np
 import pytest
 import torch
 from harness import PATIENCE, Cluster
@@ -20,9 +18,6 @@ from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
 from integration.torch.test_torch_overlap import assert_failed_for, save_around
 from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer, overlap, tensors
-from shardline.worker.sources import Sources
-from shardline.worker.state import Box
-from shardline.worker.taking import Taking
 
 
 @pytest.fixture(params=["on the host", "by torch"])
@@ -174,19 +169,3 @@ def test_a_save_in_flight_holds_no_new_object_for_each_tensor(ckpt: Checkpointer
         may_copy.set()
     assert save.wait(PATIENCE) == Outcome("committed")
     assert new_objects < 150
-
-
-def test_clones_go_into_the_same_memory_again_but_never_while_a_copy_needs_it() -> None:
-    def clone_of(value: int) -> tuple[Sources, int]:
-        (sources := Sources()).add(box, np.full(1000, value, np.uint8))
-        taking.clone(sources)
-        return sources, sources.pointers[0]
-
-    box = Box("w", "uint8", (1000,), (0,), (1000,), 1)
-    (first := Sources()).add(box, np.zeros(1000, np.uint8))
-    taking = Taking(first, {"w"})
-    in_flight = [clone_of(value) for value in range(4)]
-    assert [ctypes.string_at(pointer, 1000) for _, pointer in in_flight] == [bytes([n]) * 1000 for n in range(4)]
-    freed = in_flight.pop(1)[1]
-    others = [np.ones(1000, np.uint8) for _ in range(100)]  # These would take memory that had really been freed.
-    assert clone_of(9)[1] == freed and all(each.all() for each in others)
