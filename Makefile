@@ -2,6 +2,10 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP := $(BIN)/pip install -qq --disable-pip-version-check
 SOURCES := pyproject.toml $(wildcard src/shardline/native/*.[ch])
+GET_ETCD := $(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
+
+# Tests are handed out one at a time, in order. Otherwise one process would get all of the slow ones, which come first.
+PYTEST := $(BIN)/pytest --dist load --maxschedchunk 1
 
 # Most tests run a store of a dozen processes, so each gets about three cores.
 JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
@@ -10,19 +14,28 @@ JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
 SEEDS ?= 10000
 FIRST ?= 0
 
-.PHONY: demo test simulate simulate-coverage faults slurm wheel
+.PHONY: demo test-unit test test-all simulate simulate-coverage faults slurm wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
 
+# These tests run no store, so each needs only one core.
+test-unit: .venv/installed-dev
+	$(GET_ETCD)
+	$(PYTEST) --numprocesses auto --maxprocesses 8 tests/unit tests/contract
+
+# tests/quick.txt lists the tests that this runs.
 test: .venv/installed-dev
-	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
+	$(GET_ETCD)
 	.ci/get-program $(BIN) promtool prometheus
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	$(BIN)/pytest --numprocesses $(JOBS)
+	$(PYTEST) --numprocesses $(JOBS) -m quick
+
+test-all: test
+	$(PYTEST) --numprocesses $(JOBS) -m 'not quick'
 
 simulate: .venv/installed
 	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS) --first $(FIRST)
@@ -34,7 +47,7 @@ simulate-coverage: .venv/installed
 # OPTIONS="--faults N --saves N" and SEEDS change the lengths. Much shorter runs miss their floors, and do not level off.
 # FIRST moves the seeds of the simulator and of the history checker alike.
 faults: .venv/installed-dev
-	$(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
+	$(GET_ETCD)
 	$(BIN)/python tests/support/long_checks.py --first $(FIRST) $(OPTIONS)
 
 # It needs root and a real Slurm, and says why it is skipped on a machine that lacks them.

@@ -5,9 +5,18 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 from hypothesis import HealthCheck, settings
+from tiers import SLOWEST_FIRST, is_quick, position
 
 settings.register_profile("shardline", deadline=None, suppress_health_check=list(HealthCheck), database=None)
 settings.load_profile("shardline")
+
+
+@pytest.hookimpl(tryfirst=True)  # The marker must be there before `-m` looks for it.
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda item: position(item.nodeid, SLOWEST_FIRST))
+    for item in items:
+        if is_quick(item.nodeid):
+            item.add_marker(pytest.mark.quick)
 
 
 @pytest.fixture(scope="session")
