@@ -7,8 +7,8 @@ GET_ETCD := $(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
 # Tests are handed out one at a time, in order. Otherwise one process would get all of the slow ones, which come first.
 PYTEST := $(BIN)/pytest --dist load --maxschedchunk 1
 
-# Most tests run a store of a dozen processes, so each gets about three cores.
-JOBS ?= $(shell n=$$(($$(nproc) / 3)); echo $$((n < 2 ? 2 : n)))
+# Most tests run a store of a dozen processes, which mostly wait, so each test gets about two cores.
+JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 2 ? 2 : n)))
 
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
