@@ -6,10 +6,10 @@ took 21 min 44 s with 10 processes on 32 busy cores, and its tests' times added 
 | Target | What it runs | Tests | Time on 4 cores | CPU time |
 |---|---|--:|--:|--:|
 | `make test-unit` | `tests/unit` and `tests/contract` | 159 | 20 s | 50 s |
-| `make test` | the linters, the types, and what `tests/quick.txt` lists | 222 | 4 min 31 s | 6 min 22 s |
+| `make test` | the linters, the types, and what `tests/quick.txt` lists | 223 | 4 min 43 s | 6 min 56 s |
 | `make test-all` | `make test`, and then every other test | 1,816 | not measured | |
 
-Each time is from one run, with the machine's load average between 20 and 50. `.venv` was ready, but mypy's cache was empty.
+Each time is from one run (an earlier `make test`, with one test fewer, took 4 min 31 s), with the machine's load average between 20 and 50. `.venv` was ready, but mypy's cache was empty.
 The CPU time leaves out agents that had detached. No test was dropped or changed. `test_node_registry.py` moved to `integration/nodes`, because
 an audit hook showed that it listens on sockets. The hook saw no other unit test bind, connect or start a process.
 
