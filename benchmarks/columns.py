@@ -36,7 +36,7 @@ from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.owners import Partitions, no_partitions
 from shardline.plan.save import plan_save
 from shardline.protocol.agent_api import RestorePlan
-from shardline.protocol.coordinator_api import Demand, Homes, LaunchId, RestoreId
+from shardline.protocol.coordinator_api import Demand, LaunchId, Owners, RestoreId
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.restore import RestoreTarget
 
@@ -68,7 +68,7 @@ def index_of(workload: Workload) -> Index:
 
 
 def look_up(index: Index, fillings: list[RestoreTarget]) -> tuple[Lookup, Overlaps]:
-    lookup = Lookup(index.root.outline(), [filling.layout for filling in fillings])
+    lookup = Lookup(index.root.header(), [filling.layout for filling in fillings])
     keys = lookup.keys({number: index.pages[number] for number in lookup.tensor_pages()})
     overlaps = lookup.overlaps([index.pages[number] for number in index.root.pages_of_keys(keys)])
     assert not lookup.errors, lookup.errors
@@ -76,7 +76,7 @@ def look_up(index: Index, fillings: list[RestoreTarget]) -> tuple[Lookup, Overla
 
 
 def wants_of_host(workload: Workload, layout: WorkloadLayout, index: Index, host: int) -> bytes:
-    return pack_table(look_up(index, fillings_of(workload, layout, host))[1].wants)
+    return pack_table(look_up(index, fillings_of(workload, layout, host))[1].demands)
 
 
 @contextmanager
@@ -90,14 +90,14 @@ def peak_mib() -> float:
     return int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0]) / 1024
 
 
-def lead(wants: list[Demand]) -> tuple[Figures, dict[int, Homes]]:
+def lead(demands: list[Demand]) -> tuple[Figures, dict[int, Owners]]:
     figures: Figures = {}
     with timed(figures, "leader"):
-        answers = owners.answer(wants)
+        answers = owners.answer(demands)
     return figures | {"leader_peak_mib": peak_mib()}, answers
 
 
-def plan(workload: Workload, layout: WorkloadLayout, index: Index, host: int, homes: Homes) -> Figures:
+def plan(workload: Workload, layout: WorkloadLayout, index: Index, host: int, homes: Owners) -> Figures:
     """Does what `HostRestore` and `BlockFetcher` do, short of sending and copying."""
     fillings, window = fillings_of(workload, layout, host), SharedMemory.create("window", MIB)
     figures: Figures = dict.fromkeys(["requests", "rounds", "fetched_bytes", "worker_pieces"], 0)
@@ -105,7 +105,7 @@ def plan(workload: Workload, layout: WorkloadLayout, index: Index, host: int, ho
         lookup, overlaps = look_up(index, fillings)
     with timed(figures, "host"):
         partitions = unpack_table(Partitions, homes.partitions) if homes.partitions else no_partitions()
-        block_fetches = plan_fetches(overlaps.wants, partitions, np.random.default_rng(0), layout.workers)
+        block_fetches = plan_fetches(overlaps.demands, partitions, np.random.default_rng(0), layout.workers)
         for fetches, pieces in overlaps.rounds(
             block_fetches, lambda block_fetch: block_fetch.partition != NO_PARTITION
         ):
@@ -118,7 +118,7 @@ def plan(workload: Workload, layout: WorkloadLayout, index: Index, host: int, ho
                 with timed(figures, "of_which_workers"):
                     filling.begin(message, window)
     figures["host_cpu_seconds"] += figures["look_up_cpu_seconds"]
-    return figures | {"host_peak_mib": peak_mib(), "runs_wanted": len(overlaps.wants)}
+    return figures | {"host_peak_mib": peak_mib(), "runs_wanted": len(overlaps.demands)}
 
 
 def main(
@@ -136,9 +136,9 @@ def main(
         restore = RestoreId(LaunchId("run", "launch"), 0, workers)
         with ProcessPoolExecutor(processes, spawn) as pool:
             runs = pool.map(partial(wants_of_host, workload, layout, index), range(hosts), chunksize=4)
-            wants = [Demand(restore, [], host, f"host-{host}:1", each, 0) for host, each in enumerate(runs)]
+            demands = [Demand(restore, [], host, f"host-{host}:1", each, 0) for host, each in enumerate(runs)]
         with ProcessPoolExecutor(1, spawn, max_tasks_per_child=1) as fresh:
-            figures, answers = fresh.submit(lead, wants).result()
+            figures, answers = fresh.submit(lead, demands).result()
             figures |= fresh.submit(plan, workload, layout, index, hosts // 3, answers[hosts // 3]).result()
         print(
             json.dumps({"model": model, "readers": workers} | {k: round(v, 2) for k, v in figures.items()}), flush=True

@@ -37,7 +37,7 @@ from shardline.format.tables import pack_layout
 from shardline.local import LocalStore
 from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
-from shardline.plan.restore.owners import Wants
+from shardline.plan.restore.owners import DemandedRuns
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import IsLeading, LaunchId, LaunchMember, RestoreId
 from shardline.protocol.messages import Done, Message
@@ -87,16 +87,16 @@ class Host:
         )
         self.launch = HostLaunch(launch, self.context)
         self.mailbox = Mailbox()
-        self.link = cast(WorkerChannel, self.mailbox)
+        self.channel = cast(WorkerChannel, self.mailbox)
         self.arena = Arena.create("arena", (64 + 3 * self.columns) * TENSORS)
         self.restores = 0
 
     async def join(self) -> None:
         # These hosts also save, without restoring first, into runs that the benchmarks have filled.
         members = [LaunchMember(rank + 1, rank, self.world_size, False, 3, overwrite=True) for rank in self.ranks]
-        self.workers = [self.launch.add(member, self.link) for member in members]
+        self.workers = [self.launch.add(member, self.channel) for member in members]
         self.running = asyncio.create_task(self.launch.run())
-        await calls.join(self.launch, self.workers[0], Call(self.link, 0), PATIENCE)
+        await calls.join(self.launch, self.workers[0], Call(self.channel, 0), PATIENCE)
         assert self.workers[0].member.epoch, self.workers[0].refusal
 
     async def save(self, step: int) -> None:
@@ -105,13 +105,13 @@ class Host:
             staged = api.Staged(
                 Attempt(step, 0), layout, bytes(8 * TENSORS), now + PATIENCE, False, (), copied=(now, now)
             )
-            self.launch.stage(worker, Staging(self.link, staged, self.arena))
+            self.launch.stage(worker, Staging(self.channel, staged, self.arena))
         for _ in self.workers:
             outcome = (await self._next(api.Decided)).outcome
             assert outcome.status == "committed", outcome
 
     async def plan_restore(self) -> None:
-        await calls.resolve(self.launch, self.workers[0], Call(self.link, 1), api.Resolve(1, self.restores, None))
+        await calls.resolve(self.launch, self.workers[0], Call(self.channel, 1), api.Resolve(1, self.restores, None))
         while not isinstance(resolved := (await self._next(api.Answer)).content, api.Resolved):
             pass
         assert resolved.pin.checkpoint
@@ -121,11 +121,11 @@ class Host:
         source = BlockFetcher(self.context, self.saved, await self.look_up(), PATIENCE)
         assert len(await source.plan(restore, self.ranks, lambda: None))
 
-    async def look_up(self) -> Wants:
+    async def look_up(self) -> DemandedRuns:
         """The lookup itself checks that the pieces fill every box."""
         lookup, overlaps = await look_up(self.context, self.saved, self.layouts)
         assert not lookup.errors, lookup.errors
-        return overlaps.wants
+        return overlaps.demands
 
     async def leave(self) -> None:
         for worker in self.workers:

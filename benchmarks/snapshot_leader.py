@@ -34,7 +34,7 @@ from shardline.protocol.messages import Done
 from shardline.protocol.peer_api import BeginMirror, PutMirror
 from shardline.rpc.config import parse_address, token_from_environment
 from shardline.rpc.connection import Connection
-from shardline.rpc.server import listen, reassuring, serve
+from shardline.rpc.server import listen, sending_keepalives, serve
 from shardline.worker.state import Box, layout_of
 
 CPU_LIMIT_SECONDS, HELD_LIMIT_SECONDS = 0.3, 1.0
@@ -61,7 +61,7 @@ class Host(headroom.Host):
             staged = api.Staged(
                 attempt, layout, bytes(8 * TENSORS), now + PATIENCE, False, (), copied=(now, now), sequence=step
             )
-            self.launch.stage(worker, Staging(self.link, staged, self.arena))
+            self.launch.stage(worker, Staging(self.channel, staged, self.arena))
         while (status := (await self._next(api.Whole)).status).attempt != attempt or not status.outcome:
             pass
         assert status.outcome == "held", status
@@ -76,10 +76,10 @@ class Host(headroom.Host):
     async def _serve_peer(self, request: BeginMirror | PutMirror, connection: Connection) -> Done:
         mirrors = self.launch.saves.mirrors
         if isinstance(request, BeginMirror) and self.mirror_seconds:
-            async with reassuring(connection):
+            async with sending_keepalives(connection):
                 await asyncio.sleep(self.mirror_seconds)
         if await (mirrors.begin(request) if isinstance(request, BeginMirror) else mirrors.put(request, connection)):
-            self.launch.tell(urgently=True)
+            self.launch.report_status(urgently=True)
         return Done()
 
 

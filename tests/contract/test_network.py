@@ -19,7 +19,7 @@ from shardline.protocol.messages import Done, Message
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
-from shardline.rpc.server import listen, reassuring, serve
+from shardline.rpc.server import listen, sending_keepalives, serve
 from shardline.runtime.tasks import cancel_all
 
 TOKEN = "token"
@@ -65,7 +65,7 @@ class Server:
             return None
         if isinstance(request, Hold):
             self.is_holding.set()
-            async with reassuring(connection, 0.05) if request.reassures else contextlib.nullcontext():
+            async with sending_keepalives(connection, 0.05) if request.reassures else contextlib.nullcontext():
                 await asyncio.sleep(request.seconds)
             return Done()
         raise NotFoundError("There is no such thing.")

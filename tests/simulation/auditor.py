@@ -154,11 +154,13 @@ class Auditor:
     def reread_catalog(self) -> None:
         """Call this when the catalog has been emptied or rolled back."""
         self.has_lost_catalog = True
-        notes = [note_in(value) for key, (value, _) in self._cluster.etcd.keys.items() if key.startswith(_RECORDS)]
-        self.doubts.note_catalog_loss(notes)
+        record_copies = [
+            note_in(value) for key, (value, _) in self._cluster.etcd.keys.items() if key.startswith(_RECORDS)
+        ]
+        self.doubts.note_catalog_loss(record_copies)
         self.snapshots.catalog_lost_at = self._cluster.loop.now
-        self.witnesses.reread(notes)
-        runs = (msgspec.msgpack.decode(note.body, type=Run) for note in notes if note.key != STORE_KEY)
+        self.witnesses.reread(record_copies)
+        runs = (msgspec.msgpack.decode(note.body, type=Run) for note in record_copies if note.key != STORE_KEY)
         before, self.runs = self.runs, {run.name: run for run in runs}
         for name in before:
             self._succession.start_over(self.runs.get(name, Run(name)))
@@ -200,8 +202,8 @@ class Auditor:
             if named and all(segment.id != int(file[3], 16) for segment in named):
                 return
             others = (self._cluster.drives[name].root for name in self._cluster.nodes if name != node)
-            twins = (root.durable_file(path) for root in others)
-            if named and any(twin and not twin.is_rotten for twin in twins):
+            replica_pairs = (root.durable_file(path) for root in others)
+            if named and any(other_copy and not other_copy.is_rotten for other_copy in replica_pairs):
                 return
         match = _SAVE_PATH.fullmatch(path) if verb == "remove" and node not in self.store.drained else None
         if match and not (match[1] and SaveId(match[1], int(match[2])) in self._dead):

@@ -21,7 +21,7 @@ class Doubts:
     def __init__(self, cluster: Cluster, store: Callable[[], Store], draining: set[str]) -> None:
         self.causes: dict[str, None] = {}
         self._cluster, self._store, self._draining = cluster, store, draining
-        self._notes: dict[str, RecordCopy] = {}
+        self._record_copies: dict[str, RecordCopy] = {}
         self._answers: dict[str, NodeReport] = {}
         """The last one of each node."""
         self._good_answers: dict[tuple[str, str], int] = {}
@@ -39,15 +39,19 @@ class Doubts:
         ):
             cluster.violate("progress", "false catalog loss", f"{sender} takes an intact catalog for lost")
 
-    def note_catalog_loss(self, notes: list[RecordCopy]) -> None:
-        self._notes, self._has_been_lost, self.causes[LOST] = {each.key: each for each in notes}, True, None
+    def note_catalog_loss(self, record_copies: list[RecordCopy]) -> None:
+        self._record_copies, self._has_been_lost, self.causes[LOST] = (
+            {each.key: each for each in record_copies},
+            True,
+            None,
+        )
 
     def note_rollback(self) -> None:
         if self._are_most_rolled_back():
             self.causes[ROLLED_BACK] = None
 
     def note_write(self, note: RecordCopy, is_recovered: bool) -> None:
-        self._notes[note.key] = note
+        self._record_copies[note.key] = note
         if not is_recovered:
             lasts: dict[str, Callable[[], bool]] = {
                 LOST: lambda: any(map(self._is_ahead, self._answers.values())),
@@ -66,7 +70,7 @@ class Doubts:
         if isinstance(message, NodeReport):
             is_own = sender in self._cluster.nodes and sender not in self._cluster.foreign_drives
             count = self._good_answers.get((leader, message.name), 2) + 1
-            self._good_answers[leader, message.name] = count if is_own and STORE_KEY in message.note_versions else 0
+            self._good_answers[leader, message.name] = count if is_own and STORE_KEY in message.record_versions else 0
             if self._has_been_lost and (is_own or sender == "twin node"):
                 self._answers[message.name] = message
                 if self._is_ahead(message):  # it was away when the catalog was recovered, or when that seemed sound
@@ -77,14 +81,17 @@ class Doubts:
                 self.causes[COPY_BELIEVED] = None
 
     def _is_ahead(self, answer: NodeReport) -> bool:
-        notes = self._notes
-        lineage = notes[STORE_KEY].lineage if STORE_KEY in notes else ()
-        is_newer = any(key not in notes or notes[key].version < each for key, each in answer.note_versions.items())
+        record_copies = self._record_copies
+        lineage = record_copies[STORE_KEY].lineage if STORE_KEY in record_copies else ()
+        is_newer = any(
+            key not in record_copies or record_copies[key].version < each
+            for key, each in answer.record_versions.items()
+        )
         return is_newer or any(term not in lineage for term in answer.origin.terms)
 
     def _are_most_rolled_back(self) -> bool:
         """If most witnesses have never heard of the catalog's term, the store must take the catalog for a copy's."""
-        term = max((note.term for note in self._notes.values()), default=Term(0, 0))
+        term = max((note.term for note in self._record_copies.values()), default=Term(0, 0))
         voters = self._store().quorum.witnesses
         files = (durable_note(self._cluster.drives[name].root, STORE_KEY) for name in voters)
         outdated = sum(note_in(file.data).term.number < term.number for file in files if file and not file.is_rotten)

@@ -32,7 +32,7 @@ from simulation.history import History, box_of
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 
-PARTITIONS_PER_HOME, PARTITIONS_HELD = 20, 3.2
+PARTITIONS_PER_OWNER, PARTITIONS_HELD = 20, 3.2
 PASSING_FAULTS = "paused", "cut off", "killed"
 """The agent is back after the fault, or its workers start another. All hosts must finish."""
 LASTING_FAULTS = "paused for good", "cut off for good"
@@ -84,7 +84,7 @@ def measure(trial: Trial) -> Cost:
 
     With every fourth seed the fault comes while the hosts still plan, before the partitions have been dealt.
     """
-    blocks, ranks = trial.hosts * PARTITIONS_PER_HOME, trial.hosts * trial.workers
+    blocks, ranks = trial.hosts * PARTITIONS_PER_OWNER, trial.hosts * trial.workers
     model = _Matrix("main", (blocks, BLOCK_BYTES // 8))
 
     async def script(cluster: Cluster, history: History) -> Cost:
@@ -105,7 +105,7 @@ def measure(trial: Trial) -> Cost:
         assert await writers.changed.until(lambda: writers.is_over, 60) and not writers.errors
         cluster.network.latency = trial.pace_seconds / (2 * blocks / EXTENTS_AT_ONCE)
         for server in cluster.nodes.values():
-            cluster.network.delays[server] = _LOAD_FRACTION * trial.pace_seconds / PARTITIONS_PER_HOME / 2
+            cluster.network.delays[server] = _LOAD_FRACTION * trial.pace_seconds / PARTITIONS_PER_OWNER / 2
         cluster.taps.append(look)
         program = Program([Action("restore")], ranks, read_only=True, axes=(0, 1), uses_all_hosts=True)
         readers = Job(cluster, history, model, program)

@@ -362,7 +362,7 @@ class Storm:
 
         def look(_: Process, __: str, message: Message) -> None:
             if isinstance(message, PutRecordCopies) and any(
-                each.next_serial and not each.is_settled for each in message.notes
+                each.next_serial and not each.is_settled for each in message.record_copies
             ):
                 is_written.set()
 

@@ -34,7 +34,7 @@ BUGS = {
     "no-witnesses-awaited": Bug(
         "unwitnessed commit",
         "coordinator/records/store.py",
-        {"await self._until(witnesses.is_commit_witnessed, note, None)": "pass"},
+        {"await self._until(quorum.is_commit_witnessed, record_copy, None)": "pass"},
     ),
     "two-witnesses-always-enough": Bug(
         "unwitnessed commit",
@@ -57,7 +57,7 @@ BUGS = {
     "emptied-witness-counts": Bug(
         "deaf leader",
         "coordinator/records/quorum.py",
-        {" for node in heard if STORE_KEY in node.note_versions}": " for node in heard}"},
+        {" for node in heard if STORE_KEY in node.record_versions}": " for node in heard}"},
     ),
     "former-quorum-forgotten": Bug(
         "unsafe quorum", "coordinator/records/quorum.py", {"return (wanted, current) if": "return (wanted, None) if"}
@@ -65,15 +65,15 @@ BUGS = {
     "former-quorum-let-go-early": Bug(
         "unsafe quorum",
         "coordinator/records/quorum.py",
-        {" or (former and not _can_replace(former, _holders(notes[STORE_KEY], nodes)))": ""},
+        {" or (\n        former and not _can_replace(former, _holders(record_copies[STORE_KEY], nodes))\n    )": ""},
     ),
     "kept-steps-retired": Bug("retention", "coordinator/records/retention.py", {"set(run.kept_steps)": "set[int]()"}),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",
         "coordinator/records/store.py",
         {
-            "await self._write(note)\n        self._registry.publish(note)": (
-                "self._registry.publish(note)\n        await self._write(note)"
+            "await self._write(record_copy)\n        self._registry.replicate(record_copy)": (
+                "self._registry.replicate(record_copy)\n        await self._write(record_copy)"
             )
         },
     ),

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 
 import msgspec
 
-from shardline.format.checksums import unseal
+from shardline.format.checksums import without_crc
 from shardline.format.records import STORE_KEY, Quorum, RecordCopy, Store
 from shardline.protocol.node_api import NodeReport
 from simulation.cluster import ROOT, Cluster
@@ -16,7 +16,7 @@ from simulation.disk import File, Folder
 
 
 def note_in(value: bytes) -> RecordCopy:
-    return msgspec.msgpack.decode(unseal(value) or b"", type=RecordCopy)
+    return msgspec.msgpack.decode(without_crc(value) or b"", type=RecordCopy)
 
 
 def durable_note(disk: Folder, key: str) -> File | None:
@@ -28,7 +28,7 @@ class Witnesses:
         self.recoveries = Counter[bool]()
         """The operator's `recover` commands that may yet take effect, by whether they have `--force`."""
         self._cluster = cluster
-        self._notes: dict[str, RecordCopy] = {}
+        self._record_copies: dict[str, RecordCopy] = {}
         """The newest in the catalog, by key."""
         self._lost: dict[tuple[str, str], float] = {}
         """The versions that nodes held before they lost their notes, by node and key."""
@@ -42,7 +42,7 @@ class Witnesses:
 
     def note_loss(self, node: str) -> None:
         """Call this before a node loses notes. The leader may rightly count what the node has told it until then."""
-        for key in self._notes:
+        for key in self._record_copies:
             self._lost[node, key] = self._version_on(node, key)
 
     def note_election(self, coordinator: str) -> None:
@@ -50,17 +50,17 @@ class Witnesses:
 
     def note_answer(self, coordinator: str, answer: NodeReport) -> None:
         heard = self._heard[coordinator]
-        heard[answer.name] = heard.get(answer.name, False) or STORE_KEY in answer.note_versions
+        heard[answer.name] = heard.get(answer.name, False) or STORE_KEY in answer.record_versions
 
-    def reread(self, notes: list[RecordCopy]) -> None:
+    def reread(self, record_copies: list[RecordCopy]) -> None:
         """The catalog has been emptied or rolled back, and now has these."""
-        self._notes, self._quorums_since, self._store = {}, {}, Store()
-        for note in notes:
+        self._record_copies, self._quorums_since, self._store = {}, {}, Store()
+        for note in record_copies:
             self.check(note, is_recovered=True)
 
     def check(self, note: RecordCopy, is_recovered: bool) -> None:
         """Call this for each write to the catalog. A recovered note is one that the catalog has had before."""
-        before, self._notes[note.key] = self._notes.get(note.key), note
+        before, self._record_copies[note.key] = self._record_copies.get(note.key), note
         if note.key == STORE_KEY:
             store = msgspec.msgpack.decode(note.body, type=Store)
             if before and not is_recovered:

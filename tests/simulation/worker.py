@@ -157,7 +157,7 @@ class Worker:
         try:
             async with asyncio.timeout(self._timeout) as timeout:
                 while True:
-                    answer, memory, link = await self._answers.get()
+                    answer, memory, channel = await self._answers.get()
                     match answer.content:
                         case _ if answer.call != question.call:
                             continue
@@ -170,7 +170,7 @@ class Worker:
                             filling.begin(plan, memory)
                         case api.BlocksReady() as fill if filling:
                             filling.copy(fill)
-                            if link is self._link:
+                            if channel is self._link:
                                 self._send(api.Copied(question.call), None)
                         case content if isinstance(content, kind):
                             return content
@@ -188,13 +188,13 @@ class Worker:
 
     async def _listen(self) -> None:
         while True:
-            self._link = link = self._connect()
+            self._link = channel = self._connect()
             self.protocol.repeat()
             if self._question:
                 self._send(self._question, None)
-            while packet := await link.to_worker.get():
+            while packet := await channel.to_worker.get():
                 if isinstance(message := _FROM_AGENT.decode(packet[0]), api.Answer):
-                    self._answers.put_nowait((message, packet[1], link))
+                    self._answers.put_nowait((message, packet[1], channel))
                 elif not isinstance(message, api.Greeting):
                     self.protocol.hear(message, clock.calendar_time())
                     self.on_news()
@@ -203,15 +203,15 @@ class Worker:
             await asyncio.sleep(self._cluster.random.uniform(0.01, 0.8))  # so the ranks find a new agent one by one
 
     def _connect(self) -> _AgentEnd:
-        (process, agent), link = self._cluster.agent(self._process.machine), _AgentEnd()
+        (process, agent), channel = self._cluster.agent(self._process.machine), _AgentEnd()
 
         async def attend() -> None:
-            with contextlib.closing(link):
-                await agent.attend(link)
+            with contextlib.closing(channel):
+                await agent.attend(channel)
 
-        process.on_death.append(link.close)
+        process.on_death.append(channel.close)
         process.spawn(attend()).add_done_callback(lambda task: task.result())
-        return link
+        return channel
 
     async def _beat(self) -> None:
         while True:

@@ -43,7 +43,7 @@ async def never_answer(*_: object, **__: object) -> None:
     await asyncio.Event().wait()
 
 
-async def serve_badly(home: PeerServer, request: GetBlocks, connection: Any) -> None:
+async def serve_badly(peer_server: PeerServer, request: GetBlocks, connection: Any) -> None:
     print("asked for", "strips" if request.strips else "blocks", flush=True)
     if ailment in ("dead", "frozen"):
         os.kill(os.getpid(), signal.SIGKILL if ailment == "dead" else signal.SIGSTOP)
@@ -54,7 +54,7 @@ async def serve_badly(home: PeerServer, request: GetBlocks, connection: Any) -> 
         connection.write = partial(trickle, connection.write)
     if ailment == "corrupting":
         connection = Tampering(connection)
-    await serve(home, request, connection)
+    await serve(peer_server, request, connection)
 
 
 setattr(PeerServer, "serve", serve_badly)  # noqa: B010

@@ -98,7 +98,7 @@ def _example(info: inspect.Type) -> Any:
     match info:
         case inspect.StructType():
             fields = {field.name: _example(field.type) for field in info.fields if field.required}
-            fields |= {"nodes": ""} if "tallies" in fields else {}
+            fields |= {"nodes": ""} if "node_stats" in fields else {}
             tag = {info.tag_field: info.tag} if info.tag_field else {}
             return list(fields.values()) if info.array_like else tag | fields
         case inspect.CollectionType():

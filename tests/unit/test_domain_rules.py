@@ -93,7 +93,7 @@ def test_as_many_fragments_are_in_place_as_can_each_have_a_node_of_their_own(cop
 
 def node(name: str, domain: str, holds: bool) -> NodeState:
     versions = {STORE_KEY: 1, NOTE.key: int(holds)}
-    return NodeState(name, name, True, node_report=mock.Mock(), note_versions=versions, domain=domain)
+    return NodeState(name, name, True, node_report=mock.Mock(), record_versions=versions, domain=domain)
 
 
 def store_of(**domains: str) -> Store:

@@ -9,12 +9,12 @@ import pytest
 from shardline.coordinator.launch import owners
 from shardline.format.tables import pack_table
 from shardline.limits import MIB
-from shardline.plan.restore.owners import Wants
+from shardline.plan.restore.owners import DemandedRuns
 from shardline.protocol.coordinator_api import Demand, LaunchId, RestoreId
 from shardline.runtime.tasks import TaskScope
 
 RESTORE = RestoreId(LaunchId("run", "launch"), 0, 2)
-RUNS = pack_table(Wants(*np.array([[0], [64 * MIB], [MIB]])))
+RUNS = pack_table(DemandedRuns(*np.array([[0], [64 * MIB], [MIB]])))
 LINGER = 0.01
 
 

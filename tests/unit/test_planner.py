@@ -47,19 +47,19 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     packings = [HostLayout(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
     plan = plan_save([unpack_layout(packing.layout) for packing in packings])
     segments, samples = {}, b""
-    for ranks, packing, share in zip(hosts, packings, plan.shares, strict=True):
+    for ranks, packing, share in zip(hosts, packings, plan.assignments, strict=True):
         arenas = [copies[rank].arena for rank in ranks]
         found = packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
         found[share.hashes] = packing.fingerprints(arenas, np.flatnonzero(share.hashes), step=1)
         samples += found.tobytes()
         for number, spans in enumerate(packing.segments(arenas, share.uploads), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())
-    assert compare_copies(plan.tensors, plan.twins, np.frombuffer(samples, np.uint64)) == []
+    assert compare_copies(plan.tensors, plan.replica_pairs, np.frombuffer(samples, np.uint64)) == []
     return build_index(plan.tensors, plan.chunks), segments
 
 
 def look_up(index: Index, readers: Sequence[Layout]) -> tuple[Lookup, Overlaps, list[int]]:
-    lookup = Lookup(index.root.outline(), readers)
+    lookup = Lookup(index.root.header(), readers)
     pages = index.root.pages_of_keys(lookup.keys({number: index.pages[number] for number in lookup.tensor_pages()}))
     found = lookup.overlaps([index.pages[number] for number in pages])
     assert not lookup.errors
@@ -71,8 +71,8 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
     fillings = [RestoreTarget(state, rank, len(states), 1) for rank, state in enumerate(states)]
     lookup, found, _ = look_up(index, [filling.layout for filling in fillings])
     window = SharedMemory.create("test", SECTION_BYTES)
-    partitions = share_out([found.wants] * 4)[0] if from_peers else no_partitions()
-    rounds = list(found.rounds(plan_fetches(found.wants, partitions, np.random.default_rng(0)), lambda _: from_peers))
+    partitions = share_out([found.demands] * 4)[0] if from_peers else no_partitions()
+    rounds = list(found.rounds(plan_fetches(found.demands, partitions, np.random.default_rng(0)), lambda _: from_peers))
     for fetches, pieces in rounds:
         for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):
             filling.begin(RestorePlan(own.counts.shape[1], dump_columns(own)), window)
@@ -183,7 +183,7 @@ def test_a_host_plans_its_workers_neighbouring_columns_as_one() -> None:
     plan = plan_save([rows_of(rank, 64, 768, 10) for rank in range(64)])
     readers = [layout_of([Box("t0", "float32", (768, 64), (0, n), (768, 1), 4)], n)[0] for n in range(8)]
     lookup, found, _ = look_up(build_index(plan.tensors, plan.chunks), readers)
-    (only,) = found.rounds(plan_fetches(found.wants, no_partitions(), np.random.default_rng(0)), lambda _: False)
+    (only,) = found.rounds(plan_fetches(found.demands, no_partitions(), np.random.default_rng(0)), lambda _: False)
     assert [len(only.pieces), *map(len, lookup.by_reader(only.pieces))] == [64] * 9
 
 
@@ -201,7 +201,9 @@ def test_planning_columns_from_rows_takes_no_more_memory_for_more_pieces() -> No
         tracemalloc.start()
         try:
             lookup, found, _ = look_up(index, readers)
-            rounds = found.rounds(plan_fetches(found.wants, no_partitions(), np.random.default_rng(0)), lambda _: False)
+            rounds = found.rounds(
+                plan_fetches(found.demands, no_partitions(), np.random.default_rng(0)), lambda _: False
+            )
             pieces = (own for each in rounds for own in lookup.by_reader(each.pieces))
             assert sum(map(len, pieces)) >= workers * writers * tensors
             return tracemalloc.get_traced_memory()[1]
@@ -232,4 +234,4 @@ def test_small_replicated_shards_are_spread_whole() -> None:
 def test_undeclared_copies_are_uploaded_once_and_by_all_holders() -> None:
     boxes = [Box(f"w{n}", "uint8", (MIB,), (0,), (MIB,), 1) for n in range(64)]
     plan = plan_save([layout_of(boxes, rank)[0] for rank in range(8)])
-    assert [share.size for share in plan.shares] == [8 * MIB] * 8
+    assert [share.size for share in plan.assignments] == [8 * MIB] * 8

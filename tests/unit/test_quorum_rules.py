@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from shardline.coordinator.nodes.health import NodeState
-from shardline.coordinator.records import quorum as witnesses
+from shardline.coordinator.records import quorum
 from shardline.format.records import STORE_KEY, RecordCopy, Store
 
 RUN_KEY = "run.a"
@@ -24,8 +24,8 @@ class Life:
             for domain in range(domains)
             for disk in range(disks)
         ]
-        self.store = Store({node.name: "" for node in self.nodes}, quorum=witnesses.quorum_of(self.nodes))
-        self.notes: dict[str, RecordCopy] = {}
+        self.store = Store({node.name: "" for node in self.nodes}, quorum=quorum.quorum_of(self.nodes))
+        self.record_copies: dict[str, RecordCopy] = {}
         self.catalogs: list[tuple[Store, dict[str, int]]] = []
         """Every state that the catalog has had: the store's record, and the version of each note."""
         self.acknowledged = 0
@@ -34,19 +34,19 @@ class Life:
         self.deliver(self.nodes)
 
     def write(self, key: str) -> None:
-        self.notes[key] = RecordCopy("store", key, len(self.catalogs) + 1, b"")
-        self.catalogs.append((self.store, {key: note.version for key, note in self.notes.items()}))
+        self.record_copies[key] = RecordCopy("store", key, len(self.catalogs) + 1, b"")
+        self.catalogs.append((self.store, {key: note.version for key, note in self.record_copies.items()}))
 
     def deliver(self, nodes: list[NodeState]) -> None:
         for node in nodes:
-            if node.up and node.takes_notes:
-                node.note_versions = {key: note.version for key, note in self.notes.items()}
-        if witnesses.is_commit_witnessed(self.notes[RUN_KEY], self.store, self.nodes):
-            self.acknowledged = self.notes[RUN_KEY].version
+            if node.up and node.takes_record_copies:
+                node.record_versions = {key: note.version for key, note in self.record_copies.items()}
+        if quorum.is_commit_witnessed(self.record_copies[RUN_KEY], self.store, self.nodes):
+            self.acknowledged = self.record_copies[RUN_KEY].version
 
     def follow_nodes(self) -> None:
-        quorum, former = witnesses.next_quorums(self.store, self.notes, self.nodes)
-        if (store := msgspec.structs.replace(self.store, quorum=quorum, former_quorum=former)) != self.store:
+        current, former = quorum.next_quorums(self.store, self.record_copies, self.nodes)
+        if (store := msgspec.structs.replace(self.store, quorum=current, former_quorum=former)) != self.store:
             self.store = store
             self.write(STORE_KEY)
 
@@ -56,16 +56,16 @@ class Life:
             self.deliver(self.nodes)
 
     def could_begin(self) -> bool:
-        return witnesses.meets_every_witness(self.store, [node for node in self.nodes if node.up])
+        return quorum.meets_every_witness(self.store, [node for node in self.nodes if node.up])
 
     def assert_every_rollback_shows(self) -> None:
         """At worst, all nodes that are ahead of the old catalog are silent, and all others answer."""
         for store, versions in self.catalogs:
             if versions.get(RUN_KEY, 0) < self.acknowledged:
                 unaware = [
-                    node for node in self.nodes if all(v <= versions.get(k, 0) for k, v in node.note_versions.items())
+                    node for node in self.nodes if all(v <= versions.get(k, 0) for k, v in node.record_versions.items())
                 ]
-                assert not witnesses.meets_every_witness(store, unaware)
+                assert not quorum.meets_every_witness(store, unaware)
 
 
 @pytest.mark.parametrize(("domains", "disks"), [(2, 2), (3, 2), (4, 1), (6, 1), (8, 1), (7, 2), (26, 1)])
@@ -78,11 +78,11 @@ def test_no_rollback_hides_an_acknowledged_commit(domains: int, disks: int) -> N
             match draw.choice(["fail", "return", "commit", "follow", "follow", "deliver", "deliver", "deliver"]):
                 case "fail":
                     for node in some:
-                        setattr(node, draw.choice(["up", "takes_notes"]), False)
+                        setattr(node, draw.choice(["up", "takes_record_copies"]), False)
                 case "return":
                     for node in some:
-                        node.up = node.takes_notes = True
-                case "commit" if life.acknowledged == life.notes[RUN_KEY].version:
+                        node.up = node.takes_record_copies = True
+                case "commit" if life.acknowledged == life.record_copies[RUN_KEY].version:
                     life.write(RUN_KEY)
                     commits += 1
                 case "follow":
@@ -103,12 +103,12 @@ def test_nodes_may_die_one_by_one_until_two_domains_are_left(domains: int, disks
         node.up = False
         assert life.could_begin() or len(life.store.quorum.witnesses) <= 3 * disks
         life.settle()
-        assert life.could_begin() and witnesses.can_witness(life.store, life.nodes)
+        assert life.could_begin() and quorum.can_witness(life.store, life.nodes)
     for node in doomed:
         node.up = True
     life.deliver(life.nodes)
     life.settle()
-    assert life.store.quorums == [witnesses.quorum_of(life.nodes)]
+    assert life.store.quorums == [quorum.quorum_of(life.nodes)]
 
 
 @pytest.mark.parametrize(("domains", "at_once"), [(2, 1), (6, 1), (7, 2), (23, 2), (64, 8)])
@@ -125,7 +125,7 @@ def test_the_record_of_an_older_release_needs_all_nodes_but_one() -> None:
     """Its commits may have had only two witnesses, however large the store."""
     nodes = Life(12, 1).nodes
     store = msgspec.msgpack.decode(msgspec.msgpack.encode({"nodes": {node.name: "" for node in nodes}}), type=Store)
-    assert witnesses.meets_every_witness(store, nodes[1:]) and not witnesses.meets_every_witness(store, nodes[2:])
+    assert quorum.meets_every_witness(store, nodes[1:]) and not quorum.meets_every_witness(store, nodes[2:])
 
 
 def test_a_store_that_was_forced_down_to_one_node_takes_the_others_back() -> None:
@@ -133,4 +133,4 @@ def test_a_store_that_was_forced_down_to_one_node_takes_the_others_back() -> Non
     life.store = Store({life.nodes[0].name: ""})
     life.store.nodes |= {node.name: "" for node in life.nodes}
     life.settle()
-    assert life.store.quorums == [witnesses.quorum_of(life.nodes)]
+    assert life.store.quorums == [quorum.quorum_of(life.nodes)]

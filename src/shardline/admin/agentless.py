@@ -37,12 +37,12 @@ class AgentlessLaunch:
         self._view: LaunchView | None = None
 
     async def exchange(self) -> LaunchView:
-        told = await self._leader.call(self.news, HostStatusReply)
-        for refusal in told.refused.values():
+        status_reply = await self._leader.call(self.news, HostStatusReply)
+        for refusal in status_reply.refused.values():
             raise refusal.error()
-        if told.admitted:
-            self.news.epoch = self._member.epoch = told.epoch
-        self.unknown_layouts, old = told.unknown_layouts, self._view
+        if status_reply.admitted:
+            self.news.epoch = self._member.epoch = status_reply.epoch
+        self.unknown_layouts, old = status_reply.unknown_layouts, self._view
         watch = Watch(self.news.launch, old.session if old else 0, old.version if old else 0, _HOLD_SECONDS, True)
         self._view = view = (await self._leader.call(watch, Watched, _HOLD_SECONDS)).view or old
         assert view is not None

@@ -68,12 +68,12 @@ class Admin:
         """Return the nodes, runs, saves, pins and repair of a store that serves."""
         return self._ask(GetStatus(), Status)
 
-    def diagnose(self) -> diagnosis.Findings:
+    def diagnose(self) -> diagnosis.StoreDiagnosis:
         """Find out whether the store serves, and if not, why. Unlike `status`, this needs no leader."""
         try:
             client = self._new_client()
         except AuthenticationError as error:
-            return diagnosis.Findings([], [diagnosis.wrong_token(error)])
+            return diagnosis.StoreDiagnosis([], [diagnosis.wrong_token(error)])
         return _run(client, diagnosis.diagnose(client, self._store, self._timeout))
 
     def checkpoints(self) -> list[CheckpointInfo]:

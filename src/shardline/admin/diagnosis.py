@@ -38,7 +38,7 @@ class CoordinatorInfo(msgspec.Struct):
     role: Literal["leader", "standby", "refused", "unknown"]
 
 
-class Findings(msgspec.Struct):
+class StoreDiagnosis(msgspec.Struct):
     coordinators: list[CoordinatorInfo]
     problems: list[Problem]
     """The likeliest cause comes first. There is at least one if there is no status."""
@@ -46,7 +46,7 @@ class Findings(msgspec.Struct):
     """None unless a leader serves."""
 
 
-async def diagnose(client: Client, store: str, timeout: float) -> Findings:
+async def diagnose(client: Client, store: str, timeout: float) -> StoreDiagnosis:
     """A store that is starting or changing its leader is given `timeout` seconds to come to serve."""
     deadline, silence = clock.now() + timeout, min(max(timeout / 4, _SILENCE_SECONDS), TRANSFER_SECONDS)
     while True:
@@ -61,7 +61,7 @@ def wrong_token(error: AuthenticationError) -> Problem:
     return Problem("wrong_token", str(error), remedy)
 
 
-async def _look(client: Client, addresses: list[str], silence_seconds: float) -> Findings:
+async def _look(client: Client, addresses: list[str], silence_seconds: float) -> StoreDiagnosis:
     async def ask(address: str) -> Diagnosis | ShardlineError:
         try:
             return await client.call(address, Diagnose(), Diagnosis, silence_seconds=_SILENCE_SECONDS)
@@ -70,7 +70,9 @@ async def _look(client: Client, addresses: list[str], silence_seconds: float) ->
 
     answers = dict(zip(addresses, await asyncio.gather(*map(ask, addresses)), strict=True))
     heard = {address: each for address, each in answers.items() if isinstance(each, Diagnosis)}
-    found = Findings([CoordinatorInfo(each, heard[each].role if each in heard else "unknown") for each in answers], [])
+    found = StoreDiagnosis(
+        [CoordinatorInfo(each, heard[each].role if each in heard else "unknown") for each in answers], []
+    )
     problems = [problem for each in heard.values() for problem in each.problems]
     said = ""
     has_leader = any(each.role == "leader" for each in heard.values())

@@ -32,7 +32,7 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
     ask_at, last_said = clock.now(), ""
     while not await launch.changed.until(is_answered, min(_LOOK_SECONDS, timeout / 8)):
         if clock.now() >= ask_at:
-            launch.tell(urgently=False, asking_who_is_absent=True)
+            launch.report_status(urgently=False, asking_who_is_absent=True)
             ask_at = clock.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
         absent = f"Launch {launch.id.token!r} is missing {launch.absent or 'some ranks'}, which did not join in time."
         why = _passing_trouble(launch) or LaunchError(absent)
@@ -52,7 +52,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         is_asked = any(other.restore and other.restore.number == request.number for other in launch.present())
         worker.restore = request
         if not is_asked:
-            launch.tell(urgently=True)
+            launch.report_status(urgently=True)
     try:
         while not await launch.changed.until(is_answered, _LOOK_SECONDS):
             if trouble := _passing_trouble(launch):
@@ -146,4 +146,4 @@ class Batches:
         for pin in pins:
             if pin.number == restore.number and pin.checkpoint:
                 operation = OperationId(launch.id, "restore", pin.checkpoint.step, pin.number)
-                self._context.recount(PutTrace(operation, span_recorder.account(self._context.host, ranks)))
+                self._context.send_trace(PutTrace(operation, span_recorder.host_trace(self._context.host, ranks)))

@@ -23,21 +23,21 @@ class AgentContext:
         self.host = host
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
-        self.keeper_address = peer_address if is_warm else ""
-        self.keeper = WarmCache()
+        self.warm_address = peer_address if is_warm else ""
+        self.warm_cache = WarmCache()
         self.client = Client(token)
         self.leader = LeaderClient(self.client, store)
         self.reader = SegmentReader(self.client)
         self.traffic = AgentTraffic()
-        self.home = PeerServer(peer_address, self.leader, self.reader, self.keeper, self.traffic)
+        self.peer_server = PeerServer(peer_address, self.leader, self.reader, self.warm_cache, self.traffic)
         self.coding_buffers = coding_buffers()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
         self._background = TaskScope()
 
-    def recount(self, recount: PutTrace) -> None:
+    def send_trace(self, put_trace: PutTrace) -> None:
         """Send this host's trace to the leader. If the message is lost, the timeline merely lacks this host."""
-        self.send_to_leader(recount, Done)
+        self.send_to_leader(put_trace, Done)
 
     def send_to_leader(self, request: Message, reply_type: type[Message]) -> None:
         """Try once, and let nobody wait for it."""

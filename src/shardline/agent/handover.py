@@ -34,9 +34,9 @@ def hand_over(launch: HostLaunch, address: str) -> None:
     for worker in launch.present():
         with contextlib.suppress(OSError), unix_socket() as sock:
             adopt = api.Adopt(api.Hello(launch.id, worker.member), refusals)
-            _connect(sock, address).send(adopt, SharedMemory(os.dup(worker.link.fd)))
+            _connect(sock, address).send(adopt, SharedMemory(os.dup(worker.channel.fd)))
             refusals = []
-        worker.link.close()
+        worker.channel.close()
     launch.workers.clear()  # or the coordinator would be told that they have left
 
 

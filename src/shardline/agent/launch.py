@@ -40,7 +40,7 @@ _VIEWS_MISSED_MAX = 8
 @dataclass
 class Worker:
     member: LaunchMember
-    link: WorkerChannel
+    channel: WorkerChannel
     refusal: Failure | None = None
     fenced: str = ""
     news: LaunchNews = field(default_factory=LaunchNews)
@@ -69,7 +69,7 @@ class HostLaunch:
         self.changed = Notifier()
         self._context = context
         self._agent_id = clock.new_id()
-        self.saves = HostSaves(launch, context, self._admitted, self.tell)
+        self.saves = HostSaves(launch, context, self._admitted, self.report_status)
         self._background = TaskScope()
         self._partner = ""
         self._last_commit_at = clock.now()
@@ -78,7 +78,7 @@ class HostLaunch:
         self._told = HostStatusReply(session=0, epoch=0)
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
-        self._is_telling = False
+        self._is_reporting = False
         self._last_worker_left = clock.now()
 
     def present(self) -> list[Worker]:
@@ -86,15 +86,17 @@ class HostLaunch:
 
     def is_at_rest(self) -> bool:
         """Whether another agent could take the workers over without anything being lost or done twice."""
-        is_departure_untold = len(self.present()) < len(self.workers) and (self._has_news.is_set() or self._is_telling)
+        is_departure_untold = len(self.present()) < len(self.workers) and (
+            self._has_news.is_set() or self._is_reporting
+        )
         is_busy = any(
-            not each.member.epoch or not each.calls.is_idle or each.link.is_backed_up for each in self.present()
+            not each.member.epoch or not each.calls.is_idle or each.channel.is_backed_up for each in self.present()
         )
         return not (self.saves.parts() or is_busy or is_departure_untold)
 
     async def run(self) -> None:
         """Return once the workers have gone, their saves and snapshots are over, and the coordinator knows."""
-        self._background.spawn(self._keep_telling())
+        self._background.spawn(self._report_status_forever())
         self._background.spawn(self._keep_watching())
         self._background.spawn(self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
@@ -104,15 +106,15 @@ class HostLaunch:
         await self._background.close()
         await self.saves.close()
 
-    def add(self, member: LaunchMember, link: WorkerChannel) -> Worker:
-        self.workers[member.nonce] = worker = Worker(member, link)
-        self.tell(urgently=len(self.workers) == member.world_size)
+    def add(self, member: LaunchMember, channel: WorkerChannel) -> Worker:
+        self.workers[member.nonce] = worker = Worker(member, channel)
+        self.report_status(urgently=len(self.workers) == member.world_size)
         return worker
 
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
         self._last_worker_left = clock.now()
-        self.tell(urgently=not self.present())
+        self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
         self.saves.stage(worker.member.rank, staging, trouble)
@@ -128,49 +130,51 @@ class HostLaunch:
     def set_draining(self, is_draining: bool) -> None:
         if self.saves.is_draining != is_draining:
             self.saves.is_draining = is_draining
-            self.tell(urgently=True)
+            self.report_status(urgently=True)
 
-    def tell(self, urgently: bool, asking_who_is_absent: bool = False) -> None:
+    def report_status(self, urgently: bool, asking_who_is_absent: bool = False) -> None:
         self._asks_who_is_absent |= asking_who_is_absent
         self._has_news.set()
         if urgently:
             self._has_urgent_news.set()
 
-    async def _keep_telling(self) -> None:
+    async def _report_status_forever(self) -> None:
         while True:
             await self._has_news.wait()
             await wait_for_event(self._has_urgent_news, _LINGER_SECONDS)
             self._has_news.clear()
             self._has_urgent_news.clear()
-            self._is_telling = True
+            self._is_reporting = True
             try:
-                await self._tell_once()
+                await self._report_status_once()
             except Exception as error:
                 self._note_trouble(error)
-                self.tell(urgently=False)
-            self._is_telling = False
+                self.report_status(urgently=False)
+            self._is_reporting = False
             self.changed.fire()
 
-    async def _tell_once(self) -> None:
+    async def _report_status_once(self) -> None:
         if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
             del self.saves.refusals[: excess + _REFUSALS_KEPT // 2]
             self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
         self.saves.pack()
         self.act()
-        tell, refusals = self._describe(), len(self.saves.refusals)
+        host_status, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
-        before, told = self._told, await self._context.leader.call(tell, HostStatusReply)
-        self._told, self.trouble, self.absent = told, None, told.absent or self.absent
-        self.run_has_checkpoints = told.run_has_checkpoints
+        before, status_reply = self._told, await self._context.leader.call(host_status, HostStatusReply)
+        self._told, self.trouble, self.absent = status_reply, None, status_reply.absent or self.absent
+        self.run_has_checkpoints = status_reply.run_has_checkpoints
         # A new session has heard none of the earlier refusals.
-        self._must_repeat_refusals = told.session != before.session and tell.old_refusals < self._refusals_told
+        self._must_repeat_refusals = (
+            status_reply.session != before.session and host_status.old_refusals < self._refusals_told
+        )
         self._refusals_told = refusals
-        for nonce in told.admitted:
-            self.workers[nonce].member.epoch = told.epoch
-        for nonce, failure in told.refused.items():
+        for nonce in status_reply.admitted:
+            self.workers[nonce].member.epoch = status_reply.epoch
+        for nonce, failure in status_reply.refused.items():
             self.workers[nonce].refusal = failure
-        if told.unknown_layouts or self._must_repeat_refusals:
-            self.tell(urgently=True)
+        if status_reply.unknown_layouts or self._must_repeat_refusals:
+            self.report_status(urgently=True)
 
     def _note_trouble(self, error: Exception) -> None:
         """Saves wait out an outage. An internal error would only repeat until their deadline, so it ends them now."""
@@ -206,7 +210,7 @@ class HostLaunch:
     async def _keep_watching(self) -> None:
         while True:
             old, hold = self.view, self._hold_seconds()
-            silence = {each.member.rank: clock.now() - each.link.last_heard for each in self.present()}
+            silence = {each.member.rank: clock.now() - each.channel.last_heard for each in self.present()}
             are_alive = any(seconds < _ALIVE_SECONDS for seconds in silence.values())
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence)
@@ -216,8 +220,8 @@ class HostLaunch:
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
-                if self._must_tell_again(old):
-                    self.tell(urgently=True)
+                if self._must_report_again(old):
+                    self.report_status(urgently=True)
             except Exception as error:
                 self._note_trouble(error)
                 await asyncio.sleep(RETRY_SECONDS)
@@ -227,7 +231,7 @@ class HostLaunch:
         """Large jobs use longer polls, so that the coordinator's idle load stays the same."""
         return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
 
-    def _must_tell_again(self, old: LaunchView | None) -> bool:
+    def _must_report_again(self, old: LaunchView | None) -> bool:
         if (view := self.view) is None:
             return False
         is_joining = any(not worker.member.epoch and not worker.refusal for worker in self.present())
@@ -241,12 +245,14 @@ class HostLaunch:
                 continue
             if outcome.point:
                 self._last_commit_at = clock.now()
-                self._context.keeper.settle(SaveId(self.id.run, outcome.point.serial), outcome, bool(view.successor))
+                self._context.warm_cache.settle(
+                    SaveId(self.id.run, outcome.point.serial), outcome, bool(view.successor)
+                )
             elif outcome.overdue:  # the ranks that missed this attempt must not use its number
                 part = self.saves.own.get(outcome.attempt)
                 for worker in self.present():
                     if part is None or worker.member.rank not in part.stagings:
-                        worker.link.send(Decided(outcome))
+                        worker.channel.send(Decided(outcome))
 
     def act(self) -> None:
         """Do what the leader's last view asks of this host, as far as that is not done yet."""
@@ -255,14 +261,14 @@ class HostLaunch:
         for worker in self.present():
             if worker.fenced != view.fenced:
                 worker.fenced = view.fenced
-                worker.link.send(Fenced(view.fenced))
+                worker.channel.send(Fenced(view.fenced))
         self.saves.conclude_saves(view)
-        successor = view.successor if self._context.keeper_address else None
+        successor = view.successor if self._context.warm_address else None
         news = LaunchNews(view.snapshot_commit, view.commit_failure, successor)
         for worker in self.present():
             if worker.news != news:
                 worker.news = news
-                worker.link.send(news)
+                worker.channel.send(news)
         self.saves.follow(view, self._partner)
 
     def _fail_stranded_saves(self) -> None:
@@ -280,5 +286,5 @@ class HostLaunch:
         # A snapshot's commit begins only when the workers have gone, so its deadline runs from then.
         patience = max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
         last_hope = max([left, *(left + patience if part.attempt.is_snapshot else part.deadline for part in parts)])
-        is_settled = not parts and not self._has_news.is_set() and not self._is_telling
+        is_settled = not parts and not self._has_news.is_set() and not self._is_reporting
         return is_settled or clock.now() > last_hope + _ABANDON_SECONDS

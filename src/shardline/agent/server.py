@@ -21,7 +21,7 @@ from shardline.limits import ARENAS, KIB, RETRY_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, RestoreId
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
-from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsKept, Kept, PutMirror
+from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, PutMirror, Warm
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_address import service_address
 from shardline.rpc.host_channel import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
@@ -32,7 +32,7 @@ from shardline.runtime.tasks import Notifier, TaskScope
 
 log = logging.getLogger(__name__)
 
-Request = GetBlocks | IsKept | BeginMirror | PutMirror
+Request = GetBlocks | IsWarm | BeginMirror | PutMirror
 
 _SAME_BYTES = 128 * KIB
 """Arenas whose sizes differ by less are for one state, whose plain values have changed."""
@@ -90,8 +90,8 @@ class Agent:
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._stopping.until(self._may_stop, 1):
                 break
-            self._context.home.forget_idle()
-            self._context.keeper.forget_spent(idle_seconds)
+            self._context.peer_server.forget_idle()
+            self._context.warm_cache.forget_spent(idle_seconds)
             self._context.client.close_unused()
         await self._background.close()
 
@@ -139,42 +139,42 @@ class Agent:
                 await asyncio.sleep(1)
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
-        if isinstance(request, IsKept):
-            return Kept(self._context.keeper.has(request.save))
+        if isinstance(request, IsWarm):
+            return Warm(self._context.warm_cache.has(request.save))
         if isinstance(request, GetBlocks):
-            await self._context.home.serve(request, connection)
+            await self._context.peer_server.serve(request, connection)
             return None
         if (launch := self._launches.get(request.launch)) is None:
             raise NotFoundError("The partner has no workers of this launch.")
         mirrors = launch.saves.mirrors
         if await (mirrors.begin(request) if isinstance(request, BeginMirror) else mirrors.put(request, connection)):
-            launch.tell(urgently=True)
+            launch.report_status(urgently=True)
         return Done()
 
     async def _serve(self, sock: socket.socket) -> None:
-        with contextlib.suppress(AuthenticationError), contextlib.closing(WorkerChannel(sock)) as link:
+        with contextlib.suppress(AuthenticationError), contextlib.closing(WorkerChannel(sock)) as channel:
             admit()  # the channel has checked that this is our own user
-            await self.attend(link)
+            await self.attend(channel)
 
-    async def attend(self, link: WorkerChannel) -> None:
+    async def attend(self, channel: WorkerChannel) -> None:
         """Serve one worker until it has gone."""
-        messages = link.messages()
+        messages = channel.messages()
         hello, attached = await anext(messages, None) or (None, None)
         if isinstance(hello, api.GetTraffic):
-            link.send(self._context.traffic)
+            channel.send(self._context.traffic)
         elif isinstance(hello, api.Hello):
-            await self._converse(link, hello, messages)
+            await self._converse(channel, hello, messages)
         elif isinstance(hello, api.Adopt) and attached:
             for outcome in hello.refusals:
                 self._launch(hello.hello.launch).saves.refuse(outcome)
-            link.close()  # the other agent has hung up, and a closed socket would keep waking the loop
+            channel.close()  # the other agent has hung up, and a closed socket would keep waking the loop
             with socket.socket(fileno=attached.detach()) as sock, contextlib.closing(WorkerChannel(sock)) as adopted:
                 await self._converse(adopted, hello.hello, adopted.messages())
 
-    async def _converse(self, link: WorkerChannel, hello: api.Hello, messages: Messages) -> None:
-        link.send(api.Greeting(self._is_service))
+    async def _converse(self, channel: WorkerChannel, hello: api.Hello, messages: Messages) -> None:
+        channel.send(api.Greeting(self._is_service))
         launch = self._launch(hello.launch)
-        conversation = Conversation(self._context, self._batches, launch, launch.add(hello.member, link))
+        conversation = Conversation(self._context, self._batches, launch, launch.add(hello.member, channel))
         with contextlib.closing(conversation):
             async for message, memory in messages:
                 conversation.hear(message, memory)
@@ -185,7 +185,7 @@ class Agent:
                 await launch.run()
             finally:
                 del self._launches[name]
-                self._context.keeper.orphan(name)
+                self._context.warm_cache.orphan(name)
                 self._last_busy = clock.now()
                 await launch.close()
 
@@ -217,25 +217,25 @@ class Conversation:
                     arena, trouble = self._map(memory), None
                 except Exception as error:
                     arena, trouble = None, error
-                launch.stage(worker, Staging(worker.link, message, arena), trouble)
+                launch.stage(worker, Staging(worker.channel, message, arena), trouble)
             case api.Refused(outcome):
                 launch.saves.refuse(outcome)
             case api.Closing():
                 worker.member.is_closing = True
-                launch.tell(urgently=True)
+                launch.report_status(urgently=True)
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
             case api.RestoreDone(count):
                 self._stop_answering()
                 worker.member.restores_done = count
-                launch.tell(urgently=all(each.member.restores_done >= count for each in launch.present()))
+                launch.report_status(urgently=all(each.member.restores_done >= count for each in launch.present()))
             case api.Ask():
                 self._stop_answering()
-                self._answering = worker.calls.spawn(self._answer(message, Call(worker.link, message.call)))
+                self._answering = worker.calls.spawn(self._answer(message, Call(worker.channel, message.call)))
 
     def close(self) -> None:
         self._stop_answering()
-        if self._worker.link.is_open:  # otherwise the service agent has taken the worker over
+        if self._worker.channel.is_open:  # otherwise the service agent has taken the worker over
             self._launch.remove(self._worker)
 
     async def _answer(self, ask: api.Ask, call: Call) -> None:
@@ -257,7 +257,7 @@ class Conversation:
                 case api.AskContents():
                     await calls.list_contents(self._context, SaveId(launch.id.run, ask.serial), ask.prefix, call)
                 case api.EvictWarmCache():
-                    self._context.keeper.forget_orphans()
+                    self._context.warm_cache.forget_orphans()
                     call.answer(Done())
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
-from shardline.format.timeline import NAME_LENGTH_MAX, Doing, HostTrace, Span
+from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Phase, Span
 from shardline.runtime import clock
 from shardline.storage.stats import NodeStats
 
@@ -13,11 +13,11 @@ class SpanRecorder:
         self.stats = NodeStats()
         self.size = 0
         """The bytes that have been uploaded or fetched."""
-        self._marks: dict[Doing, float] = {}
+        self._marks: dict[Phase, float] = {}
         self._finished: float | None = None
         self._longest_copy = 0.0
 
-    def begin(self, doing: Doing) -> None:
+    def begin(self, doing: Phase) -> None:
         self._marks[doing], self._finished = clock.now(), None
 
     def finish(self) -> None:
@@ -30,7 +30,7 @@ class SpanRecorder:
         if are_all:
             self._marks["copying"], self._marks["waiting"] = max(copies, key=lambda copy: copy[1])
 
-    def account(self, host: str, ranks: Iterable[int]) -> HostTrace:
+    def host_trace(self, host: str, ranks: Iterable[int]) -> HostTrace:
         now = clock.now()
         marks = sorted(self._marks.items(), key=lambda mark: mark[1])
         times = pairwise([*(at for _, at in marks), self._finished or now])

@@ -68,13 +68,13 @@ class WorkerChannel:
 class Call:
     """A worker's question, and the way to answer it."""
 
-    def __init__(self, link: WorkerChannel, number: int) -> None:
+    def __init__(self, channel: WorkerChannel, number: int) -> None:
         self.number = number
-        self._link = link
+        self._channel = channel
 
     def answer(self, content: Content, memory: SharedMemory | None = None) -> None:
-        self._link.send(Answer(self.number, content), memory)
+        self._channel.send(Answer(self.number, content), memory)
 
     def still_waiting(self, error: ShardlineError | None) -> None:
-        if not self._link.is_backed_up:
+        if not self._channel.is_backed_up:
             self.answer(Waiting(Failure.of(error) if error else None))

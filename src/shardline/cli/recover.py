@@ -44,7 +44,7 @@ def _get_consent(plan: Recovered, yes: bool) -> None:
     typer.echo("\n".join(_describe(plan)), err=True)
     if not (yes or (sys.stdin.isatty() and typer.confirm("Delete these checkpoints for good?", err=True))):
         raise RefusedError(
-            "Nothing was changed. Either these checkpoints or the notes that replace them come from a copy of the "
+            "Nothing was changed. Either these checkpoints or the records that replace them come from a clone of the "
             "store. Stop any node that does and run `shardline recover` again, or agree to delete them with --yes."
         )
 
@@ -55,6 +55,6 @@ def _describe(plan: Recovered) -> Iterator[str]:
     else:
         yield "Serving." if plan.is_done else "Would change the record of no run."
     for node in plan.left_out:
-        yield f"Ignoring {node}: its notes come from another store, or from a copy of this one."
+        yield f"Ignoring {node}: its record copies come from another store, or from a clone of this one."
     for each in plan.deletions:
         yield f"{'Deleted' if plan.is_done else 'Would delete'} step {each.step} of {each.run}."

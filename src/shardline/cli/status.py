@@ -10,7 +10,7 @@ from rich.table import Table
 from rich.text import Text
 
 from shardline.admin.client import Admin
-from shardline.admin.diagnosis import Findings
+from shardline.admin.diagnosis import StoreDiagnosis
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
 from shardline.protocol.operator_api import ProblemCode, RepairInfo, RunInfo, Status
@@ -37,7 +37,7 @@ def status(store: Store, json: Json = False, timeout: Timeout = 5) -> None:
         raise typer.Exit(exit_code)
 
 
-def _judge(found: Findings) -> tuple[str, int]:
+def _judge(found: StoreDiagnosis) -> tuple[str, int]:
     """Return the state and the exit code. While a leader serves, only what it reports itself counts."""
     if found.status is None:
         return "down", _EXITS_WHEN_DOWN.get(found.problems[0].code, 3)
@@ -46,7 +46,7 @@ def _judge(found: Findings) -> tuple[str, int]:
     return ("unreadable", 7) if found.status.problems else ("serving", 0)
 
 
-def _explain(found: Findings) -> Iterator[RenderableType]:
+def _explain(found: StoreDiagnosis) -> Iterator[RenderableType]:
     for problem in found.problems:
         is_warning = found.status and problem not in found.status.problems
         yield f"{'Warning' if is_warning else 'Why'}: {problem.cause}"

@@ -33,6 +33,6 @@ class LeaderContext:
         self.records = Records(leadership, self.registry)
         self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
         self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
-        self.keepers = WarmLookup(client.as_job(), background)
+        self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()
         self.figures = defaultdict[str, RunMeasurements](RunMeasurements)

@@ -54,9 +54,9 @@ class Handlers:
         self._context = context
         self._records, self._registry, self._manifest_store = context.records, context.registry, context.manifest_store
         self._pin_seconds = pin_seconds
-        self._sessions: dict[api.LaunchId, LaunchState] = {}
+        self._launch_states: dict[api.LaunchId, LaunchState] = {}
         self._crashes: dict[api.LaunchId, Failure] = {}
-        self.overview = Overview(context, repair, self._sessions, address)
+        self.overview = Overview(context, repair, self._launch_states, address)
 
     def resume_launches(self) -> None:
         for run in self._records.runs.values():
@@ -70,7 +70,7 @@ class Handlers:
         if isinstance(request, _OfManifest):
             return await self._read_manifest(request)
         await self._context.leadership.confirm()  # or a deposed leader would answer from outdated records
-        return await (self._list(request) if isinstance(request, _Listing) else self._obey(request))
+        return await (self._list(request) if isinstance(request, _Listing) else self._handle_admin(request))
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:
@@ -79,13 +79,13 @@ class Handlers:
                     # The host was admitted, but we have no record of its launch. Either it was pruned, or a newer
                     # leader admitted it. So check that we still lead before we tell the host that it is fenced.
                     await self._context.leadership.confirm()
-                return await self._launch_state(launch).tell(request)
+                return await self._launch_state(launch).report_status(request)
             case api.Watch():
                 return await self._launch_state(request.launch).watch(request)
             case api.GetUploadAssignment():
                 return self._launch_state(request.launch).saves.share(request)
             case api.Demand(restore):
-                return await self._launch_state(restore.launch).want(request)
+                return await self._launch_state(restore.launch).demand(request)
             case api.Progress(restore):
                 return await self._launch_state(restore.launch).progress(request)
             case api.PutTrace(operation):
@@ -94,12 +94,12 @@ class Handlers:
                 return Done()
 
     async def _read_manifest(self, request: _OfManifest) -> Message:
-        save, keepers = request.save, self._context.keepers
+        save, keepers = request.save, self._context.warm_lookup
         manifest = await self._manifest_store.manifest(save)
         match request:
             case api.GetManifestHeader():
                 keepers.begin_asking(save, manifest.keepers)
-                return api.ManifestHeaderReply(manifest.index.root.outline())
+                return api.ManifestHeaderReply(manifest.index.root.header())
             case api.GetPages(numbers=numbers):
                 return api.Pages(_pick(manifest.index.pages, numbers))
             case api.GetListings(keys=keys):
@@ -108,10 +108,10 @@ class Handlers:
             case api.Locate(sections=sections):
                 numbers = manifest.segments_with(sections)
                 keepers.begin_asking(save, manifest.keepers)
-                kept_by = await keepers.of(save, numbers)
+                warm_addresses = await keepers.of(save, numbers)
                 placements = await self._manifest_store.locate(save, numbers)
-                for placement, keeper in zip(placements, kept_by, strict=True):
-                    placement.keeper = keeper
+                for placement, warm_address in zip(placements, warm_addresses, strict=True):
+                    placement.warm_address = warm_address
                 return api.Placements(placements, manifest.first_sections[numbers].tolist())
             case api.Describe():
                 return api.Described(Counter(f"{each.k}+{each.m}" for each in manifest.segments), manifest.timeline)
@@ -119,7 +119,7 @@ class Handlers:
     async def _list(self, request: _Listing) -> Message:
         match request:
             case operator_api.AwaitRescue(run, step):
-                launches = [each.saves for name, each in self._sessions.items() if name.run == run]
+                launches = [each.saves for name, each in self._launch_states.items() if name.run == run]
                 return await await_rescue(launches, step)
             case api.ListSteps(run):
                 return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
@@ -131,7 +131,7 @@ class Handlers:
             case api.ListCheckpoints():
                 return api.Checkpoints(await self._context.tolerances.describe_all())
 
-    async def _obey(self, request: _OfOperator) -> Message:
+    async def _handle_admin(self, request: _OfOperator) -> Message:
         match request:
             case operator_api.GetStatus():
                 return self.overview.status()
@@ -151,7 +151,7 @@ class Handlers:
                 await self._records.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
             case operator_api.Flush(run):
-                launches = {name.token: each.saves for name, each in self._sessions.items() if name.run == run}
+                launches = {name.token: each.saves for name, each in self._launch_states.items() if name.run == run}
                 return flush(request, self._records.run(run), launches, clock.now())
             case operator_api.Drain(node, is_draining):
                 if is_draining and (reason := self._registry.why_saves_are_refused()):
@@ -160,7 +160,7 @@ class Handlers:
         return Done()
 
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
-        launch_state = self._sessions.get(operation.launch)
+        launch_state = self._launch_states.get(operation.launch)
         attempt = Attempt(operation.step, operation.number, operation.restores)
         save = launch_state.saves.live.get(attempt) if launch_state else None
         return save.barrier.trace_builder if save else None
@@ -168,13 +168,13 @@ class Handlers:
     def _launch_state(self, launch: api.LaunchId) -> LaunchState:
         if crash := self._crashes.get(launch):
             raise crash.error()
-        if launch not in self._sessions:
+        if launch not in self._launch_states:
             check_run_name(launch.run)
-            self._sessions[launch] = launch_state = LaunchState(
-                launch, self._sessions, self._context, self._pin_seconds
+            self._launch_states[launch] = launch_state = LaunchState(
+                launch, self._launch_states, self._context, self._pin_seconds
             )
             self._context.background.spawn(self._run_launch_state(launch, launch_state))
-        return self._sessions[launch]
+        return self._launch_states[launch]
 
     async def _run_launch_state(self, launch: api.LaunchId, launch_state: LaunchState) -> None:
         try:
@@ -183,7 +183,7 @@ class Handlers:
         except Exception as error:
             self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
         finally:
-            del self._sessions[launch]
+            del self._launch_states[launch]
         if launch in self._crashes:
             await asyncio.sleep(_CRASHED_SECONDS)
             del self._crashes[launch]

@@ -80,7 +80,7 @@ class Leader:
 
     async def run(self) -> None:
         """Return when this coordinator must stand for election again."""
-        self._spawn_vital(self._govern())
+        self._spawn_vital(self._serve_term())
         self._spawn_vital(self._leadership.defend(self.leadership_transfer.gives_way_to))
         try:
             await self._ended.wait()
@@ -154,7 +154,7 @@ class Leader:
         if self._is_serving:
             yield from self._handlers.overview.metrics()
 
-    async def _govern(self) -> None:
+    async def _serve_term(self) -> None:
         records, registry = self._records, self._registry
         await records.load()
         self._is_loaded = True
@@ -172,7 +172,7 @@ class Leader:
         while not self._is_behind():
             newcomers = [node for node in registry.up() if records.store.nodes.get(node.name) != node.address]
             if newcomers or records.is_store_outdated():
-                await records.enrol(newcomers)
+                await records.add_nodes(newcomers)
             await asyncio.sleep(max(_LOOK_SECONDS, len(registry.nodes) / _NODES_CHECKED_PER_SECOND))
 
     async def _begin(self) -> None:
@@ -192,7 +192,7 @@ class Leader:
                 if request.force and not request.is_dry_run:
                     await self._records.force_quorum()
                 return operator_api.Recovered([])
-            plan = self._records.plan_recovery(await self._collect_notes(), request.force)
+            plan = self._records.plan_recovery(await self._collect_record_copies(), request.force)
             left_out = [f"{node.name} at {node.address}" for node in plan.left_out]
             if request.is_dry_run or not set(plan.deletions) <= set(request.consent):
                 return operator_api.Recovered(plan.runs, False, plan.deletions, left_out)
@@ -205,15 +205,17 @@ class Leader:
                 log.warning("An operator agreed to delete step %d of run %r", deletion.step, deletion.run)
             return operator_api.Recovered(plan.runs, True, plan.deletions, left_out)
 
-    async def _collect_notes(self) -> list[recovery.RecordHolder]:
+    async def _collect_record_copies(self) -> list[recovery.RecordHolder]:
         """Get the nodes' record copies. Refused nodes are asked too, since a foreign one may have a real one's name."""
 
         async def ask(name: str, address: str) -> recovery.RecordHolder:
             reply = await self._client.call(address, GetRecordCopies(), RecordCopies)
-            return recovery.RecordHolder(name, address, {note.key: note for note in reply.notes})
+            return recovery.RecordHolder(
+                name, address, {record_copy.key: record_copy for record_copy in reply.record_copies}
+            )
 
         holders = []
-        for refused in self._admission.refused_with_notes():
+        for refused in self._admission.refused_with_record_copies():
             with contextlib.suppress(ShardlineError):
                 holders.append(await ask(refused.name, refused.address))
         return holders + [await ask(node.name, node.address) for node in self._registry.up()]

@@ -3,9 +3,9 @@
 import zlib
 
 
-def seal(body: bytes) -> bytes:
+def with_crc(body: bytes) -> bytes:
     return body + zlib.crc32(body).to_bytes(4, "little")
 
 
-def unseal(data: bytes) -> bytes | None:
-    return data[:-4] if len(data) > 4 and seal(data[:-4]) == data else None
+def without_crc(data: bytes) -> bytes | None:
+    return data[:-4] if len(data) > 4 and with_crc(data[:-4]) == data else None

@@ -20,13 +20,13 @@ _PAGES_AT_ONCE = 16
 class Lookup:
     """A mistake in one reader's layout is recorded in `errors`, and does not stop the other readers."""
 
-    def __init__(self, outline: ManifestHeader, readers: Sequence[Layout]) -> None:
-        self._outline = outline
+    def __init__(self, header: ManifestHeader, readers: Sequence[Layout]) -> None:
+        self._header = header
         self._readers = readers
         self.errors: dict[int, ShardlineError] = {}
 
     def tensor_pages(self) -> list[int]:
-        return self._outline.pages_of_names({tensor.name for reader in self._readers for tensor in reader.tensors})
+        return self._header.pages_of_names({tensor.name for reader in self._readers for tensor in reader.tensors})
 
     def keys(self, tensor_pages: Mapping[int, bytes]) -> Ints:
         saved = read_tensor_pages(tensor_pages)
@@ -40,9 +40,9 @@ class Lookup:
                 self.errors[number], rows = error, np.zeros(0, np.int64)
             boxes = reader.boxes[rows]
             position = np.array(found, np.int64)[boxes.tensor]
-            lo, hi = boxes.lo[:, : self._outline.dimensions], boxes.hi[:, : self._outline.dimensions]
+            lo, hi = boxes.lo[:, : self._header.dimensions], boxes.hi[:, : self._header.dimensions]
             rows_by_reader.append(rows)
-            wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._outline.dimensions))
+            wanted.append(Boxes(saved.numbers[position], lo, hi).widened(self._header.dimensions))
             bucketings.append(saved.bucketing[position])
         self._reader_of = np.repeat(np.arange(len(rows_by_reader)), [len(rows) for rows in rows_by_reader])
         self._row_of = np.concatenate(rows_by_reader)
@@ -53,7 +53,7 @@ class Lookup:
 
     def overlaps(self, chunk_pages: Sequence[bytes]) -> Overlaps:
         firsts = range(0, max(len(chunk_pages), 1), _PAGES_AT_ONCE)
-        tables = (self._outline.read_chunk_pages(chunk_pages[first : first + _PAGES_AT_ONCE]) for first in firsts)
+        tables = (self._header.read_chunk_pages(chunk_pages[first : first + _PAGES_AT_ONCE]) for first in firsts)
         overlaps = Overlaps(self._wanted, self._merged_boxes.weights(), tables)
         for box in np.flatnonzero(np.isin(self._merged_boxes.of_member, overlaps.unfilled_boxes)):
             reader, row = int(self._reader_of[box]), self._row_of[box]

@@ -67,7 +67,7 @@ class Root(ManifestHeader, dict=True):
     first_keys: list[int]
     last_keys: list[int]
 
-    def outline(self) -> ManifestHeader:
+    def header(self) -> ManifestHeader:
         return ManifestHeader(self.dimensions, self.first_names)
 
     def pages_of_keys(self, keys: Ints) -> list[int]:

@@ -10,7 +10,7 @@ from shardline.format.parsing import inflate, parse
 from shardline.limits import MESSAGE_BYTES_MAX
 
 Kind = Literal["save", "failed save", "restore"]
-Doing = Literal["gathering", "copying", "waiting", "planning", "uploading", "fetching"]
+Phase = Literal["gathering", "copying", "waiting", "planning", "uploading", "fetching"]
 """`gathering` is the wait for a host's last worker, and `waiting` that for the other hosts and the plan."""
 
 NAME_LENGTH_MAX = 255
@@ -19,7 +19,7 @@ STATS = np.dtype([(name, "<f8") for name in ("first", "last", "bytes", "requests
 
 
 class Span(msgspec.Struct, frozen=True, gc=False):
-    doing: Doing
+    doing: Phase
     start: float
     end: float
 
@@ -35,7 +35,7 @@ class HostTrace(msgspec.Struct):
     size: int
     nodes: str
     """The addresses of the nodes that the host used, one on each line."""
-    tallies: Annotated[bytes, msgspec.Meta(max_length=NODES_MAX * STATS.itemsize)]
+    node_stats: Annotated[bytes, msgspec.Meta(max_length=NODES_MAX * STATS.itemsize)]
     """A `STATS` row for each node.
 
     An object for every pair of host and node would take the leader too long to decode.
@@ -43,7 +43,7 @@ class HostTrace(msgspec.Struct):
     longest_copy_seconds: float = 0
 
     def __post_init__(self) -> None:
-        if len(self.tallies) != STATS.itemsize * (self.nodes.count("\n") + bool(self.nodes)):
+        if len(self.node_stats) != STATS.itemsize * (self.nodes.count("\n") + bool(self.nodes)):
             raise ValueError("there must be one tally for each node")
 
 

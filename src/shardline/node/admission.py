@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Callable
 
 from shardline.limits import MIB
 from shardline.rpc.connection import Connection
-from shardline.rpc.server import reassuring
+from shardline.rpc.server import sending_keepalives
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers
 
@@ -20,21 +20,21 @@ AT_ONCE_MIN, AT_ONCE_MAX = 2, 12
 _BRISK_BYTES_PER_SECOND = 2 * MIB
 _START_SECONDS = 0.05
 """What even the smallest transfer may take."""
-_TURN_SECONDS_MIN = 0.5
+_PERMIT_SECONDS_MIN = 0.5
 _TIMES_TYPICAL = 4
 
 
 class AdmissionControl:
     def __init__(self, buffers: Buffers) -> None:
         self._buffers = buffers
-        self._turns = asyncio.Semaphore(AT_ONCE_MIN)
+        self._permits = asyncio.Semaphore(AT_ONCE_MIN)
         self._at_once = AT_ONCE_MIN
-        self._turns_to_withdraw = 0
-        self._durations: deque[float] = deque([_TURN_SECONDS_MIN], maxlen=16)
+        self._permits_to_withdraw = 0
+        self._durations: deque[float] = deque([_PERMIT_SECONDS_MIN], maxlen=16)
 
     @property
     def is_link_scarce(self) -> bool:
-        return self._turns.locked() or self._at_once < AT_ONCE_MAX
+        return self._permits.locked() or self._at_once < AT_ONCE_MAX
 
     @contextlib.asynccontextmanager
     async def enter(self, connection: Connection) -> AsyncIterator[tuple[memoryview, Callable[[int], None]]]:
@@ -43,15 +43,15 @@ class AdmissionControl:
         The permit also expires, so that a stalled client does not keep others out.
         """
         async with contextlib.AsyncExitStack() as stack:
-            must_wait = self._turns.locked() or self._buffers.are_all_lent
-            async with reassuring(connection) if must_wait else contextlib.nullcontext():
-                await self._turns.acquire()
-                turn = _Permit(connection, self._pass_on, self._durations)
-                stack.callback(turn.release)
+            must_wait = self._permits.locked() or self._buffers.are_all_lent
+            async with sending_keepalives(connection) if must_wait else contextlib.nullcontext():
+                await self._permits.acquire()
+                permit = _Permit(connection, self._pass_on, self._durations)
+                stack.callback(permit.release)
                 buffer = await stack.enter_async_context(self._buffers.borrow())
             if must_wait and connection.is_stale():
                 raise ConnectionResetError("the client has turned to another node")
-            yield buffer, lambda size: self._adapt(size, turn.end())
+            yield buffer, lambda size: self._adapt(size, permit.end())
 
     def _adapt(self, size: int, seconds: float) -> None:
         """Each transfer moves the limit by at most one, so a few slow clients cannot throttle a fast link."""
@@ -61,13 +61,13 @@ class AdmissionControl:
                 self._pass_on()
         elif self._at_once > AT_ONCE_MIN:
             self._at_once -= 1
-            self._turns_to_withdraw += 1
+            self._permits_to_withdraw += 1
 
     def _pass_on(self) -> None:
-        if self._turns_to_withdraw:
-            self._turns_to_withdraw -= 1
+        if self._permits_to_withdraw:
+            self._permits_to_withdraw -= 1
         else:
-            self._turns.release()
+            self._permits.release()
 
 
 class _Permit:
@@ -75,7 +75,7 @@ class _Permit:
         self._began = clock.now()
         self._pass_on = pass_on
         self._durations = durations
-        seconds = max(_TURN_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(durations))
+        seconds = max(_PERMIT_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(durations))
         self._expiry = asyncio.get_running_loop().call_later(seconds, self._run_out, connection, seconds)
 
     def end(self) -> float:

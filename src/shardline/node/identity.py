@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from shardline.errors import InvalidInputError
-from shardline.format.checksums import seal, unseal
+from shardline.format.checksums import with_crc, without_crc
 from shardline.node.filesystem import FileSystem
 from shardline.runtime import clock
 
@@ -45,8 +45,8 @@ class IdentityFile:
         found = self._read()
         if found is None and (stray := self._find_stray_entry()) and not has_valid_data():
             raise InvalidInputError(
-                f"{root} is not a storage node's folder: it holds {stray!r}, and no identity, note or fragment that "
-                "is valid. Nothing in it was changed. Give --dir an empty folder, or one that a node has used."
+                f"{root} is not a storage node's folder: it holds {stray!r}, and no identity, record copy or fragment "
+                "that is valid. Nothing in it was changed. Give --dir an empty folder, or one that a node has used."
             )
         self._disk_id = found.disk_id if found else clock.new_name(8)
 
@@ -70,7 +70,7 @@ class IdentityFile:
             found = self.check()
             if found and (found.store_id or not store_id):
                 return
-            data = seal(msgspec.msgpack.encode(Identity(self._disk_id, store_id)))
+            data = with_crc(msgspec.msgpack.encode(Identity(self._disk_id, store_id)))
             # A node on a full or read-only disk must still serve what it has. Its next write tries again.
             with contextlib.suppress(OSError):
                 self._files.write(self._root / _PARTIAL_FILE, memoryview(data), sync=True)
@@ -80,7 +80,9 @@ class IdentityFile:
 
     def _read(self) -> Identity | None:
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            return msgspec.msgpack.decode(unseal(self._files.read(self._root / IDENTITY_FILE)) or b"", type=Identity)
+            return msgspec.msgpack.decode(
+                without_crc(self._files.read(self._root / IDENTITY_FILE)) or b"", type=Identity
+            )
         return None
 
     def _find_stray_entry(self) -> str | None:

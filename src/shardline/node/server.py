@@ -25,7 +25,7 @@ from shardline.rpc.client import Client
 from shardline.rpc.config import parse_store
 from shardline.rpc.connection import Connection
 from shardline.rpc.metrics import Metric
-from shardline.rpc.server import reassuring, serve
+from shardline.rpc.server import sending_keepalives, serve
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.tasks import in_thread, wait_for_event
@@ -33,13 +33,13 @@ from shardline.runtime.tasks import in_thread, wait_for_event
 log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect
-_OfNotes = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies
-Request = JobRequest | _OfNotes | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode | api.Ping
+_RecordCopyRequest = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies
+Request = JobRequest | _RecordCopyRequest | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode | api.Ping
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
 """The longest wait between two sections. The writer may be queued at another node, or may have lost power."""
-_ANNOUNCE_SECONDS, _ANNOUNCE_SECONDS_MAX = 0.5, 1.5
+_HEARTBEAT_SECONDS, _HEARTBEAT_SECONDS_MAX = 0.5, 1.5
 _ANNOUNCEMENTS_PER_SECOND = 256
 """The rate of heartbeats that all nodes together aim for, once the leader knows them."""
 _SWEEP_SECONDS = 2.0
@@ -79,7 +79,7 @@ class Node:
     async def run(self, listener: socket.socket, address: str, store: str) -> None:
         self._address = address
         coordinators = parse_store(store)
-        announcements = (self._announce(coordinator, coordinators, address) for coordinator in coordinators)
+        announcements = (self._send_heartbeats(coordinator, coordinators, address) for coordinator in coordinators)
         serving = serve(listener, self._token, Request, self._handle, JobRequest)
         await asyncio.gather(serving, self._sweep(), self._scrub(), self._monitor.run(), self._probe(), *announcements)
 
@@ -104,26 +104,26 @@ class Node:
                 if request.is_for_a_drop:
                     self._require_not_dropping(fragment)
                 sections = range(fragment.segment.sections) if section is None else [section]
-                async with reassuring(connection):
+                async with sending_keepalives(connection):
                     return api.Inspected(await self._inspect(fragment, sections))
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
-                async with reassuring(connection):
-                    with self._drafting(fragment, is_from_job=False) as partial:
+                async with sending_keepalives(connection):
+                    with self._writing_partial(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders))
-            case api.PutRecordCopies(notes):
-                for note in notes:
-                    await self._monitor.call("write", self._disk.keep, note, notes)
+            case api.PutRecordCopies(record_copies):
+                for record_copy in record_copies:
+                    await self._monitor.call("write", self._disk.keep, record_copy, record_copies)
                 self._has_trash.set()
             case api.DropRecordCopies(terms):
-                await self._monitor.call("write", self._disk.drop_notes, terms)
+                await self._monitor.call("write", self._disk.drop_record_copies, terms)
             case api.DropOrphans():
-                await self._monitor.call("write", self._disk.drop_strays, request)
+                await self._monitor.call("write", self._disk.drop_orphans, request)
             case api.DropDuplicates():
-                async with reassuring(connection):
-                    await self._drop_surplus(request)
+                async with sending_keepalives(connection):
+                    await self._drop_duplicates(request)
             case api.GetRecordCopies():
-                return api.RecordCopies(list(self._disk.notes.values()))
+                return api.RecordCopies(list(self._disk.record_copies.values()))
             case api.PollNode():
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
                 return await self._poll(request)
@@ -134,7 +134,7 @@ class Node:
         if fragment.index >= fragment.segment.width:
             raise InvalidInputError("A fragment does not fit its segment.")
         self._traffic.data_requests += 1
-        with self._drafting(fragment, is_from_job=not connection.is_operator) as partial:
+        with self._writing_partial(fragment, is_from_job=not connection.is_operator) as partial:
             await self._take_section(partial, connection)
             while partial.next_blocks:
                 if not await connection.has_more_payload(_STREAM_IDLE_SECONDS):
@@ -145,14 +145,14 @@ class Node:
     async def _take_section(self, partial: PartialFragment, connection: Connection) -> None:
         self._monitor.require("write")
         size = partial.fragment.segment.records_size(partial.next_blocks)
-        async with self._inbound.enter(connection) as (buffer, end_turn):
+        async with self._inbound.enter(connection) as (buffer, release_permit):
             await connection.fetch_payload(records := buffer[partial.size % ALIGNMENT :][:size])
-            end_turn(size)
+            release_permit(size)
             self._traffic.bytes_in += size
             await self._monitor.call("write", self._disk.append, partial, records)
 
     @contextlib.contextmanager
-    def _drafting(self, fragment: api.Fragment, is_from_job: bool) -> Iterator[PartialFragment]:
+    def _writing_partial(self, fragment: api.Fragment, is_from_job: bool) -> Iterator[PartialFragment]:
         partial = PartialFragment(fragment, is_from_job)
         try:
             yield partial
@@ -166,12 +166,12 @@ class Node:
             raise InvalidInputError("The segment has no such extent.")
         self._monitor.require("read")
         self._traffic.data_requests += 1
-        async with self._outbound.enter(connection) as (buffer, end_turn):
+        async with self._outbound.enter(connection) as (buffer, release_permit):
             records = await self._monitor.call("read", self._disk.read_records, fragment, blocks, buffer)
             await connection.send(Done(), *records)
             self._traffic.bytes_out += (size := sum(map(len, records)))
             await connection.until_delivered(lambda: self._outbound.is_link_scarce)
-            end_turn(size)
+            release_permit(size)
 
     async def _inspect(self, fragment: api.Fragment, sections: Iterable[int]) -> bool:
         for section in sections:
@@ -183,7 +183,7 @@ class Node:
                     return False
         return True
 
-    async def _drop_surplus(self, request: api.DropDuplicates) -> None:
+    async def _drop_duplicates(self, request: api.DropDuplicates) -> None:
         """Delete a duplicate fragment, but never the last copy, however late the request comes and whoever else leads.
 
         A node marks its copy before it asks the other node, and vouches for no copy that it has marked. So of two nodes
@@ -193,10 +193,12 @@ class Node:
         self._dropping.add(fragment)
         try:
             inspect = api.Inspect(fragment, is_for_a_drop=True)
-            twin = await self._client.call(request.twin, inspect, api.Inspected, silence_seconds=TRANSFER_SECONDS)
-            if not twin.is_intact:
+            other_copy = await self._client.call(
+                request.other_copy, inspect, api.Inspected, silence_seconds=TRANSFER_SECONDS
+            )
+            if not other_copy.is_intact:
                 raise RefusedError("A node keeps its copy of a fragment, since the other is damaged or gone.")
-            await self._monitor.call("write", self._disk.drop_surplus, request)
+            await self._monitor.call("write", self._disk.drop_duplicates, request)
         finally:
             self._dropping.remove(fragment)
 
@@ -230,7 +232,7 @@ class Node:
 
     def _node_report(self, poll: api.PollNode) -> api.NodeReport:
         disk = self._disk
-        versions, page = disk.note_versions(), disk.page(poll.cursor, poll.uploading, poll.wanted)
+        versions, page = disk.record_versions(), disk.page(poll.cursor, poll.uploading, poll.wanted)
         self._usage = usage = disk.usage()
         return api.NodeReport(
             self._name,
@@ -245,11 +247,11 @@ class Node:
             self._process_id,
         )
 
-    async def _announce(self, coordinator: str, coordinators: list[str], address: str) -> None:
+    async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:
         """Send heartbeats even after the leader has answered, since one that has lost its catalog knows of no nodes."""
         said = ""
         while True:
-            pause = _ANNOUNCE_SECONDS
+            pause = _HEARTBEAT_SECONDS
             try:
                 origin = self._disk.origin()
                 request = NodeHeartbeat(self._name, address, origin, coordinators, self._domain, self._process_id)
@@ -258,7 +260,7 @@ class Node:
                 level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)
             else:
                 level, news = logging.INFO, f"{coordinator} leads, and has heard of {self._name} at {address}"
-                pause = min(max(pause, reply.nodes / _ANNOUNCEMENTS_PER_SECOND), _ANNOUNCE_SECONDS_MAX)
+                pause = min(max(pause, reply.nodes / _ANNOUNCEMENTS_PER_SECOND), _HEARTBEAT_SECONDS_MAX)
                 self._has_served |= reply.is_drained is False
                 if reply.is_drained:
                     return await self._retire()

@@ -60,8 +60,8 @@ class SavePlan:
     tensors: list[Tensor]
     """Sorted by name."""
     chunks: Chunks
-    shares: list[UploadAssignment]
-    twins: ReplicaPairs
+    assignments: list[UploadAssignment]
+    replica_pairs: ReplicaPairs
 
 
 def plan_save(hosts: Iterable[Layout]) -> SavePlan:
@@ -84,23 +84,23 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     sizes = sizes_of(owned)
     uploads = np.zeros(len(owned), np.bool_)
     uploads[chosen] = sizes[chosen] > 0
-    twins = _pair_twins(layout.boxes, rows, new_box)
+    replica_pairs = _pair_replicas(layout.boxes, rows, new_box)
     hashes = np.zeros(len(owned), np.bool_)
-    hashes[twins.rows] = hashes[twins.other_rows] = True
-    addresses, shares = _assign_addresses(sizes * uploads, hashes & (layout.boxes.replicas == 1), rows_by_host)
+    hashes[replica_pairs.rows] = hashes[replica_pairs.other_rows] = True
+    addresses, assignments = _assign_addresses(sizes * uploads, hashes & (layout.boxes.replicas == 1), rows_by_host)
     chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)
-    return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], shares, twins)
+    return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], assignments, replica_pairs)
 
 
-def compare_copies(tensors: Sequence[Tensor], twins: ReplicaPairs, samples: NDArray[np.uint64]) -> list[str]:
+def compare_copies(tensors: Sequence[Tensor], replica_pairs: ReplicaPairs, samples: NDArray[np.uint64]) -> list[str]:
     """Raise if the copies of a tensor differ. Return warnings about plain values whose copies do."""
-    differing = np.flatnonzero(differ(samples[twins.rows], samples[twins.other_rows]))
+    differing = np.flatnonzero(differ(samples[replica_pairs.rows], samples[replica_pairs.other_rows]))
 
     def describe(number: int) -> str:
-        ranks = name_ranks(twins.ranks[differing[twins.tensor[differing] == number]].ravel())
+        ranks = name_ranks(replica_pairs.ranks[differing[replica_pairs.tensor[differing] == number]].ravel())
         return f"{tensors[number].name!r} differs between {ranks}, which hold it as copies of each other."
 
-    numbers = np.unique(twins.tensor[differing]).tolist()
+    numbers = np.unique(replica_pairs.tensor[differing]).tolist()
     if arrays := [number for number in numbers if tensors[number].is_array]:
         others = f" {len(arrays) - 1} more differ, up to {tensors[arrays[-1]].name!r}." if arrays[1:] else ""
         raise InvalidInputError(
@@ -231,17 +231,17 @@ def segment_starts(share_size: int) -> range:
 
 
 def _assign_addresses(sizes: Ints, hashes: Mask, rows_by_host: Sequence[int]) -> tuple[Ints, list[UploadAssignment]]:
-    addresses, shares, section, segment = [], [], 0, 0
+    addresses, assignments, section, segment = [], [], 0, 0
     edges = np.cumsum(rows_by_host)[:-1]
     for host_sizes, host_hashes in zip(np.split(sizes, edges), np.split(hashes, edges), strict=True):
         addresses.append(section * SECTION_BYTES + starts_of(host_sizes))
-        shares.append(share := UploadAssignment(host_sizes > 0, host_hashes, segment, int(host_sizes.sum())))
+        assignments.append(share := UploadAssignment(host_sizes > 0, host_hashes, segment, int(host_sizes.sum())))
         section += -(-share.size // SECTION_BYTES)
         segment += len(segment_starts(share.size))
-    return np.concatenate(addresses), shares
+    return np.concatenate(addresses), assignments
 
 
-def _pair_twins(boxes: Holdings, rows: Ints, new_box: Mask) -> ReplicaPairs:
+def _pair_replicas(boxes: Holdings, rows: Ints, new_box: Mask) -> ReplicaPairs:
     copies, originals = rows[~new_box], rows[new_box][np.cumsum(new_box)[~new_box] - 1]
     must_match = boxes.may_differ[copies] == 0
     copies, originals = copies[must_match], originals[must_match]

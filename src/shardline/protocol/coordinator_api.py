@@ -70,7 +70,7 @@ class UploadResult(msgspec.Struct):
     upload: UploadGrant
     segments: list[Segment]
     samples: bytes
-    keeper: PeerAddress
+    warm_address: PeerAddress
     """The address at which the host serves these segments from its warm cache. Empty if it does not."""
 
 
@@ -106,7 +106,7 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     layout_digest: bytes | None = None
     """Given once every worker on the host has staged."""
     report: UploadResult | None = None
-    account: HostTrace | None = None
+    host_trace: HostTrace | None = None
     renews: bool = False
     """Whether `seconds_left` may extend the deadline. Otherwise it can only shorten it."""
     sequence: Natural = 0
@@ -295,7 +295,7 @@ class GetManifestHeader(Message):
 
 
 class ManifestHeaderReply(Message):
-    outline: ManifestHeader
+    header: ManifestHeader
 
 
 class GetPages(Message):
@@ -327,7 +327,7 @@ class Placement(msgspec.Struct, array_like=True):
     segment: Segment
     holders: list[tuple[int, str]]
     """Pairs of fragment index and node address, the most promising first."""
-    keeper: str = ""
+    warm_address: str = ""
     """An agent that had the segment in memory a moment ago."""
     is_complete: bool = True
     """False while a node is silent, since that node may hold fragments which are not listed here."""
@@ -346,7 +346,7 @@ class RestoreId(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Demand(Message):
-    """What a host is about to read. Answered by `Homes`, and sent again until that is ready."""
+    """What a host is about to read. Answered by `Owners`, and sent again until that is ready."""
 
     restore: RestoreId
     ranks: list[Rank]
@@ -354,11 +354,11 @@ class Demand(Message):
     address: PeerAddress
     """Where the host serves its peers. Empty if it takes no part."""
     runs: bytes | None
-    """The packed `Wants`. None while the host is still planning, which makes the others wait a little longer."""
+    """The packed `DemandedRuns`. None while the host is still planning, which makes the others wait a little longer."""
     hold_seconds: Seconds
 
 
-class Homes(Message):
+class Owners(Message):
     """The partitions that a host reads from or owns, with their owners. The host reads all else from storage."""
 
     is_ready: bool
@@ -422,7 +422,7 @@ class PutTrace(Message):
     """A host's part in a restore or a failed save. Answered by `Done`, and never sent again."""
 
     operation: OperationId
-    account: HostTrace
+    host_trace: HostTrace
 
 
 class GetTrace(Message):
@@ -496,7 +496,7 @@ class CandidateInfo(msgspec.Struct):
     address: str
     nodes: list[str] = []
     hosts: int = 0
-    has_given_way_lately: bool = False
+    has_stepped_down_lately: bool = False
 
 
 class IsLeading(Message):

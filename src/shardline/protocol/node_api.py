@@ -58,7 +58,7 @@ class Rebuild(Message):
 class PutRecordCopies(Message):
     """Store these record copies durably and in order, and delete the saves that they declare dead."""
 
-    notes: list[RecordCopy]
+    record_copies: list[RecordCopy]
 
 
 class DropRecordCopies(Message):
@@ -75,21 +75,21 @@ class DropOrphans(Message):
     """
 
     save: SaveId
-    note_version: int
+    record_version: int
     term_id: int
     segment_ids: list[int]
 
 
 class DropDuplicates(Message):
-    """Delete this fragment if the node at `twin` has an intact copy, and is not about to delete that.
+    """Delete this fragment if the node at `other_copy` has an intact copy, and is not about to delete that.
 
-    The node checks `note_version` and `term_id` as it does for `DropOrphans`.
+    The node checks `record_version` and `term_id` as it does for `DropOrphans`.
     """
 
     fragment: Fragment
-    note_version: int
+    record_version: int
     term_id: int
-    twin: str
+    other_copy: str
 
 
 class GetRecordCopies(Message):
@@ -97,7 +97,7 @@ class GetRecordCopies(Message):
 
 
 class RecordCopies(Message):
-    notes: list[RecordCopy]
+    record_copies: list[RecordCopy]
 
 
 class Ping(Message):
@@ -177,7 +177,7 @@ class DiskFault(msgspec.Struct, frozen=True):
 class NodeReport(Message):
     name: str
     origin: Origin
-    note_versions: dict[str, int]
+    record_versions: dict[str, int]
     page: Page
     traffic: Traffic
     free_bytes: int

@@ -97,8 +97,8 @@ class PutMirror(Message):
     checksum: int
 
 
-class IsKept(Message):
-    """Does this host still have in memory what it uploaded of a save? Answered by `Kept`.
+class IsWarm(Message):
+    """Does this host still have in memory what it uploaded of a save? Answered by `Warm`.
 
     The coordinator asks this. So does an agent that only wants to know whether a silent peer is back.
     """
@@ -106,5 +106,5 @@ class IsKept(Message):
     save: SaveId
 
 
-class Kept(Message):
-    is_kept: bool
+class Warm(Message):
+    is_warm: bool

@@ -37,8 +37,8 @@ async def look_at(
     raise UnavailableError(f"Run {run!r} retires its checkpoints faster than they can be looked at. Try again.")
 
 
-async def get_outline(leader: LeaderClient, save: SaveId) -> ManifestHeader:
-    return (await leader.call(GetManifestHeader(save), ManifestHeaderReply)).outline
+async def get_manifest_header(leader: LeaderClient, save: SaveId) -> ManifestHeader:
+    return (await leader.call(GetManifestHeader(save), ManifestHeaderReply)).header
 
 
 async def get_pages(leader: LeaderClient, save: SaveId, numbers: list[int]) -> dict[int, bytes]:
@@ -54,5 +54,5 @@ async def get_listings(leader: LeaderClient, save: SaveId, keys: Ints) -> list[b
 
 
 async def list_tensors(leader: LeaderClient, save: SaveId, prefix: str = "") -> list[Tensor]:
-    pages = await get_pages(leader, save, (await get_outline(leader, save)).pages_of_prefix(prefix))
+    pages = await get_pages(leader, save, (await get_manifest_header(leader, save)).pages_of_prefix(prefix))
     return [tensor for tensor in read_tensor_pages(pages).tensors if tensor.name.startswith(prefix)]

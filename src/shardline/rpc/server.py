@@ -32,10 +32,10 @@ NEEDS_OPERATOR = "This takes the operator's token, and SHARDLINE_TOKEN holds a j
 _CONNECTION_ERRORS = ConnectionError, TimeoutError, ssl.SSLError
 _ACCEPTS_PER_TURN = 64
 _STRANGER_SECONDS = TRANSFER_SECONDS
-_STRANGERS_MAX = 8192
+_UNAUTHENTICATED_MAX = 8192
 """Well above the 3,072 honest hosts that may connect at once."""
 
-_strangers: OrderedDict[asyncio.Task[Any] | None, asyncio.Timeout] = OrderedDict()
+_unauthenticated: OrderedDict[asyncio.Task[Any] | None, asyncio.Timeout] = OrderedDict()
 """The connections that are not authenticated yet. All listeners count together, as they share the descriptors."""
 
 
@@ -49,17 +49,20 @@ def listen(address: str) -> socket.socket:
 
 async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.socket], Awaitable[None]]) -> NoReturn:
     """Until `serve_one` calls `admit`, its client has a short timeout, and a flood of newer clients evicts it."""
-    strangers_max = min(_STRANGERS_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+    unauthenticated_max = min(_UNAUTHENTICATED_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
 
     async def serve_and_close(sock: socket.socket) -> None:
-        if len(_strangers) >= strangers_max and not (oldest := _strangers.popitem(last=False)[1]).expired():
+        if (
+            len(_unauthenticated) >= unauthenticated_max
+            and not (oldest := _unauthenticated.popitem(last=False)[1]).expired()
+        ):
             oldest.reschedule(0)
         with sock, contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_STRANGER_SECONDS) as _strangers[asyncio.current_task()]:
+            async with asyncio.timeout(_STRANGER_SECONDS) as _unauthenticated[asyncio.current_task()]:
                 try:
                     await serve_one(sock)
                 finally:
-                    _strangers.pop(asyncio.current_task(), None)
+                    _unauthenticated.pop(asyncio.current_task(), None)
 
     listener.setblocking(False)
     connections, accepted = TaskScope(), 0
@@ -80,7 +83,7 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
 
 def admit() -> None:
     """The client that this task serves has shown who it is, and may stay."""
-    if (deadline := _strangers.pop(asyncio.current_task(), None)) and not deadline.expired():
+    if (deadline := _unauthenticated.pop(asyncio.current_task(), None)) and not deadline.expired():
         deadline.reschedule(None)
 
 
@@ -118,16 +121,16 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
 
 
 @contextlib.asynccontextmanager
-async def reassuring(connection: Connection, seconds: float = QUEUED_SECONDS) -> AsyncIterator[None]:
+async def sending_keepalives(connection: Connection, seconds: float = QUEUED_SECONDS) -> AsyncIterator[None]:
     """Send `Queued` as a keepalive, so that the client does not time out while its request waits."""
 
-    async def keep_telling() -> None:
+    async def send_keepalives() -> None:
         await asyncio.sleep(seconds / 8)
         while True:
             await connection.send(Queued())
             await asyncio.sleep(seconds)
 
-    telling = asyncio.create_task(keep_telling())
+    telling = asyncio.create_task(send_keepalives())
     try:
         yield
     finally:

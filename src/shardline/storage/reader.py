@@ -39,22 +39,22 @@ class SegmentReader:
         self._client = client
         self._buffers = Buffers(EXTENTS_AT_ONCE, (1 + M_MAX) * RECORDS_BYTES_MAX, idle_seconds)
         self._slow = Backoff(_SHUN_SECONDS)
-        self._tallies: dict[SaveId, NodeStats] = {}
+        self._node_stats: dict[SaveId, NodeStats] = {}
         self._background = TaskScope()
 
     @contextlib.contextmanager
     def counting(self, save: SaveId, stats: NodeStats) -> Iterator[None]:
         """Count this save's reads in `stats`, those for peers too. If two callers overlap, the later gets them."""
-        self._tallies[save] = stats
+        self._node_stats[save] = stats
         try:
             yield
         finally:
-            if self._tallies.get(save) is stats:
-                del self._tallies[save]
+            if self._node_stats.get(save) is stats:
+                del self._node_stats[save]
 
     def is_restoring(self, save: SaveId) -> bool:
         """Whether this host's own restore of the save is still running."""
-        return save in self._tallies
+        return save in self._node_stats
 
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
         """Fill `out` with these blocks, and return their checksums.
@@ -64,7 +64,7 @@ class SegmentReader:
         segment = placement.segment
         holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
         async with self._buffers.borrow() as buffer:
-            stats = self._tallies.get(save) or NodeStats()
+            stats = self._node_stats.get(save) or NodeStats()
             fetch = _Fetch(self, self._client, stats, save, segment, blocks, holders, buffer)
             try:
                 for enough in range(segment.k, segment.width + 1):

@@ -49,6 +49,6 @@ class NodeStats:
             self._nodes[node].outrun += 1
 
     def pack(self) -> tuple[str, bytes]:
-        """As `HostTrace.nodes` and `HostTrace.tallies`."""
+        """As `HostTrace.nodes` and `HostTrace.node_stats`."""
         nodes = sorted(node for node in self._nodes if node and "\n" not in node)[:NODES_MAX]
         return "\n".join(nodes), np.array([tuple(vars(self._nodes[node]).values()) for node in nodes], STATS).tobytes()

@@ -18,7 +18,7 @@ from harness import PATIENCE, Cluster, eventually, tensor_of
 from proxy import TRANSACTION, before_etcd, holding
 
 from shardline.catalog import SqliteCatalog
-from shardline.format.checksums import seal, unseal
+from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import RecordCopy
 from shardline.protocol.operator_api import ProblemCode
 from shardline.rpc.auth.tokens import job_token
@@ -227,9 +227,9 @@ def test_the_catalog_is_of_a_later_format(cluster: Cluster) -> None:
     with edited_catalog(cluster) as catalog:
         for key, entry in catalog.scan("records/").items():
             note = msgspec.structs.replace(
-                msgspec.msgpack.decode(unseal(entry.value) or b"", type=RecordCopy), format=99
+                msgspec.msgpack.decode(without_crc(entry.value) or b"", type=RecordCopy), format=99
             )
-            catalog.transact({}, {key: seal(msgspec.msgpack.encode(note))})
+            catalog.transact({}, {key: with_crc(msgspec.msgpack.encode(note))})
     assert_says(cluster.store, "term_failed", 3, "format 99", "log")
 
 

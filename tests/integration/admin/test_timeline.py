@@ -25,7 +25,7 @@ from shardline.errors import UnavailableError
 from shardline.format import FORMAT_VERSION
 from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
 from shardline.format.records import Attempt, Checkpoint, SaveId
-from shardline.format.timeline import STATS, Doing, HostTrace, NodeLane, Span, Timeline, pack_timeline, unpack_timeline
+from shardline.format.timeline import STATS, HostTrace, NodeLane, Phase, Span, Timeline, pack_timeline, unpack_timeline
 from shardline.protocol.coordinator_api import HostSave, LaunchId, OperationId, SlowHost, UploadGrant, UploadResult
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.manifests import list_tensors, look_at
@@ -60,21 +60,23 @@ def test_a_save_in_flight_names_the_hosts_that_it_waits_for() -> None:
     assert len(LeaderSave(SaveBarrier(ATTEMPT, 99, membership, 0, 600)).slowest_hosts(1)) == 8
 
 
-def account(
+def host_trace(
     host: str, rank: int, clock: float, sent: float, uploaded: float | None, node_seconds: float = 1
 ) -> HostTrace:
     """It copies from 0 to 1 and uploads from 2, on a clock that is ahead by `clock`."""
-    marks: list[tuple[Doing, float, float]] = [("copying", 0, 1), ("waiting", 1, 2), ("uploading", 2, uploaded or sent)]
+    marks: list[tuple[Phase, float, float]] = [("copying", 0, 1), ("waiting", 1, 2), ("uploading", 2, uploaded or sent)]
     spans = [Span(doing, clock + start, clock + end) for doing, start, end in marks]
-    tallies = np.array([(clock + 2, clock + (uploaded or sent), 100, 2, 2 * node_seconds, 0, 0)], STATS).tobytes()
-    return HostTrace(host, [rank], clock + sent, spans, uploaded is not None, 100, "n:1", tallies, 1)
+    node_stats = np.array([(clock + 2, clock + (uploaded or sent), 100, 2, 2 * node_seconds, 0, 0)], STATS).tobytes()
+    return HostTrace(host, [rank], clock + sent, spans, uploaded is not None, 100, "n:1", node_stats, 1)
 
 
 def test_hosts_whose_clocks_disagree_land_on_one_timeline() -> None:
     trace_builder = TraceBuilder("save", 7, 2, 50)
-    trace_builder.add(account("a", 0, clock=9000, sent=3, uploaded=3), now=53)
-    trace_builder.add(account("b", 1, clock=-40, sent=2, uploaded=None), now=52)
-    trace_builder.add(account("b", 1, clock=-40, sent=6, uploaded=6, node_seconds=3), now=59)  # three seconds under way
+    trace_builder.add(host_trace("a", 0, clock=9000, sent=3, uploaded=3), now=53)
+    trace_builder.add(host_trace("b", 1, clock=-40, sent=2, uploaded=None), now=52)
+    trace_builder.add(
+        host_trace("b", 1, clock=-40, sent=6, uploaded=6, node_seconds=3), now=59
+    )  # three seconds under way
     timeline = unpack_timeline(pack_timeline(trace_builder.timeline({"node": "n:1", "idle": "n:2"})))
     assert [host.spans[-1] for host in timeline.hosts] == [Span("uploading", 2, 3), Span("uploading", 2, 6)]
     assert timeline.nodes == [NodeLane("idle"), NodeLane("node", 2, 6, 200, 4, mean_seconds=2)]
@@ -83,7 +85,7 @@ def test_hosts_whose_clocks_disagree_land_on_one_timeline() -> None:
 
 def test_nonsense_from_a_host_does_not_fail_a_commit() -> None:
     trace_builder = TraceBuilder("save", 7, 2, 50)
-    trace_builder.add(account("a", 0, clock=np.nan, sent=3, uploaded=3, node_seconds=np.inf), now=53)
+    trace_builder.add(host_trace("a", 0, clock=np.nan, sent=3, uploaded=3, node_seconds=np.inf), now=53)
     assert len(unpack_timeline(pack_timeline(trace_builder.timeline({"node": "n:1"}))).hosts) == 1
 
 
@@ -108,7 +110,7 @@ def test_a_page_of_many_hosts_names_few_and_trusts_no_name() -> None:
     trace_builder = TraceBuilder("save", 7, 300, 0)
     for rank in range(300):
         end = 9 if rank == 123 else 3
-        trace_builder.add(account(f"<script>{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
+        trace_builder.add(host_trace(f"<script>{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
     page = draw_page("<script>", trace_builder.timeline({"<script>": "n:1"}))
     assert "<h1>&lt;script&gt;123 (rank 123) took 7.0 s" in page
     assert page.count('<rect class="uploading"') > 300 > 4 * page.count("<text")
@@ -118,7 +120,7 @@ def test_a_page_of_many_hosts_names_few_and_trusts_no_name() -> None:
 def test_the_last_of_many_hosts_that_vary_is_no_straggler() -> None:
     trace_builder = TraceBuilder("save", 7, 256, 0)
     for rank, end in enumerate(np.linspace(3, 9, 256).tolist()):
-        trace_builder.add(account(f"host-{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
+        trace_builder.add(host_trace(f"host-{rank}", rank, clock=0, sent=end, uploaded=end), now=end)
     assert headline(trace_builder.timeline({})) == "No host or node stands out."
 
 

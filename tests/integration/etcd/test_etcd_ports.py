@@ -24,7 +24,7 @@ from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import Gateway, encode
 from shardline.errors import UnavailableError
 from shardline.local.etcd.certificate import PeerTls
-from shardline.local.etcd.gate import STRANGERS_MAX
+from shardline.local.etcd.gate import UNAUTHENTICATED_MAX
 from shardline.local.etcd.member import HANDOVER_SECONDS, find_etcd, is_serving
 from shardline.local.etcd.rules import StartDecision
 from shardline.local.ports import HOST, Ports
@@ -124,7 +124,7 @@ def test_grpc_junk_and_idle_strangers_get_nowhere(shared: EtcdCluster) -> None:
     ):
         assert exchange(port, junk) == b""
     with ExitStack() as stack:
-        idle = [stack.enter_context(socket.create_connection((HOST, port), 20)) for _ in range(STRANGERS_MAX + 1)]
+        idle = [stack.enter_context(socket.create_connection((HOST, port), 20)) for _ in range(UNAUTHENTICATED_MAX + 1)]
         assert idle[0].recv(1) == b""
         assert value(shared.catalog()) == b"secret"
     assert "Traceback" not in shared.log(A)
@@ -135,7 +135,8 @@ def test_a_flood_from_one_host_pushes_out_nobody_else(shared: EtcdCluster) -> No
     with ExitStack() as stack:
         early = stack.enter_context(socket.create_connection(address, 20))
         flood = [
-            stack.enter_context(socket.create_connection(address, 20, ("127.0.0.2", 0))) for _ in range(STRANGERS_MAX)
+            stack.enter_context(socket.create_connection(address, 20, ("127.0.0.2", 0)))
+            for _ in range(UNAUTHENTICATED_MAX)
         ]
         assert flood[0].recv(1) == b""
         early.sendall(b"GET /version HTTP/1.1\r\n\r\n")

@@ -83,7 +83,7 @@ def until_refused(cluster: Cluster, name: str, address: str) -> None:
     def reasons() -> list[str]:
         return [each.reason for each in cluster.status().refused if (each.name, each.address) == (name, address)]
 
-    eventually(lambda: "copy of this store" in str(reasons()))
+    eventually(lambda: "clone of this store" in str(reasons()))
     assert f"{name} at {address} is refused" in cluster.log("coordinator-0")
     assert f"REFUSED: {name} at {address}" in shardline(cluster, "status")
 
@@ -252,10 +252,10 @@ def holder(name: str, terms: list[Term], steps: list[int], roster: str = "ab") -
     saved = [Checkpoint(step, step, 1, 1, 1, (Segment(step, 1, 1, 1),)) for step in steps]
     bodies = {"store": encode(store), "run.run": encode(Run("run", next_serial=steps[-1] + 1, checkpoints=saved))}
     version = term.number << TERM_SHIFT
-    notes = {
+    record_copies = {
         key: RecordCopy("id", key, version, body, term_id=term.id, lineage=tuple(terms)) for key, body in bodies.items()
     }
-    return recovery.RecordHolder(name, name, notes)
+    return recovery.RecordHolder(name, name, record_copies)
 
 
 FIRST, SECOND, COPY = Term(1, 11), Term(2, 22), Term(2, 99)
@@ -263,13 +263,13 @@ FIRST, SECOND, COPY = Term(1, 11), Term(2, 22), Term(2, 99)
 
 def test_what_only_one_of_two_nodes_says_was_retired_is_deleted_only_with_consent() -> None:
     old, new = holder("a", [FIRST], [1, 2]), holder("b", [FIRST, SECOND], [2, 3])
-    assert recovery.plan(old.notes, [old, new], False, False).deletions == [Deletion("run", 1)]
-    assert recovery.plan(old.notes, [new._replace(name="a"), new], False, False).deletions == []
+    assert recovery.plan(old.record_copies, [old, new], False, False).deletions == [Deletion("run", 1)]
+    assert recovery.plan(old.record_copies, [new._replace(name="a"), new], False, False).deletions == []
 
 
 def test_a_tie_between_two_histories_goes_to_the_catalog_or_else_to_the_operator() -> None:
     ours, theirs = holder("a", [FIRST, SECOND], [3]), holder("b", [FIRST, COPY], [9])
-    assert recovery.plan(ours.notes, [theirs, ours], False, False).left_out == [theirs]
+    assert recovery.plan(ours.record_copies, [theirs, ours], False, False).left_out == [theirs]
     with pytest.raises(RefusedError, match="none has a majority"):
         recovery.plan({}, [theirs, ours], False, False)
 
@@ -281,7 +281,7 @@ def test_force_does_not_let_one_node_outvote_the_few_others_that_answer() -> Non
 
 
 def test_force_does_not_let_a_copy_s_node_replace_an_intact_catalog_while_the_real_nodes_are_down() -> None:
-    catalog, theirs = holder("a", [FIRST, SECOND], [1], "abc").notes, holder("b", [FIRST, COPY], [9], "abc")
+    catalog, theirs = holder("a", [FIRST, SECOND], [1], "abc").record_copies, holder("b", [FIRST, COPY], [9], "abc")
     plan = recovery.plan(catalog, [theirs], False, force=True)
     assert (plan.left_out, plan.changes, plan.deletions) == ([theirs], [], [])
 
@@ -290,7 +290,7 @@ def test_force_does_not_let_a_copy_s_node_replace_an_intact_catalog_while_the_re
 def test_force_does_not_follow_a_node_that_its_own_notes_do_not_list(steps: list[int]) -> None:
     """The real store has had no leader since it was copied, so the copy's history looks like its continuation."""
     ours, theirs = holder("a", [FIRST], [1, 2], "abc"), holder("spare", [FIRST, COPY], steps, "abc")
-    for catalog in (ours.notes, {}):
+    for catalog in (ours.record_copies, {}):
         plan = recovery.plan(catalog, [theirs, ours], False, force=True)
         assert (plan.left_out, plan.deletions) == ([theirs], [])
 
@@ -300,9 +300,9 @@ def plan_after_a_short_term(steps: list[int], address: str = "") -> recovery.Rec
     names = "abcde"
     store = Store({name: name for name in names}, quorum=Quorum({name: name for name in names}, 2, 1))
     holders = [holder(name, [FIRST], [1, 2]) for name in "abc"] + [holder(n, [FIRST, SECOND], steps) for n in "de"]
-    for number, (name, _, notes) in enumerate(holders):
-        notes = {**notes, "store": replace(notes["store"], body=encode(store))}
-        holders[number] = recovery.RecordHolder(name, address if address and name in "de" else name, notes)
+    for number, (name, _, record_copies) in enumerate(holders):
+        record_copies = {**record_copies, "store": replace(record_copies["store"], body=encode(store))}
+        holders[number] = recovery.RecordHolder(name, address if address and name in "de" else name, record_copies)
     return recovery.plan({}, holders, False, False)
 
 
@@ -310,7 +310,7 @@ def plan_after_a_short_term(steps: list[int], address: str = "") -> recovery.Rec
 def test_nodes_that_heard_of_a_short_term_count_as_heard_but_decide_nothing(steps: list[int]) -> None:
     plan = plan_after_a_short_term(steps)
     assert [each.name for each in plan.heard] == list("abcde") and plan.deletions == []
-    assert plan.changes[0] == holder("a", [FIRST], [1, 2]).notes["run.run"]
+    assert plan.changes[0] == holder("a", [FIRST], [1, 2]).record_copies["run.run"]
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ from proxy import Proxy, holding
 
 from shardline import AuthenticationError, UnavailableError
 from shardline.admin.client import Admin
-from shardline.coordinator.election.transfer import Connections, LeadershipTransfer, why_give_way
+from shardline.coordinator.election.transfer import Connections, LeadershipTransfer, why_step_down
 from shardline.protocol.coordinator_api import CandidateInfo, Relay, Relayed
 from shardline.protocol.operator_api import GetStatus
 from shardline.rpc.auth.tokens import job_token
@@ -80,22 +80,22 @@ def test_the_lead_stays_put_while_no_coordinator_reaches_a_node(replicated: Clus
 def test_no_connections_send_the_lead_round_in_a_circle() -> None:
     """However many coordinators there are, each change of leader is a step towards one that gives way to none."""
     unplaced = set(_ALL_CONNECTIONS)
-    while final := {ours for ours in unplaced if not any(why_give_way(ours, each, False) for each in unplaced)}:
+    while final := {ours for ours in unplaced if not any(why_step_down(ours, each, False) for each in unplaced)}:
         unplaced -= final
     assert not unplaced
 
 
 def test_a_leader_gives_way_to_no_standby_that_could_not_begin() -> None:
-    assert not why_give_way(Connections(1, False, 0), Connections(4, False, 9), False)
+    assert not why_step_down(Connections(1, False, 0), Connections(4, False, 9), False)
 
 
 def test_a_coordinator_that_has_given_way_gets_the_lead_back_only_from_one_that_is_nearly_cut_off() -> None:
     well = Connections(6, True, 256)
     for slightly_worse in (Connections(6, True, 255), Connections(5, True, 256)):
-        assert why_give_way(slightly_worse, well, has_given_way_lately=False)
-        assert not why_give_way(slightly_worse, well, has_given_way_lately=True)
+        assert why_step_down(slightly_worse, well, has_stepped_down_lately=False)
+        assert not why_step_down(slightly_worse, well, has_stepped_down_lately=True)
     for far_worse in (Connections(6, True, 127), Connections(1, False, 256), Connections(3, True, 256)):
-        assert why_give_way(far_worse, well, has_given_way_lately=True)
+        assert why_step_down(far_worse, well, has_stepped_down_lately=True)
 
 
 def test_a_standby_must_be_better_for_a_while_without_a_break(clock: Clock) -> None:

@@ -145,9 +145,9 @@ def test_a_commit_that_is_lost_before_it_has_its_witnesses_has_deleted_nothing(t
         with cluster.launch("run", 1, keep_last=1) as job:
             job.commit(1)
             cluster.until_full_width("run")
-            with holding(nodes[3:], b"PutRecordCopies", let_pass=1) as notes:
+            with holding(nodes[3:], b"PutRecordCopies", let_pass=1) as record_copies:
                 (save,) = job.begin(2)
-                notes.wait(4)
+                record_copies.wait(4)
                 with pytest.raises(TimeoutError):
                     save.wait(8)
                 assert all(
@@ -203,9 +203,9 @@ def test_a_new_leader_completes_the_retention_of_a_commit_that_it_inherits(clust
     nodes = before_nodes(cluster)
     with cluster.launch("run", 1, keep_last=1) as job:
         job.commit(1)
-        with holding(nodes, FIRST_COMMIT, let_pass=1) as notes:
+        with holding(nodes, FIRST_COMMIT, let_pass=1) as record_copies:
             (save,) = job.begin(2)
-            notes.wait(len(nodes))
+            record_copies.wait(len(nodes))
             cluster.restart(LEADER)
             until_status_says(cluster, "too_few_witnesses", "the last commit has yet to be witnessed")
             assert cluster.stored_serials("run") == {1, 2}

@@ -136,9 +136,9 @@ def test_a_commit_is_not_reported_before_two_domains_have_witnessed_it(tmp_path:
     with Cluster(tmp_path, nodes=4, domains=2) as cluster:
         second_domain = before_nodes(cluster)[1::2]
         with cluster.launch("run", 1) as job:
-            with holding(second_domain, FIRST_COMMIT) as notes:
+            with holding(second_domain, FIRST_COMMIT) as record_copies:
                 (save,) = job.begin(1)
-                notes.wait(2)
+                record_copies.wait(2)
                 with pytest.raises(TimeoutError):
                     save.wait(5)
             assert outcome_of([save]) == COMMITTED

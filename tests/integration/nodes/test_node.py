@@ -24,7 +24,7 @@ from shardline.protocol.node_api import Fragment, GetRecords
 from shardline.rpc.auth import handshake
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
-from shardline.rpc.server import reassuring, serve
+from shardline.rpc.server import sending_keepalives, serve
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.tasks import TaskScope
 from shardline.storage.reader import SegmentReader
@@ -109,7 +109,7 @@ def test_a_node_that_queues_a_read_for_ever_is_read_around() -> None:
     out = memoryview(bytearray(fragment.segment.size))
 
     async def stuck(_: GetRecords, connection: Connection) -> None:
-        async with reassuring(connection):
+        async with sending_keepalives(connection):
             await asyncio.Event().wait()
 
     async def well(_: GetRecords, connection: Connection) -> None:

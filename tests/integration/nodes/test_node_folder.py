@@ -101,7 +101,7 @@ def test_a_note_or_a_fragment_proves_a_folder_to_be_a_node_s(tmp_path: Path, evi
     fill(tmp_path, *(others := ["README", "incoming/upload.part", "trash/old-model/weights.bin"]))
 
     (disk := start(tmp_path)).sweep()
-    assert (list(disk.notes.values()), held(disk)) == (([NOTE], set()) if evidence == "notes" else ([], {1}))
+    assert (list(disk.record_copies.values()), held(disk)) == (([NOTE], set()) if evidence == "notes" else ([], {1}))
     assert all((tmp_path / name).exists() for name in others)
     shutil.rmtree(tmp_path / evidence)
     start(tmp_path)
@@ -131,7 +131,7 @@ def test_a_node_stops_when_another_folder_is_mounted_in_the_place_of_its_own(tmp
     shutil.rmtree(folder)
     put(start(folder), *fragment_of(1)) if other == "another node's" else fill(folder, "saves/run/1/slot", "game.exe")
     before = contents(folder)
-    for action in (disk.sweep, disk.discard_all, disk.note_versions, lambda: put(disk, *fragment_of(9))):
+    for action in (disk.sweep, disk.discard_all, disk.record_versions, lambda: put(disk, *fragment_of(9))):
         with pytest.raises(InvalidInputError, match="no longer the folder"):
             action()
     assert contents(folder) == before

@@ -98,8 +98,8 @@ def tolerated_by_trying(held: list[tuple[int, str]], k: int) -> int:
 
 def most_in_place(held: list[tuple[int, NodeState]], limit: int) -> int:
     choices = [{None, *(node for index, node in held if index == each)} for each in {index for index, _ in held}]
-    tallies = (Counter(node.domain for node in set(choice) if node) for choice in product(*choices))
-    return max(tally.total() for tally in tallies if max(tally.values(), default=0) <= limit)
+    node_stats = (Counter(node.domain for node in set(choice) if node) for choice in product(*choices))
+    return max(tally.total() for tally in node_stats if max(tally.values(), default=0) <= limit)
 
 
 @given(st.lists(st.tuples(st.booleans(), fragments, st.sampled_from(DOMAINS)), max_size=6))

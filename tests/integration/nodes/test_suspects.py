@@ -38,11 +38,11 @@ def test_the_node_that_was_given_up_is_named_before_the_one_that_took_over_its_w
 def test_a_node_that_is_cut_off_from_a_few_hosts_is_named() -> None:
     trace_builder = TraceBuilder("save", 1, 64, 0)
     for host in range(64):
-        tallies = np.array([(0, 9, 1 << 25, 8, 8, 0, 0)] * len(NAMES), STATS)
+        node_stats = np.array([(0, 9, 1 << 25, 8, 8, 0, 0)] * len(NAMES), STATS)
         if host < 4:
-            tallies[5] = 0, 2, 0, 2, 4, 0, 2
+            node_stats[5] = 0, 2, 0, 2, 4, 0, 2
         spans = [Span("uploading", 0, 9)]
-        trace_builder.add(HostTrace(str(host), [host], 9, spans, True, 1, "\n".join(NAMES), tallies.tobytes()), 9)
+        trace_builder.add(HostTrace(str(host), [host], 9, spans, True, 1, "\n".join(NAMES), node_stats.tobytes()), 9)
     (straggler,) = find_stragglers(trace_builder.timeline({name: name for name in NAMES}))
     assert straggler.name == "node-05" and "nothing from 4 of the 64 hosts" in straggler.sentence
 

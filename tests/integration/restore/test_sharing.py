@@ -18,16 +18,16 @@ from shardline import Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB
 from shardline.plan.restore.fetches import NO_PARTITION, Fetch, plan_fetches, size_of
-from shardline.plan.restore.owners import STRIPS_FRACTION_MAX, Wants, share_out, wants_of
+from shardline.plan.restore.owners import STRIPS_FRACTION_MAX, DemandedRuns, demands_of, share_out
 from shardline.rpc.host_channel import agent_pid, agent_traffic
 
 WHOLE = tensor_of(1, (2048, 8192))  # 64 MiB
 HOSTS = 8
 
 
-def wants_of_blocks(*runs: tuple[int, int]) -> Wants:
+def wants_of_blocks(*runs: tuple[int, int]) -> DemandedRuns:
     start, stop = np.array(runs, np.int64).reshape(-1, 2).T * BLOCK_BYTES
-    return Wants(start, stop, stop - start)
+    return DemandedRuns(start, stop, stop - start)
 
 
 def blocks_of(start: int, stop: int) -> set[int]:
@@ -42,14 +42,14 @@ edges = st.lists(st.integers(0, 700), unique=True, max_size=12).map(sorted)
 
 
 @given(st.lists(edges.map(lambda at: wants_of_blocks(*zip(at[::2], at[1::2], strict=False))), min_size=1, max_size=6))
-def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(hosts: list[Wants]) -> None:
+def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(hosts: list[DemandedRuns]) -> None:
     partitions, rows_by_host = share_out(hosts)
     everything: set[int] = set()
     read_alone = 0
-    for wants, rows in zip(hosts, rows_by_host, strict=True):
-        wanted, mine = set().union(*map(blocks_of, wants.start, wants.stop)), partitions[rows]
+    for demands, rows in zip(hosts, rows_by_host, strict=True):
+        wanted, mine = set().union(*map(blocks_of, demands.start, demands.stop)), partitions[rows]
         fetched: list[int] = []
-        for fetch in plan_fetches(wants, mine, np.random.default_rng(0)):
+        for fetch in plan_fetches(demands, mine, np.random.default_rng(0)):
             assert not fetch.is_wide and len(blocks_in(fetch)) <= EXTENT_BLOCKS
             if fetch.partition == NO_PARTITION:
                 read_alone += len(blocks_in(fetch))
@@ -70,9 +70,9 @@ def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:
     """All want the same hot blocks, and pairs of hosts share forty times as many cold ones."""
     hosts = [wants_of_blocks((0, 2048), (4096 + host // 2 * 2560, 6656 + host // 2 * 2560)) for host in range(64)]
     partitions, _ = share_out(hosts)
-    held, served = np.bincount(partitions.home, partitions.stop - partitions.start, 64), np.zeros(64)
-    for fetch in (fetch for wants in hosts for fetch in plan_fetches(wants, partitions, np.random.default_rng(0))):
-        served[partitions.home[fetch.partition]] += size_of(fetch.runs)
+    held, served = np.bincount(partitions.owner, partitions.stop - partitions.start, 64), np.zeros(64)
+    for fetch in (fetch for demands in hosts for fetch in plan_fetches(demands, partitions, np.random.default_rng(0))):
+        served[partitions.owner[fetch.partition]] += size_of(fetch.runs)
     assert held.max() <= 1.3 * held.mean()
     assert served.max() <= 1.3 * served.mean()
 
@@ -83,16 +83,16 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
     hosts, blocks = 64, np.arange(16 * EXTENT_BLOCKS)
     segment, position = np.divmod(blocks, EXTENT_BLOCKS)
     density = np.where(position < 48 * (segment % 3), hot_density, 0.002)
-    demand = Wants(blocks * BLOCK_BYTES, (blocks + 1) * BLOCK_BYTES, (density * BLOCK_BYTES).astype(np.int64))
-    wants = wants_of([demand])
-    assert len(wants) <= 2 * 16
+    demand = DemandedRuns(blocks * BLOCK_BYTES, (blocks + 1) * BLOCK_BYTES, (density * BLOCK_BYTES).astype(np.int64))
+    demands = demands_of([demand])
+    assert len(demands) <= 2 * 16
 
-    partitions, _ = share_out([wants] * hosts)
+    partitions, _ = share_out([demands] * hosts)
 
     served = np.zeros(hosts)
-    for fetch in plan_fetches(wants, partitions, np.random.default_rng(0)):
+    for fetch in plan_fetches(demands, partitions, np.random.default_rng(0)):
         fraction = density[blocks_in(fetch)].mean()
-        served[partitions.home[fetch.partition]] += len(blocks_in(fetch)) * (
+        served[partitions.owner[fetch.partition]] += len(blocks_in(fetch)) * (
             1 if fraction > STRIPS_FRACTION_MAX else fraction
         )
     assert served.max() <= 1.5 * served.mean()
@@ -101,26 +101,26 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
 @pytest.mark.parametrize("hosts", [192, 384])
 def test_a_strip_of_every_block_of_5_tb_takes_few_requests_and_little_memory_to_plan(hosts: int) -> None:
     size = 5 * 10**12 // BLOCK_BYTES * BLOCK_BYTES
-    wants = Wants(*np.array([[0], [size], [size // hosts]]))
+    demands = DemandedRuns(*np.array([[0], [size], [size // hosts]]))
     tracemalloc.start()
     try:
-        partitions, rows = share_out([wants] * hosts)
-        fetches = plan_fetches(wants, partitions[rows[0]], np.random.default_rng(0))
+        partitions, rows = share_out([demands] * hosts)
+        fetches = plan_fetches(demands, partitions[rows[0]], np.random.default_rng(0))
         assert tracemalloc.get_traced_memory()[1] < 100 * MIB
     finally:
         tracemalloc.stop()
     assert len(fetches) <= 5000
     assert sum(size_of(fetch.runs) for fetch in fetches) == size
     # Every host takes a home's partitions in the same order, or the home would have to hold them all.
-    due = [partitions.due_from[fetch.partition] for fetch in fetches if partitions.home[fetch.partition] == 0]
+    due = [partitions.due_from[fetch.partition] for fetch in fetches if partitions.owner[fetch.partition] == 0]
     assert len(due) >= 10 and due == sorted(due)
 
 
 def test_columns_of_rows_that_are_longer_than_a_block_are_few_runs() -> None:
     start = np.arange(10_000) * 8 * MIB
-    demand = Wants(start + BLOCK_BYTES, start + 8 * MIB, np.full(len(start), 40_000))
-    assert len(wants_of([demand])) == 1
-    assert len(wants_of([demand[:100]])) == 100  # a small read reads no block that it does not want
+    demand = DemandedRuns(start + BLOCK_BYTES, start + 8 * MIB, np.full(len(start), 40_000))
+    assert len(demands_of([demand])) == 1
+    assert len(demands_of([demand[:100]])) == 100  # a small read reads no block that it does not want
 
 
 def copies(rank: int, size: int) -> Shard:

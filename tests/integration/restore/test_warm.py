@@ -159,30 +159,30 @@ def test_a_worker_that_is_short_of_memory_gets_what_the_agent_has_kept(cluster: 
 
 
 def kept_save() -> tuple[WarmCache, Arena, Segment]:
-    keeper, arena, segment = WarmCache(), Arena.create("test", 200_000), Segment(1, 100_000, 1, 1)
+    warm_cache, arena, segment = WarmCache(), Arena.create("test", 200_000), Segment(1, 100_000, 1, 1)
     arena.view[: segment.size] = random.randbytes(segment.size)
     staged = StagedSegment(spans_of(arena.view[: segment.size]), np.zeros(2, np.uint64))
-    keeper.keep(LAUNCH, SAVE, [arena], {segment: staged})
-    return keeper, arena, segment
+    warm_cache.keep(LAUNCH, SAVE, [arena], {segment: staged})
+    return warm_cache, arena, segment
 
 
 def test_a_copy_that_begins_in_the_middle_of_a_read_voids_it(monkeypatch: pytest.MonkeyPatch) -> None:
-    keeper, arena, segment = kept_save()
+    warm_cache, arena, segment = kept_save()
     out = memoryview(bytearray(segment.size))
-    assert asyncio.run(keeper.read(SAVE, segment, [0, 1], out))
+    assert asyncio.run(warm_cache.read(SAVE, segment, [0, 1], out))
     assert out == arena.view[: segment.size]
     monkeypatch.setattr(keeper_module, "gather", lambda *_: arena.begin_overwriting())
-    assert asyncio.run(keeper.read(SAVE, segment, [0, 1], out)) is None
+    assert asyncio.run(warm_cache.read(SAVE, segment, [0, 1], out)) is None
 
 
 @pytest.mark.parametrize(("seconds", "available"), [(0, 1 << 40), (PATIENCE, 300_000)], ids=["old", "short of memory"])
 def test_a_save_whose_workers_have_gone_is_let_go(
     seconds: float, available: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    keeper, _, _ = kept_save()
+    warm_cache, _, _ = kept_save()
     monkeypatch.setattr(keeper_module, "available_bytes", lambda: available)
-    keeper.forget_spent(seconds)
-    assert keeper.has(SAVE)
-    keeper.orphan(LAUNCH)
-    keeper.forget_spent(seconds)
-    assert not keeper.has(SAVE)
+    warm_cache.forget_spent(seconds)
+    assert warm_cache.has(SAVE)
+    warm_cache.orphan(LAUNCH)
+    warm_cache.forget_spent(seconds)
+    assert not warm_cache.has(SAVE)

@@ -70,9 +70,9 @@ def test_a_commit_whose_reply_from_the_catalog_is_lost_is_reported_committed(tmp
 def test_a_commit_whose_messenger_dies_is_reported_committed(cluster: Cluster, victim: str) -> None:
     nodes = before_nodes(cluster)
     with cluster.launch("run", 4) as job:
-        with holding(nodes, FIRST_COMMIT) as notes:
+        with holding(nodes, FIRST_COMMIT) as record_copies:
             saves = job.begin(1)
-            notes.wait()
+            record_copies.wait()
             if victim == "agent":
                 stop_agent(cluster.store, "host-1", cluster.token)
             else:
@@ -86,9 +86,9 @@ def test_a_commit_whose_messenger_dies_is_reported_committed(cluster: Cluster, v
 def test_a_commit_is_not_reported_before_two_nodes_have_witnessed_it(cluster: Cluster, new_leader: bool) -> None:
     nodes = before_nodes(cluster)
     with cluster.launch("run", 1) as job:
-        with holding(nodes[1:], FIRST_COMMIT) as notes:
+        with holding(nodes[1:], FIRST_COMMIT) as record_copies:
             (save,) = job.begin(1)
-            notes.wait(len(nodes) - 1)
+            record_copies.wait(len(nodes) - 1)
             if new_leader:
                 cluster.restart("coordinator-0")
             with pytest.raises(TimeoutError):

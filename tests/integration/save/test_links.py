@@ -25,7 +25,7 @@ from shardline.format.segments import Segment, checksums_in, encode, spans_of
 from shardline.limits import BLOCK_BYTES, MIB, QUEUED_SECONDS, SECTION_BYTES
 from shardline.node.admission import AT_ONCE_MAX, AT_ONCE_MIN, AdmissionControl
 from shardline.plan.restore.fetches import Fetch
-from shardline.plan.restore.overlaps import PageFetch
+from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import NodeRow, NodeSet, Placement
 from shardline.protocol.messages import Done, Message, Queued
@@ -98,7 +98,7 @@ class Link:
 
     async def _transfer(self, pause: float) -> int:
         waiter = Waiter()
-        async with self._admission_control.enter(cast(Connection, waiter)) as (_, end_turn):
+        async with self._admission_control.enter(cast(Connection, waiter)) as (_, release_permit):
             waiter.let_in_at, waiter.moves_from = time.monotonic(), time.monotonic() + pause
             self.last_let_in_at = time.monotonic()
             crowd = self._under_way = self._under_way + 1
@@ -106,7 +106,7 @@ class Link:
             for _step in range(16):
                 await asyncio.sleep(MIB / 8 * self._under_way / self.bytes_per_second)
             self._under_way -= 1
-            end_turn(2 * MIB)
+            release_permit(2 * MIB)
         return crowd
 
 
@@ -295,10 +295,10 @@ def test_nodes_that_take_a_save_for_aborted_fail_it_for_that_reason_but_one_alon
 def believed_homes(run: Run, ready_at: list[float], timeout: float) -> list[bool]:
     """Ask a home for each time. Until then, it says that it waits for storage."""
     segment, fragments = zeros(1, 1)
-    fetch = PageFetch(Fetch(FIRST_BLOCK, 0), None, FIRST_BLOCK, BLOCK_BYTES)
+    fetch = PlannedFetch(Fetch(FIRST_BLOCK, 0), None, FIRST_BLOCK, BLOCK_BYTES)
 
-    async def call(home: str, *_: object, on_heard: Heard, **__: object) -> Served:
-        while time.monotonic() < float(home):
+    async def call(owner: str, *_: object, on_heard: Heard, **__: object) -> Served:
+        while time.monotonic() < float(owner):
             on_heard(Queued())
             await asyncio.sleep(0.5)
         return Served(checksums_in(segment, fragments[0]).tobytes())
@@ -325,23 +325,25 @@ def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run
         into[:] = fragments[0]
         return Done()
 
-    async def serve_after(home: PeerServer, seconds: int) -> None:
+    async def serve_after(peer_server: PeerServer, seconds: int) -> None:
         for _ in range(seconds):
             await asyncio.sleep(1)
-            home.forget_idle()
+            peer_server.forget_idle()
         request = GetBlocks(
             SAVE, Segments([Placement(segment, [(0, "node")])], [0]), Partition(FIRST_BLOCK, 10), FIRST_BLOCK, 1
         )
-        await home.read(request, None, memoryview(bytearray(BLOCK_BYTES)))
+        await peer_server.read(request, None, memoryview(bytearray(BLOCK_BYTES)))
 
     async def serve() -> None:
         client = cast(Client, SimpleNamespace(call=call))
         reader = SegmentReader(client)
-        home = PeerServer("own", LeaderClient(client, "shardline://leader:1"), reader, WarmCache(), AgentTraffic())
+        peer_server = PeerServer(
+            "own", LeaderClient(client, "shardline://leader:1"), reader, WarmCache(), AgentTraffic()
+        )
         with reader.counting(SAVE, NodeStats()):
-            await serve_after(home, 0)
-            await serve_after(home, 100)
-        await serve_after(home, 100)
+            await serve_after(peer_server, 0)
+            await serve_after(peer_server, 100)
+        await serve_after(peer_server, 100)
 
     run(serve())
     assert reads == [0, 200]

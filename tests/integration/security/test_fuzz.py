@@ -39,12 +39,12 @@ from shardline.format.timeline import HostTrace, Span
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES, JOB_REQUEST_BYTES_MAX, MIB, WORLD_SIZE_MAX
 from shardline.plan.layout import sizes_of
-from shardline.plan.restore.owners import Wants
+from shardline.plan.restore.owners import DemandedRuns
 from shardline.plan.restore.strips import Strips
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Message, Payload
 from shardline.protocol.node_api import Fragment, GetRecords, Inspect, PutFragment
-from shardline.protocol.peer_api import GetBlocks, IsKept, Partition, Segments
+from shardline.protocol.peer_api import GetBlocks, IsWarm, Partition, Segments
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.connection import Connection
@@ -57,7 +57,7 @@ BOXES = [Box("w", "int32", (4, 6), (row, 0), (2, 6), 4) for row in (0, 2)] + [Bo
 LAYOUT, _ = layout_of(BOXES, rank=0)
 SEGMENT = Segment(1, 4 * BLOCK_BYTES, 4, 2)
 STRIPS = Strips(*np.array([[0, 0], [-100, 64], [4, 2]]), *np.array([[[90, 3], [5, 7]], [[4000, 4], [100, 2]]]))
-WANTS = Wants(*np.array([[0, 64], [32, 96], [32, 8]]) * BLOCK_BYTES)
+WANTS = DemandedRuns(*np.array([[0, 64], [32, 96], [32, 8]]) * BLOCK_BYTES)
 PACKED_VALUE = pack_value(
     {"a": [1 << 70, 2j, bytearray(b"x")], (1,): {np.float32(1)}, "rng": np.arange(2), "s": np.zeros(1, "i4,f4")}
 )
@@ -66,7 +66,7 @@ layouts = bytes_like(pack_layout(LAYOUT)) | table_like(LAYOUT.boxes).map(
     lambda b: pack_layout(replace(LAYOUT, boxes=b))
 )
 strips = bytes_like(pack_table(STRIPS)) | table_like(STRIPS).map(pack_table)
-wants = bytes_like(pack_table(WANTS)) | table_like(WANTS).map(pack_table)
+demands = bytes_like(pack_table(WANTS)) | table_like(WANTS).map(pack_table)
 thoroughly = settings(max_examples=500)
 
 
@@ -86,7 +86,7 @@ def frugally(most_bytes: int = 16 * MIB) -> Iterator[None]:
 @given(layouts)
 def test_layouts_are_planned_or_refused(data: bytes) -> None:
     with frugally():
-        (share,) = make_plan(b"", {b"host": data}).shares.values()
+        (share,) = make_plan(b"", {b"host": data}).assignments.values()
         assert 0 <= share.size <= sum(sizes_of(unpack_layout(data).boxes).tolist())
 
 
@@ -157,7 +157,7 @@ def test_strips_that_would_take_hours_to_cut_are_refused() -> None:
 
 
 @thoroughly
-@given(wants)
+@given(demands)
 def test_one_host_that_wants_nonsense_does_not_spoil_the_sharing_of_others(data: bytes) -> None:
     restore, tables = example_of(api.RestoreId), [pack_table(WANTS), pack_table(WANTS), data]
     answers = owners.answer([api.Demand(restore, [n], n, f"host:{n}", runs, 0) for n, runs in enumerate(tables)])
@@ -169,7 +169,7 @@ def test_compression_bombs() -> None:
     bomb = b"".join([*(squeezer.compress(bytes(MIB)) for _ in range(1024)), squeezer.flush()])
     for rows in (1, 1 << 25):
         with frugally(), pytest.raises(InvalidInputError):
-            unpack_table(Wants, encode([rows, [0, 0, 0], bomb]))
+            unpack_table(DemandedRuns, encode([rows, [0, 0, 0], bomb]))
     with frugally(640 * MIB), pytest.raises(InvalidInputError, match="expands"):
         unpack_layout(bomb)
 
@@ -235,7 +235,7 @@ def test_a_crawling_stranger_runs_out_of_time_but_a_client_may_stay(monkeypatch:
 
 
 def test_the_oldest_strangers_make_room(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(server, "_STRANGERS_MAX", 4)
+    monkeypatch.setattr(server, "_UNAUTHENTICATED_MAX", 4)
     monkeypatch.setattr(server, "_STRANGER_SECONDS", 2 * PATIENCE)
 
     def talk(port: int) -> None:
@@ -321,8 +321,8 @@ def test_junk_huge_lengths_and_idle_connections(cluster: Cluster) -> None:
 def hostile_tell(run: str, layout: bytes) -> api.HostStatus:
     """Takes a save of one rank in a new run all the way to the brink of its commit."""
     attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
-    account = HostTrace("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
-    save = api.HostSave(attempt, [0], 5.0, 0, [()], b"digest", account=account)
+    host_trace = HostTrace("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
+    save = api.HostSave(attempt, [0], 5.0, 0, [()], b"digest", host_trace=host_trace)
     (gathering := SaveBarrier(attempt, 1, Membership(), 0, 0)).add(save, 0, 0)
     upload = api.UploadGrant(attempt, 1, gathering.plan_digest())
     save.report = api.UploadResult(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")
@@ -340,12 +340,12 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         (index,) = (index for index, node in placement.holders if node.endswith(f":{ports['node']}"))
         fragment, restore = Fragment(save, placement.segment, index), api.RestoreId(reader, 0, 1)
         joining = api.HostStatus(reader, 0, [api.LaunchMember(1, 0, 1, True, 1)], restores={0: None})
-        account = HostTrace("host", [0], 1.0, [Span("fetching", 0.0, 1.0)], True, 1, "node", bytes(56))
+        host_trace = HostTrace("host", [0], 1.0, [Span("fetching", 0.0, 1.0)], True, 1, "node", bytes(56))
         partition, wanted = Partition(((0, 2 * BLOCK_BYTES),), 2), ((BLOCK_BYTES, 2 * BLOCK_BYTES),)
         blocks = GetBlocks(save, Segments([placement], [0]), partition, wanted, 1.0, pack_table(STRIPS))
         sound: dict[str, list[Message]] = {
             "node": [PutFragment(fragment), GetRecords(fragment, (0, 2)), Inspect(fragment)],
-            "agent": [blocks, msgspec.structs.replace(blocks, save=SaveId("victim", 2)), IsKept(save)],
+            "agent": [blocks, msgspec.structs.replace(blocks, save=SaveId("victim", 2)), IsWarm(save)],
             "coordinator": [
                 joining,
                 api.Watch(reader, 0, 0, 0.0, True),
@@ -355,7 +355,7 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
                 api.GetManifestHeader(save),
                 api.GetListings(save, (1 << 32).to_bytes(8, "little") + bytes(range(8))),
                 api.Locate(save, [(0, 1)]),
-                api.PutTrace(api.OperationId(reader, "restore", 1, 0), account),
+                api.PutTrace(api.OperationId(reader, "restore", 1, 0), host_trace),
                 api.GetTrace("victim", "restore"),
                 *map(example_of, (api.GetUploadAssignment, api.Find, api.ListSteps, api.Describe)),
             ],
@@ -389,10 +389,10 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
 
 def test_a_launch_that_claims_a_million_ranks_costs_the_leader_little_memory(cluster: Cluster) -> None:
     with under_attack(cluster) as ports:
-        tell = hostile_tell("vast", pack_layout(LAYOUT))
-        tell.members[0].world_size = WORLD_SIZE_MAX
-        call(ports["coordinator"], job_token(cluster.token), tell, api.HostStatusReply)
-        time.sleep(tell.saves[0].seconds_left + 2)
+        host_status = hostile_tell("vast", pack_layout(LAYOUT))
+        host_status.members[0].world_size = WORLD_SIZE_MAX
+        call(ports["coordinator"], job_token(cluster.token), host_status, api.HostStatusReply)
+        time.sleep(host_status.saves[0].seconds_left + 2)
 
 
 def _telling(layout: bytes) -> bytes:
@@ -400,9 +400,12 @@ def _telling(layout: bytes) -> bytes:
 
 
 def test_a_long_reason_is_cut_before_it_reaches_the_catalog(healthy: Cluster) -> None:
-    tell = hostile_tell("wordy", b"")
-    tell.refusals, tell.saves[0].failure = [], api.PartFailure(SaveOutcome(Attempt(1, 0), "failed", "é" * MIB))
-    call(server_of(healthy, "coordinator")[1], job_token(healthy.token), tell, api.HostStatusReply)
+    host_status = hostile_tell("wordy", b"")
+    host_status.refusals, host_status.saves[0].failure = (
+        [],
+        api.PartFailure(SaveOutcome(Attempt(1, 0), "failed", "é" * MIB)),
+    )
+    call(server_of(healthy, "coordinator")[1], job_token(healthy.token), host_status, api.HostStatusReply)
     note = healthy.folder("node-0") / "notes/run.wordy"
     eventually(lambda: note.exists() and "éé".encode() in note.read_bytes())
     assert note.stat().st_size < 2000

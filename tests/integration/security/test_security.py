@@ -49,7 +49,7 @@ FOR_JOBS = {
         "Heartbeat", "Relay", "Progress", "AwaitRescue",
     },
     "node": {"PutFragment", "GetRecords", "Inspect"},
-    "agent": {"GetBlocks", "IsKept", "BeginMirror", "PutMirror"},
+    "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror"},
 }  # fmt: skip
 NOBODY = 65534
 

@@ -25,7 +25,7 @@ from shardline.catalog.gateway import Gateway
 from shardline.local import LocalStore
 from shardline.local.etcd.member import is_serving
 from shardline.protocol.messages import Done, Failure, Message
-from shardline.protocol.peer_api import IsKept, Kept
+from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.auth.handshake import greet_server
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
@@ -97,7 +97,7 @@ def test_saves_and_restores_work_and_show_nothing_on_the_wire(secure: Cluster, m
     for role in ("node", "coordinator", "agent"):
         _, port = server_of(secure, role, "reader-0")
         with mock.patch.dict(os.environ, SHARDLINE_TLS=""), pytest.raises(AuthenticationError, match="uses TLS"):
-            call(port, secure.token, example_of(IsKept), Kept)
+            call(port, secure.token, example_of(IsWarm), Warm)
 
 
 def test_any_size_crosses_and_one_connection_serves_for_all(folders: dict[str, str]) -> None:

@@ -117,7 +117,7 @@ def test_nodes_that_alone_heard_of_a_term_keep_their_notes_if_they_alone_witness
         cluster.start_servers()
         await asyncio.sleep(20)
         if has_committed:
-            with pytest.raises(UnavailableError, match="only notes of a commit"):
+            with pytest.raises(UnavailableError, match="only record copies of a commit"):
                 pytest.fail(f"The store lists {await steps(cluster)}, and had acknowledged {acknowledged}.")
             for node in others:  # as docs/operations.md says
                 cluster.kill(node)

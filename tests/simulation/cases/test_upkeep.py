@@ -164,7 +164,7 @@ def test_what_a_dead_agent_had_uploaded_is_collected_and_what_is_unknown_stays()
     play(script, Shape(domains=3))
 
 
-@pytest.mark.parametrize("change", ["note_version", "term_id", "save"])
+@pytest.mark.parametrize("change", ["record_version", "term_id", "save"])
 def test_a_node_drops_strays_only_on_the_word_of_its_own_record(change: str) -> None:
     def note_request(_: Process, __: str, message: Message) -> None:
         if isinstance(message, DropOrphans):
@@ -181,7 +181,7 @@ def test_a_node_drops_strays_only_on_the_word_of_its_own_record(change: str) -> 
         other = SaveId("main", 2) if change == "save" else getattr(request, change) - 1
         disk = Disk(Path(ROOT), Mount(cluster.drives["node0"]))
         with pytest.raises(RefusedError):
-            disk.drop_strays(msgspec.structs.replace(request, **{change: other}))
+            disk.drop_orphans(msgspec.structs.replace(request, **{change: other}))
         assert set(paths) <= set(fragments_on(cluster, "node0"))
 
     requests: list[DropOrphans] = []
@@ -226,16 +226,19 @@ def test_no_request_makes_the_last_good_copy_go(trouble: str, gap: float) -> Non
         def address(node: str) -> str:
             return f"{cluster.nodes[node]}:{7100 + list(cluster.nodes).index(node)}"
 
-        async def drop(node: str, twin: str, after_seconds: float) -> None:
+        async def drop(node: str, other_copy: str, after_seconds: float) -> None:
             await asyncio.sleep(after_seconds)
-            request = DropDuplicates(fragment, note.version, note.term_id, address(twin))
+            request = DropDuplicates(fragment, note.version, note.term_id, address(other_copy))
             await Client(TOKEN).call(address(node), request, Done)
 
-        rebuilds, notes = record(cluster, Rebuild), record(cluster, PutRecordCopies)
+        rebuilds, record_copies = record(cluster, Rebuild), record(cluster, PutRecordCopies)
         paths = await leave_surplus(cluster, history)
         await asyncio.sleep(2)
         fragment = rebuilds[0].fragment
-        note = max((note for each in notes for note in each.notes if note.key == "run.main"), key=lambda n: n.version)
+        note = max(
+            (note for each in record_copies for note in each.record_copies if note.key == "run.main"),
+            key=lambda n: n.version,
+        )
         (path,) = (each for each in paths if f"{fragment.segment.id:016x}" in each)
         first, second = holders_of(cluster, path)
         pairs, fewest = [(first, second), (second, first)], 1

@@ -10,7 +10,7 @@ from shardline.format.records import SaveId
 from shardline.plan.boxes import expand
 from shardline.plan.index import key_of
 from shardline.rpc.client import LeaderClient
-from shardline.rpc.manifests import get_listings, get_outline, get_pages
+from shardline.rpc.manifests import get_listings, get_manifest_header, get_pages
 
 _BUCKETS_AT_ONCE = 256
 
@@ -34,18 +34,18 @@ class ContentsEntry(msgspec.Struct):
 
 
 async def list_entries(leader: LeaderClient, save: SaveId, is_wanted: Callable[[str], bool]) -> list[ContentsEntry]:
-    outline = await get_outline(leader, save)
-    tensors, _, bucketing = read_tensor_pages(await get_pages(leader, save, list(range(len(outline.first_names)))))
+    header = await get_manifest_header(leader, save)
+    tensors, _, bucketing = read_tensor_pages(await get_pages(leader, save, list(range(len(header.first_names)))))
     wanted = np.flatnonzero([is_wanted(tensor.name) for tensor in tensors])
     row, bucket = expand(np.zeros_like(wanted), bucketing.buckets[wanted])
     keys = np.sort(key_of(wanted[row], bucketing.buckets[wanted[row]], bucket))
 
     counts, sizes = np.zeros((2, len(tensors)), np.int64)
-    largest = np.zeros((len(tensors), outline.dimensions), np.int64)
+    largest = np.zeros((len(tensors), header.dimensions), np.int64)
     smallest = np.full_like(largest, np.iinfo(np.int64).max)
     for start in range(0, len(keys), _BUCKETS_AT_ONCE):
         some = keys[start : start + _BUCKETS_AT_ONCE]
-        listed = outline.read_chunk_pages(await get_listings(leader, save, some))
+        listed = header.read_chunk_pages(await get_listings(leader, save, some))
         listed = listed[np.isin(listed.key, some)]
         # A chunk is listed in every bucket that it touches, and counts in the first.
         cut = bucketing[listed.tensor]

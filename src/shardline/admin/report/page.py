@@ -8,7 +8,7 @@ from typing import NamedTuple, get_args
 from rich.filesize import decimal
 
 from shardline.admin.report.stragglers import find_stragglers, headline, name_host, slowest_hosts
-from shardline.format.timeline import Doing, HostLane, NodeLane, Span, Timeline, name_seconds
+from shardline.format.timeline import HostLane, NodeLane, Phase, Span, Timeline, name_seconds
 
 _LEFT, _PLOT, _RIGHT = 210, 690, 260
 _LANE, _AXIS = 20, 22
@@ -54,7 +54,7 @@ def draw_page(run: str, timeline: Timeline) -> str:
     size = decimal(sum(host.bytes for host in timeline.hosts))
     remarks = [*filter(None, [timeline.reason]), *(each.sentence for each in stragglers[1:])]
     seen = {span.doing for host in timeline.hosts for span in host.spans}
-    legend = "".join(f'<i class="{each}"></i>{_LEGEND.get(each, each)}' for each in get_args(Doing) if each in seen)
+    legend = "".join(f'<i class="{each}"></i>{_LEGEND.get(each, each)}' for each in get_args(Phase) if each in seen)
     seconds = max(timeline.seconds, 0.001)
     return f"""<!doctype html>
 <html lang="en"><meta charset="utf-8"><title>{escape(title)}</title><style>{_STYLE}</style>

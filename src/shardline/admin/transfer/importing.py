@@ -80,7 +80,7 @@ class Importer:
                 assert upload is not None
                 writer = SegmentWriter(leader.client, coding_buffers(), SaveId(run, upload.serial), agentless.nodes)
                 segments = await agentless.during(self._upload(writer, advance))
-                save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), keeper="")
+                save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), warm_address="")
                 await until(lambda view: view.outcomes)
             except BaseException:
                 agentless.news.refusals = [SaveOutcome(attempt, "failed", "The import was given up.")]

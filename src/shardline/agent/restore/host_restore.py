@@ -17,7 +17,7 @@ from shardline.limits import EXTENT_BYTES, MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.restore import owners
 from shardline.plan.restore.fetches import Run, RunSet, size_of
-from shardline.plan.restore.overlaps import PageFetch
+from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.plan.restore.pieces import PieceFinder, Pieces
 from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, RestorePlan
 from shardline.protocol.coordinator_api import RestoreId
@@ -127,7 +127,7 @@ class HostRestore:
             readers[number].finish()
         if len(lookup.errors) == len(readers):
             return
-        source = BlockFetcher(self._context, self._save, overlaps.wants, min(reader.timeout for reader in readers))
+        source = BlockFetcher(self._context, self._save, overlaps.demands, min(reader.timeout for reader in readers))
         ranks = [reader.rank for reader in readers]
         block_fetches = await self._persist(lambda: source.plan(self._restore, ranks, self._tell_progress))
         self._span_recorder.begin("fetching")
@@ -141,8 +141,8 @@ class HostRestore:
                     self._send_plan(reader, plan, window)
                 await self._deliver_round(source, fetches, window)
 
-    async def _deliver_round(self, source: BlockFetcher, fetches: list[PageFetch], window: SharedMemory) -> None:
-        async def deliver(batch: list[PageFetch]) -> None:
+    async def _deliver_round(self, source: BlockFetcher, fetches: list[PlannedFetch], window: SharedMemory) -> None:
+        async def deliver(batch: list[PlannedFetch]) -> None:
             slot = offset = self._free_slots.popleft()
             fill = BlocksReady([])
             for fetch in batch:
@@ -178,7 +178,7 @@ class HostRestore:
                 reader.fall_behind()
         return all(have_kept_up)
 
-    def _lacks(self, reader: Reader, fetch: PageFetch) -> bool:
+    def _lacks(self, reader: Reader, fetch: PlannedFetch) -> bool:
         if reader.is_finished or self._had_before[reader].covers(fetch.fetch.runs):
             return False
         return not self._is_resumed or self._is_for(reader, fetch.ranges)
@@ -208,7 +208,7 @@ class HostRestore:
                 await asyncio.sleep(_RETRY_SECONDS)
 
 
-def _batches(fetches: list[PageFetch]) -> Iterator[list[PageFetch]]:
+def _batches(fetches: list[PlannedFetch]) -> Iterator[list[PlannedFetch]]:
     """Small fetches share a slot of the window, since waking eight workers costs more than copying them does.
 
     But a batch draws on at most about one full partition. Owners must hold all that the batches in flight draw on, and

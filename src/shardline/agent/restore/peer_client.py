@@ -12,8 +12,8 @@ from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
 from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
-from shardline.plan.restore.overlaps import PageFetch
-from shardline.protocol.peer_api import GetBlocks, IsKept, Kept, Served
+from shardline.plan.restore.overlaps import PlannedFetch
+from shardline.protocol.peer_api import GetBlocks, IsWarm, Served, Warm
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
 
@@ -46,22 +46,22 @@ class PeerClient:
         self._probes = TaskScope()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
-    async def fetch(self, home: str, request: GetBlocks, fetch: PageFetch, out: memoryview) -> bool:
+    async def fetch(self, owner: str, request: GetBlocks, fetch: PlannedFetch, out: memoryview) -> bool:
         """Fill `out` from that host, checked. Return False if it fails now, or has failed before."""
-        if home in self._shunned:
+        if owner in self._shunned:
             return False
         try:
-            await self._fetch_checked(home, request, fetch, out)
+            await self._fetch_checked(owner, request, fetch, out)
         except ShardlineError as error:
-            if home not in self._shunned:
-                log.warning("Going around the peer at %s: %s", home, error)
-                if isinstance(error, _SilentPeerError) and home not in self._probed:
-                    self._probed.add(home)
-                    self._probes.spawn(self._probe(home, request.save))
-            self._shunned.add(home)
+            if owner not in self._shunned:
+                log.warning("Going around the peer at %s: %s", owner, error)
+                if isinstance(error, _SilentPeerError) and owner not in self._probed:
+                    self._probed.add(owner)
+                    self._probes.spawn(self._probe(owner, request.save))
+            self._shunned.add(owner)
             return False
         self.note_delivery()
-        self._probed.discard(home)
+        self._probed.discard(owner)
         return True
 
     def note_delivery(self) -> None:
@@ -71,26 +71,26 @@ class PeerClient:
     async def close(self) -> None:
         await self._probes.close()
 
-    async def _fetch_checked(self, home: str, request: GetBlocks, fetch: PageFetch, out: memoryview) -> None:
+    async def _fetch_checked(self, owner: str, request: GetBlocks, fetch: PlannedFetch, out: memoryview) -> None:
         if fetch.strips is None:
             placement, blocks = request.segments.find(request.wanted)
             data = out[: placement.segment.plain_size(blocks)]
-            checksums = await self._ask(home, request, data)
+            checksums = await self._ask(owner, request, data)
             await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
         else:
             request.strips = request.strips or pack_table(fetch.strips)
-            checksum = await self._ask(home, request, out[: fetch.size])
+            checksum = await self._ask(owner, request, out[: fetch.size])
             if checksum != await maybe_in_thread(fetch.size, checksum_of, request, out[: fetch.size]):
                 raise DataLossError("its strips fail their checksum")
 
-    async def _probe(self, home: str, save: SaveId) -> None:
+    async def _probe(self, owner: str, save: SaveId) -> None:
         while True:
             with contextlib.suppress(ShardlineError):
-                await self._context.client.call(home, IsKept(save), Kept, silence_seconds=CONTROL_SECONDS)
-                return self._shunned.discard(home)
+                await self._context.client.call(owner, IsWarm(save), Warm, silence_seconds=CONTROL_SECONDS)
+                return self._shunned.discard(owner)
             await asyncio.sleep(_LOOK_SECONDS)
 
-    async def _ask(self, home: str, request: GetBlocks, into: memoryview) -> bytes:
+    async def _ask(self, owner: str, request: GetBlocks, into: memoryview) -> bytes:
         """Wait while the peer says that it waits for storage, since going elsewhere would only lengthen the queue."""
         started = last_heard = last_looked = clock.now()
 
@@ -100,7 +100,7 @@ class PeerClient:
 
         call = asyncio.create_task(
             self._context.client.call(
-                home, request, Served, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
+                owner, request, Served, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
             )
         )
         try:
@@ -112,7 +112,7 @@ class PeerClient:
                 is_silent = now - last_heard > max(_SILENT_SECONDS_MIN, usual)
                 # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
                 is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
-                if is_silent or is_stalled or home in self._shunned:
+                if is_silent or is_stalled or owner in self._shunned:
                     raise (_SilentPeerError if is_silent else UnavailableError)(
                         f"no blocks after {now - started:.1f} s"
                     )

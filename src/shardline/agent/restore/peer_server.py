@@ -25,7 +25,7 @@ from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.connection import Connection
-from shardline.rpc.server import reassuring
+from shardline.rpc.server import sending_keepalives
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.tasks import TaskScope, maybe_in_thread, run_all
@@ -44,12 +44,12 @@ _Parts = list[tuple[int, memoryview]]
 
 class PeerServer:
     def __init__(
-        self, address: str, leader: LeaderClient, reader: SegmentReader, keeper: WarmCache, traffic: AgentTraffic
+        self, address: str, leader: LeaderClient, reader: SegmentReader, warm_cache: WarmCache, traffic: AgentTraffic
     ):
         self._address = address
         self._leader, self._client = leader, leader.client
         self._reader = reader
-        self._keeper = keeper
+        self._warm_cache = warm_cache
         self._traffic = traffic
         self._cache = PartitionCache()
         self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES)
@@ -69,7 +69,7 @@ class PeerServer:
         _check(request)
         if self._is_warm(request):
             async with contextlib.AsyncExitStack() as stack:
-                async with reassuring(connection, _LOADING_SECONDS):
+                async with sending_keepalives(connection, _LOADING_SECONDS):
                     buffer = await stack.enter_async_context(self._warm_buffers.borrow())
                 # A reader checks blocks against the writer's checksums itself, but it cannot check strips.
                 if checksums := await self._read_warm(request, buffer, must_verify=request.strips is not None):
@@ -129,12 +129,12 @@ class PeerServer:
         (start, _), (_, stop) = request.wanted[0], request.wanted[-1]
         if request.partition.readers > FEW_READERS or start // SECTION_BYTES != (stop - 1) // SECTION_BYTES:
             return False
-        return self._keeper.has(request.save, request.segments.placement_at(start).segment)
+        return self._warm_cache.has(request.save, request.segments.placement_at(start).segment)
 
     async def _read_warm(self, request: GetBlocks, out: memoryview, must_verify: bool) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
         data = out[: placement.segment.plain_size(blocks)]
-        if checksums := await self._keeper.read(request.save, placement.segment, blocks, data):
+        if checksums := await self._warm_cache.read(request.save, placement.segment, blocks, data):
             self._traffic.bytes_warm[request.save.run] = self._traffic.bytes_warm.get(request.save.run, 0) + len(data)
             if must_verify:
                 await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
@@ -221,22 +221,22 @@ class PeerServer:
             with contextlib.suppress(DataLossError):
                 checksums = await self._read_warm(request, out, must_verify=True)
             if not checksums:
-                checksums = await self._load_from_keeper(request, out)
+                checksums = await self._load_from_warm_cache(request, out)
                 checksums = checksums or (await self._reader.read(held.save, placement, blocks, out)).tobytes()
                 self._traffic.bytes_in += len(out)
         held.checksums[place // BLOCK_BYTES :][: len(blocks)] = np.frombuffer(checksums, np.uint64)
         self._last_loaded = clock.now()
 
-    async def _load_from_keeper(self, request: GetBlocks, out: memoryview) -> bytes | None:
+    async def _load_from_warm_cache(self, request: GetBlocks, out: memoryview) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
-        if placement.keeper in ("", self._address) or placement.keeper in self._failed_keepers:
+        if placement.warm_address in ("", self._address) or placement.warm_address in self._failed_keepers:
             return None
         try:
             async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2):
-                served = await self._client.call(placement.keeper, request, Served, into=out)
+                served = await self._client.call(placement.warm_address, request, Served, into=out)
             await maybe_in_thread(len(out), verify, placement.segment, blocks, served.checksums, out)
         except (ShardlineError, TimeoutError):
-            self._failed_keepers.add([placement.keeper])
+            self._failed_keepers.add([placement.warm_address])
             return None
         return served.checksums
 

@@ -29,11 +29,11 @@ from shardline.plan.restore.fetches import (
     sections_of,
     size_of,
 )
-from shardline.plan.restore.overlaps import Overlaps, PageFetch
-from shardline.plan.restore.owners import DUE_MAX, Candidates, Partitions, Wants, no_partitions
+from shardline.plan.restore.overlaps import Overlaps, PlannedFetch
+from shardline.plan.restore.owners import DUE_MAX, Candidates, DemandedRuns, Partitions, no_partitions
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments
-from shardline.rpc.manifests import get_listings, get_outline, get_pages
+from shardline.rpc.manifests import get_listings, get_manifest_header, get_pages
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, cancel_all, in_thread, maybe_in_thread
 
@@ -42,7 +42,7 @@ _RELOCATE_SECONDS = 0.25
 
 
 async def look_up(context: AgentContext, save: SaveId, layouts: list[bytes]) -> tuple[Lookup, Overlaps]:
-    lookup = Lookup(await get_outline(context.leader, save), [unpack_layout(layout) for layout in layouts])
+    lookup = Lookup(await get_manifest_header(context.leader, save), [unpack_layout(layout) for layout in layouts])
     keys = await in_thread(lookup.keys, await get_pages(context.leader, save, lookup.tensor_pages()))
     return lookup, await in_thread(lookup.overlaps, await get_listings(context.leader, save, keys))
 
@@ -58,7 +58,7 @@ async def asking_others_to_wait(context: AgentContext, restore: api.RestoreId) -
         while True:
             await asyncio.sleep(_hold_seconds(restore) * 2)
             with contextlib.suppress(ShardlineError):
-                await context.leader.call(api.Demand(restore, [], 0, "", None, 0), api.Homes)
+                await context.leader.call(api.Demand(restore, [], 0, "", None, 0), api.Owners)
 
     asking = asyncio.create_task(keep_asking())
     try:
@@ -75,17 +75,17 @@ def _hold_seconds(restore: api.RestoreId) -> float:
 class BlockFetcher:
     """One restore's supply of blocks on this host. `fetch` has the order in which their sources are tried."""
 
-    def __init__(self, context: AgentContext, save: SaveId, wants: Wants, timeout: float) -> None:
+    def __init__(self, context: AgentContext, save: SaveId, demands: DemandedRuns, timeout: float) -> None:
         self._context = context
         self._save = save
-        self._wants = wants
+        self._demands = demands
         self._peers = PeerClient(context, timeout)
         # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self._nonce, self._began = clock.new_id(), clock.now()
-        self._homes = api.Homes(is_ready=False)
+        self._owners = api.Owners(is_ready=False)
         self._partitions: dict[int, Partition] = {}
-        self._homes_of: dict[int, list[str]] = {}
+        self._owners_of: dict[int, list[str]] = {}
         self._wanted_of: Counter[int] = Counter()
         self._left_of: Counter[int] = Counter()
         self._unfinished: deque[int] = deque()
@@ -93,18 +93,18 @@ class BlockFetcher:
         self._has_advanced = Notifier()
         self._sections: list[tuple[int, int]] = []
         self._segments = Segments([], [])
-        self._has_keepers = False
+        self._has_warm_caches = False
         self._located_at = 0.0
 
     async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Fetch]:
         hold = _hold_seconds(restore)
-        want = api.Demand(restore, ranks, self._nonce, self._context.peer_address, pack_table(self._wants), hold)
-        while not self._homes.is_ready:
-            self._homes = await self._context.leader.call(want, api.Homes, held_seconds=hold)
+        demand = api.Demand(restore, ranks, self._nonce, self._context.peer_address, pack_table(self._demands), hold)
+        while not self._owners.is_ready:
+            self._owners = await self._context.leader.call(demand, api.Owners, held_seconds=hold)
             on_waiting()
-        partitions = unpack_table(Partitions, self._homes.partitions) if self._homes.partitions else no_partitions()
+        partitions = unpack_table(Partitions, self._owners.partitions) if self._owners.partitions else no_partitions()
         self._learn(restore, partitions)
-        fetches = plan_fetches(self._wants, partitions, np.random.default_rng(clock.new_id()), restore.world_size)
+        fetches = plan_fetches(self._demands, partitions, np.random.default_rng(clock.new_id()), restore.world_size)
         self._wanted_of.clear()
         for fetch in fetches:
             self._wanted_of[fetch.partition] += size_of(fetch.runs)
@@ -138,9 +138,9 @@ class BlockFetcher:
             self._has_advanced.fire()
 
     def is_from_peer(self, fetch: Fetch) -> bool:
-        return fetch.partition != NO_PARTITION or self._keeper_of(fetch) not in ("", self._context.peer_address)
+        return fetch.partition != NO_PARTITION or self._warm_address_of(fetch) not in ("", self._context.peer_address)
 
-    async def fetch(self, fetch: PageFetch, out: memoryview) -> int:
+    async def fetch(self, fetch: PlannedFetch, out: memoryview) -> int:
         """Put the fetch's blocks or strips in `out`, checked. Return how many bytes they are.
 
         They come from the first of the sources below that has them. All readers try the same hosts in the same order,
@@ -151,9 +151,9 @@ class BlockFetcher:
             placement, blocks = self._segments.find(block_fetch.runs)
             size = placement.segment.plain_size(blocks)
         # 1. The warm cache, on this host or on another.
-        hosts = [keeper] if (keeper := self._keeper_of(block_fetch)) else []
+        hosts = [warm_address] if (warm_address := self._warm_address_of(block_fetch)) else []
         # 2. The partition's owner, which loads it once for all its readers, and after that the fallbacks.
-        hosts += self._homes_of.get(block_fetch.partition, [])
+        hosts += self._owners_of.get(block_fetch.partition, [])
         if hosts:
             request = self._request_for(block_fetch)
             for host in hosts:
@@ -174,21 +174,21 @@ class BlockFetcher:
                 self._awaited(self._partitions[fetch.partition]),
                 size_of(fetch.runs) / self._wanted_of[fetch.partition],
             )
-            if self._homes.is_resumed:  # counted twice, this host would make the owner drop the partition too soon
+            if self._owners.is_resumed:  # counted twice, this host would make the owner drop the partition too soon
                 portion = 0
         return GetBlocks(self._save, self._segments.around(fetch.runs), partition, fetch.runs, portion)
 
-    async def _read_here(self, request: GetBlocks, fetch: PageFetch, out: memoryview) -> bool:
+    async def _read_here(self, request: GetBlocks, fetch: PlannedFetch, out: memoryview) -> bool:
         """Read through this host's own `PeerServer`, as another host would. Return False if it fails."""
         try:
             cutter = None if fetch.strips is None else Cutter(request.wanted, fetch.strips)
-            await self._context.home.read(request, cutter, out)
+            await self._context.peer_server.read(request, cutter, out)
         except ShardlineError:
             return False
         self._peers.note_delivery()
         return True
 
-    async def _fetch_from_storage(self, fetch: PageFetch, out: memoryview) -> None:
+    async def _fetch_from_storage(self, fetch: PlannedFetch, out: memoryview) -> None:
         if fetch.strips is None:
             await self._read_from_storage(fetch.fetch.runs, out)
             return
@@ -198,12 +198,12 @@ class BlockFetcher:
             await maybe_in_thread(size_of(runs) // 8, cutter.cut, parts_of(runs, buffer), out)
 
     async def _read_ahead(self) -> None:
-        if not self._homes.is_resumed:  # otherwise many of the partitions have been served already
+        if not self._owners.is_resumed:  # otherwise many of the partitions have been served already
             partitions = sorted(
-                (partition for partition in self._own_partitions() if not self._is_kept(partition)),
+                (partition for partition in self._own_partitions() if not self._is_warm(partition)),
                 key=lambda partition: partition.due,
             )
-            await self._context.home.read_ahead(
+            await self._context.peer_server.read_ahead(
                 self._save, map(self._awaited, partitions), lambda: self._segments, self._began
             )
 
@@ -217,42 +217,42 @@ class BlockFetcher:
             await self._has_advanced.until(lambda: position() != progress.position, 2 * hold)
             progress.ranks, progress.position = ranks(), position()
             with contextlib.suppress(ShardlineError):
-                self._context.home.release(restore, await self._context.leader.call(progress, api.Watermark))
+                self._context.peer_server.release(restore, await self._context.leader.call(progress, api.Watermark))
 
     def _learn(self, restore: api.RestoreId, partitions: Partitions) -> None:
         runs = list(zip(partitions.start.tolist(), partitions.stop.tolist(), strict=True))
-        candidates = unpack_table(Candidates, self._homes.candidates).hosts.tolist() if runs else []
+        candidates = unpack_table(Candidates, self._owners.candidates).hosts.tolist() if runs else []
         readers, due, until = partitions.readers.tolist(), partitions.due_from.tolist(), partitions.due_until.tolist()
         for first, stop in pairwise([*np.flatnonzero(run_starts(partitions.number)).tolist(), len(partitions)]):
             self._partitions[first] = Partition(
                 tuple(runs[first:stop]), readers[first], due[first], 0, until[first], restore
             )
-            self._homes_of[first] = [self._homes.addresses[host] for host in candidates[first]]
+            self._owners_of[first] = [self._owners.addresses[host] for host in candidates[first]]
 
     def _own_partitions(self) -> list[Partition]:
         return [
             partition
             for row, partition in self._partitions.items()
-            if self._homes_of[row][0] == self._context.peer_address
+            if self._owners_of[row][0] == self._context.peer_address
         ]
 
-    def _keeper_of(self, fetch: Fetch) -> str:
+    def _warm_address_of(self, fetch: Fetch) -> str:
         """Return the warm cache to ask, or "". Blocks that many want go through the owner, to spare the caches."""
         is_for_many = fetch.partition != NO_PARTITION and self._partitions[fetch.partition].readers > FEW_READERS
         if is_for_many or not self._context.peer_address:
             return ""
-        return self._segments.placement_at(fetch.runs[0][0]).keeper
+        return self._segments.placement_at(fetch.runs[0][0]).warm_address
 
-    def _is_kept(self, partition: Partition) -> bool:
+    def _is_warm(self, partition: Partition) -> bool:
         """Whether the partition's readers may go to a warm cache, and never come to its owner."""
-        return partition.readers <= FEW_READERS and self._has_keepers
+        return partition.readers <= FEW_READERS and self._has_warm_caches
 
     def _awaited(self, partition: Partition) -> Partition:
         return Partition(
             partition.runs,
             partition.readers,
             partition.due,
-            0 if self._is_kept(partition) else self._patience,
+            0 if self._is_warm(partition) else self._patience,
             partition.due_until,
             partition.restore,
         )
@@ -271,4 +271,4 @@ class BlockFetcher:
         self._located_at = clock.now()
         located = await self._context.leader.call(api.Locate(self._save, self._sections), api.Placements)
         self._segments = Segments(located.placements, located.first_sections)
-        self._has_keepers = any(placement.keeper for placement in located.placements)
+        self._has_warm_caches = any(placement.warm_address for placement in located.placements)

@@ -20,7 +20,7 @@ from shardline.protocol.peer_api import BeginMirror, PutMirror
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import Arena
-from shardline.rpc.server import reassuring
+from shardline.rpc.server import sending_keepalives
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, maybe_in_thread, run_all
 
@@ -118,7 +118,7 @@ class Mirrors:
         data = _bytes_of(part.arenas[piece.rank], piece)
         self._landing[part] += 1
         try:
-            async with reassuring(connection):
+            async with sending_keepalives(connection):
                 await connection.fetch_payload(data)
             checksum = await maybe_in_thread(piece.size, crc64, data)
         finally:

@@ -42,9 +42,11 @@ class HostSaves:
         launch: LaunchId,
         context: AgentContext,
         members: Callable[[], list[LaunchMember]],
-        tell: Callable[[bool], None],
+        report_status: Callable[[bool], None],
     ) -> None:
-        """`members` lists the host's workers that have been admitted. `tell(urgently)` schedules a `HostStatus`."""
+        """`members` lists the host's workers that have been admitted. `host_status(urgently)` schedules a
+        `HostStatus`.
+        """
         self.own: dict[Attempt, HostSaveState] = {}
         self.mirrors = mirror.Mirrors()
         self.refusals: list[SaveOutcome] = []
@@ -54,7 +56,7 @@ class HostSaves:
         self._launch = launch
         self._context = context
         self._members = members
-        self._tell = tell
+        self._report_status = report_status
         self._view: LaunchView | None = None
         self._uploader = Uploader(context, launch, lambda: self._view.nodes if self._view else NodeSet({}, 0))
         self._background = TaskScope()
@@ -80,11 +82,11 @@ class HostSaves:
         for other in list(self.own.values()):
             if other.attempt.is_snapshot and not other.is_unusable and other.is_overwritten:
                 self._give_up(other, _TAKEN, "skipped")
-        self._tell(self._has_everyone(part))
+        self._report_status(self._has_everyone(part))
 
     def refuse(self, outcome: SaveOutcome) -> None:
         self.refusals.append(outcome)
-        self._tell(True)
+        self._report_status(True)
 
     def pack(self) -> None:
         for part in list(self.own.values()):
@@ -103,7 +105,7 @@ class HostSaves:
         """Most snapshots are never uploaded, so their timelines are left out until then."""
         return [
             part.describe(
-                self._account(part) if part.upload or not part.attempt.is_snapshot else None, self.is_draining
+                self._host_trace(part) if part.upload or not part.attempt.is_snapshot else None, self.is_draining
             )
             for part in self.parts()
         ]
@@ -168,7 +170,7 @@ class HostSaves:
             else:
                 part.move(StateOnHost.REPORTED)
                 part.report, part.may_have_reported = report, True
-                self._tell(True)
+                self._report_status(True)
 
         if part.state is not StateOnHost.PACKED:
             part.move(StateOnHost.PACKED)
@@ -182,7 +184,7 @@ class HostSaves:
             except Exception as error:
                 log.warning("Step %d was not mirrored to %s. %s", part.attempt.step, partner, _explain(error))
                 part.has_mirror_failed = True
-                self._tell(True)
+                self._report_status(True)
 
         if view.mirroring != part.attempt or part.is_mirror or not part.status:
             if part.status and part.status.outcome:  # otherwise a new leader may yet count it
@@ -203,7 +205,7 @@ class HostSaves:
         try:
             require_room_for_snapshots(share, taken, is_mirrored)
         except StagingError:
-            self._context.keeper.forget_orphans()
+            self._context.warm_cache.forget_orphans()
             require_room_for_snapshots(share, taken, is_mirrored)
         self._share_with_room = share
 
@@ -222,7 +224,7 @@ class HostSaves:
         outcome = SaveOutcome(part.attempt, status, reason, is_invalid=is_invalid).abridged()
         if part.attempt.is_snapshot or part.may_have_reported:
             part.failure = PartFailure(outcome, serial)
-            self._tell(True)
+            self._report_status(True)
         else:
             self._refuse_and_conclude(part, outcome)
 
@@ -241,18 +243,18 @@ class HostSaves:
         del self.own[attempt]
         part.move(StateOnHost.DONE)
         if report and outcome.status == "failed":
-            self._context.keeper.settle(SaveId(self._launch.run, report.upload.serial), outcome)
+            self._context.warm_cache.settle(SaveId(self._launch.run, report.upload.serial), outcome)
         for staging in part.stagings.values():
-            if staging.link:
-                staging.link.send(Decided(outcome))
+            if staging.channel:
+                staging.channel.send(Decided(outcome))
         if outcome.status not in ("held", "staged"):
             log.info("Step %d of %r: %s. %s", attempt.step, self._launch.run, outcome.status, outcome.reason)
-        if outcome.status == "failed" and (account := self._account(part)):
+        if outcome.status == "failed" and (host_trace := self._host_trace(part)):
             operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
-            self._context.recount(PutTrace(operation, account))
+            self._context.send_trace(PutTrace(operation, host_trace))
 
-    def _account(self, part: HostSaveState) -> HostTrace | None:
-        return part.account(self._context.host, {each.rank for each in self._members()})
+    def _host_trace(self, part: HostSaveState) -> HostTrace | None:
+        return part.host_trace(self._context.host, {each.rank for each in self._members()})
 
     def _has_everyone(self, part: HostSaveState) -> bool:
         return all(member.rank in part.stagings for member in self._members() if not member.left)

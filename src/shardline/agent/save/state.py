@@ -38,7 +38,7 @@ _NEXT = {
 
 
 class Staging(NamedTuple):
-    link: WorkerChannel | None
+    channel: WorkerChannel | None
     """A mirror has no worker on this host."""
     staged: Staged
     arena: Arena | None
@@ -112,8 +112,8 @@ class HostSaveState:
         self.move(StateOnHost.STAGING)
         self.stagings = dict(sorted((self.stagings | {rank: staging}).items()))
         self.may_have_reported |= staging.staged.repeated
-        if self.status and staging.link:
-            staging.link.send(Whole(self.status))
+        if self.status and staging.channel:
+            staging.channel.send(Whole(self.status))
         if staging.staged.status:
             self.learn(staging.staged.status)
 
@@ -128,18 +128,18 @@ class HostSaveState:
         if self.status is None or (status.outcome and not self.status.outcome):
             self.status = status
             for staging in self.stagings.values():
-                if staging.link:
-                    staging.link.send(Whole(status))
+                if staging.channel:
+                    staging.channel.send(Whole(status))
 
-    def account(self, host: str, ranks: set[int]) -> HostTrace | None:
+    def host_trace(self, host: str, ranks: set[int]) -> HostTrace | None:
         """Return this host's trace of the save. `ranks` are all of its ranks, whether or not they have staged."""
         copies = [staging.staged.copied for staging in self.stagings.values() if staging.staged.copied]
         if not copies:
             return None
         self.span_recorder.note_copies(copies, are_all=ranks <= self.stagings.keys())
-        return self.span_recorder.account(host, ranks | self.stagings.keys())
+        return self.span_recorder.host_trace(host, ranks | self.stagings.keys())
 
-    def describe(self, account: HostTrace | None, is_urgent: bool) -> HostSave:
+    def describe(self, host_trace: HostTrace | None, is_urgent: bool) -> HostSave:
         everyone = [staging.staged for staging in self.stagings.values()]
         return HostSave(
             self.attempt,
@@ -151,7 +151,7 @@ class HostSaveState:
             if self.layout is not None and self.state is not StateOnHost.STAGING
             else None,
             report=self.report,
-            account=account,
+            host_trace=host_trace,
             sequence=everyone[0].sequence,
             failure=self.failure,
             status=self.status,

@@ -50,9 +50,9 @@ class Uploader:
         await _add_fingerprints(found, layout, arenas, _unpack_bits(share.hashes, len(layout)), upload.attempt.step)
         span_recorder.size = sum(segment.size for segment in stored)
         span_recorder.finish()
-        if keeper := self._context.keeper_address:
-            self._context.keeper.keep(self._launch, save, arenas, stored)
-        return UploadResult(upload, list(stored), found.tobytes(), keeper)
+        if warm_address := self._context.warm_address:
+            self._context.warm_cache.keep(self._launch, save, arenas, stored)
+        return UploadResult(upload, list(stored), found.tobytes(), warm_address)
 
     async def _share(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         """Cache the last two assignments, since a host that also uploads a mirror has two parts."""

@@ -23,7 +23,7 @@ from shardline.catalog import Catalog
 from shardline.coordinator.leader import Leader, LeaderSettings
 from shardline.coordinator.records.lineage import is_majority
 from shardline.coordinator.records.store import RECORDS_PREFIX
-from shardline.format.checksums import unseal
+from shardline.format.checksums import without_crc
 from shardline.format.records import STORE_KEY, RecordCopy, Store
 from shardline.protocol.coordinator_api import NodeHeartbeat
 from shardline.runtime import clock
@@ -169,6 +169,6 @@ class IdentityCheck:
         """Return the store's id and record, or None if the catalog is blank or the record unreadable. This blocks."""
         entry = self._catalog.get(RECORDS_PREFIX + STORE_KEY)
         with contextlib.suppress(msgspec.DecodeError):
-            note = msgspec.msgpack.decode(unseal(entry.value if entry else b"") or b"", type=RecordCopy)
-            return note.store_id, msgspec.msgpack.decode(note.body, type=Store)
+            record_copy = msgspec.msgpack.decode(without_crc(entry.value if entry else b"") or b"", type=RecordCopy)
+            return record_copy.store_id, msgspec.msgpack.decode(record_copy.body, type=Store)
         return None

@@ -34,7 +34,7 @@ class Connections(NamedTuple):
     hosts: int
 
 
-def why_give_way(ours: Connections, theirs: Connections, has_given_way_lately: bool) -> str:
+def why_step_down(ours: Connections, theirs: Connections, has_stepped_down_lately: bool) -> str:
     """Return "" if the leader should stay."""
     fewer_nodes = f"it reaches {theirs.nodes} storage nodes, and this coordinator {ours.nodes}"
     fewer_hosts = f"{theirs.hosts} hosts reach it, and {ours.hosts} this coordinator"
@@ -48,7 +48,7 @@ def why_give_way(ours: Connections, theirs: Connections, has_given_way_lately: b
         return fewer_hosts
     if 2 * ours.nodes <= theirs.nodes:  # a short list of witnesses can make one node enough to begin, but not to save
         return fewer_nodes
-    if has_given_way_lately:
+    if has_stepped_down_lately:
         return ""
     if ours.hosts < theirs.hosts:
         return fewer_hosts
@@ -59,7 +59,7 @@ class LeadershipTransfer:
     """Decides whether to step down for a standby. Both the event loop and `Leadership.defend`'s thread call it."""
 
     def __init__(self, measure: Callable[[Collection[str], int], Connections], own: Callable[[], Connections]) -> None:
-        self.gave_way_at: float | None = None
+        self.stepped_down_at: float | None = None
         self._measure = measure
         self._own = own
         self._better: dict[str, tuple[float, float]] = {}
@@ -76,13 +76,13 @@ class LeadershipTransfer:
         can_relay = now - self._called_at.get(standby.address, -math.inf) < _IN_TOUCH_SECONDS
         theirs = self._measure(standby.nodes, ours.hosts if can_relay else standby.hosts)
         first, last = self._better.pop(standby.address, (now, now))
-        if not (reason := why_give_way(ours, theirs, standby.has_given_way_lately)):
+        if not (reason := why_step_down(ours, theirs, standby.has_stepped_down_lately)):
             return False
         first = first if now - last < _GAP_SECONDS else now
         self._better[standby.address] = first, now
         if now - first < _LASTING_SECONDS:
             return False
-        if self.gave_way_at is None or now - self.gave_way_at > _GAP_SECONDS:
+        if self.stepped_down_at is None or now - self.stepped_down_at > _GAP_SECONDS:
             log.warning("Giving way to the standby at %s: %s", standby.address, reason)
-        self.gave_way_at = now
+        self.stepped_down_at = now
         return True

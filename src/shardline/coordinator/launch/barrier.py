@@ -67,8 +67,8 @@ class SaveBarrier:
 
     def add(self, save: HostSave, agent: int, now: float) -> None:
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
-        if save.account:
-            self.trace_builder.add(save.account, now)
+        if save.host_trace:
+            self.trace_builder.add(save.host_trace, now)
         self._staged.update(save.ranks)
         self.sequences[save.ranks[0]] = save.sequence
         self.has_latecomers |= save.latecomers > 0
@@ -154,9 +154,10 @@ class SaveBarrier:
         if gone := self._membership.departed - self._staged:
             reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
             return SaveOutcome(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
-        # Saves and snapshots of a step share one count of attempts, so no rank is in both this attempt and `twin`.
-        twin = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
-        if twin in [each.attempt for each in others] + [each.attempt for each in outcomes]:
+        # Saves and snapshots of a step share one count of attempts, so no rank is in both this attempt and
+        # `other_copy`.
+        other_copy = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
+        if other_copy in [each.attempt for each in others] + [each.attempt for each in outcomes]:
             reason = f"At step {step} some ranks called `snapshot`, and others `save` or `commit`. All must call alike."
             return SaveOutcome(self.attempt, "failed", reason, is_invalid=True)
         if restores > self.attempt.restores and len(self._staged) < self._world_size:

@@ -38,7 +38,7 @@ async def commit(
 
     # The hosts' data is durable, so the manifest may now point to it.
     segments = [segment for report in reports for segment in report.segments]
-    keepers = [(report.keeper, len(report.segments)) for report in reports]
+    keepers = [(report.warm_address, len(report.segments)) for report in reports]
     timeline = _learn_from_timeline(context, save.barrier)
     manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
 
@@ -50,7 +50,7 @@ async def commit(
         save.attempt.step,
         launch.epoch,
         launch.world_size,
-        sum(share.size for share in plan.shares.values()),
+        sum(share.size for share in plan.assignments.values()),
         manifest,
         clock.calendar_time(),
         head_size(segments),
@@ -63,14 +63,14 @@ async def commit(
 
 def _check_reports(plan: CachedPlan, reports: list[UploadResult], has_latecomers: bool) -> tuple[str, ...]:
     """Raise unless each host has uploaded its assignment and the ranks' copies agree. Return the warnings."""
-    sizes = [share.size for share in plan.shares.values()]
+    sizes = [share.size for share in plan.assignments.values()]
     has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])
     if has_gaps or sizes != [sum(segment.size for segment in report.segments) for report in reports]:
-        raise DataLossError("A host uploaded something other than its share.")
-    if [8 * len(share.uploads) for share in plan.shares.values()] != [len(each.samples) for each in reports]:
+        raise DataLossError("A host uploaded something other than its assignment.")
+    if [8 * len(share.uploads) for share in plan.assignments.values()] != [len(each.samples) for each in reports]:
         raise DataLossError("A host did not sample every box of its layout.")
     samples = np.frombuffer(b"".join(report.samples for report in reports), np.uint64)
-    warnings = tuple(compare_copies(plan.tensors, plan.twins, samples))
+    warnings = tuple(compare_copies(plan.tensors, plan.replica_pairs, samples))
     if warnings and has_latecomers:
         # A rank that missed the previous attempt may be making it only now, and so have staged older state.
         raise NotSavedError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")

@@ -36,5 +36,5 @@ class Planner:
 
 def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
     plan = plan_save(map(unpack_layout, layouts.values()))
-    shares = dict(zip(layouts, plan.shares, strict=True))
-    return CachedPlan(digest, shares, plan.tensors, plan.twins, build_index(plan.tensors, plan.chunks))
+    assignments = dict(zip(layouts, plan.assignments, strict=True))
+    return CachedPlan(digest, assignments, plan.tensors, plan.replica_pairs, build_index(plan.tensors, plan.chunks))

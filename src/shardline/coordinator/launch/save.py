@@ -57,9 +57,9 @@ class CachedPlan(NamedTuple):
     """All that can be worked out from layouts alone. It serves every save until one of them changes."""
 
     digest: bytes
-    shares: dict[bytes, UploadAssignment]
+    assignments: dict[bytes, UploadAssignment]
     tensors: list[Tensor]
-    twins: ReplicaPairs
+    replica_pairs: ReplicaPairs
     page_index: Index
 
 

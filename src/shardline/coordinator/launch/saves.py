@@ -81,27 +81,27 @@ class Saves:
             if opened.is_rescue:
                 self.schedule.request(opened.sequence, True, now)
 
-    def hear(self, tell: HostStatus) -> list[bytes]:
+    def hear(self, host_status: HostStatus) -> list[bytes]:
         """Return the digests of the layouts that the host must send."""
         now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self.record)}
-        self._planner.layouts.update(tell.layouts)
+        self._planner.layouts.update(host_status.layouts)
         if not self._is_accepted:  # a new leader continues the old leader's schedule of commits
-            self.schedule.last_commit = min(self.schedule.last_commit, now - tell.seconds_since_commit)
-        for number, refusal in enumerate(map(SaveOutcome.abridged, tell.refusals)):
+            self.schedule.last_commit = min(self.schedule.last_commit, now - host_status.seconds_since_commit)
+        for number, refusal in enumerate(map(SaveOutcome.abridged, host_status.refusals)):
             if refusal.attempt in decided or refusal.attempt in self._endings:
                 continue
-            if refusal.attempt in self.live or (refusal.status == "failed" and number >= tell.old_refusals):
+            if refusal.attempt in self.live or (refusal.status == "failed" and number >= host_status.old_refusals):
                 self._save(refusal.attempt, now, 0).refusal = refusal
             else:  # the rank that refused will never stage it, so this is final without the catalog
-                self._remember(refusal, is_new=number >= tell.old_refusals)
+                self._remember(refusal, is_new=number >= host_status.old_refusals)
         unknown = []
-        for told in tell.saves:
-            if ending := self._endings.get(told.attempt):
+        for status_reply in host_status.saves:
+            if ending := self._endings.get(status_reply.attempt):
                 self._announce(ending)
-            elif told.attempt not in decided:
-                self._add(told, tell.agent, now)
-                if told.layout_digest and told.layout_digest not in self._planner.layouts:
-                    unknown.append(told.layout_digest)
+            elif status_reply.attempt not in decided:
+                self._add(status_reply, host_status.agent, now)
+                if status_reply.layout_digest and status_reply.layout_digest not in self._planner.layouts:
+                    unknown.append(status_reply.layout_digest)
         return unknown
 
     def awaits_hosts(self, now: float) -> bool:
@@ -136,9 +136,9 @@ class Saves:
 
     def share(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         plan = save.plan if (save := self.opened()) else None
-        if plan is None or plan.digest != request.plan_digest or request.layout_digest not in plan.shares:
+        if plan is None or plan.digest != request.plan_digest or request.layout_digest not in plan.assignments:
             raise UnavailableError("the plan for this save is not ready")
-        share = plan.shares[request.layout_digest]
+        share = plan.assignments[request.layout_digest]
         return UploadAssignmentReply(
             np.packbits(share.uploads).tobytes(), np.packbits(share.hashes).tobytes(), share.first_segment
         )
@@ -149,18 +149,20 @@ class Saves:
         if not fenced:
             await self._advance_snapshots()
 
-    def _add(self, told: HostSave, agent: int, now: float) -> None:
-        save = self._save(told.attempt, now, told.seconds_left)
-        save.barrier.add(told, agent, now)
-        save.has_mirror_failed |= told.has_mirror_failed
-        if told.is_urgent:
+    def _add(self, status_reply: HostSave, agent: int, now: float) -> None:
+        save = self._save(status_reply.attempt, now, status_reply.seconds_left)
+        save.barrier.add(status_reply, agent, now)
+        save.has_mirror_failed |= status_reply.has_mirror_failed
+        if status_reply.is_urgent:
             save.stopping_agents.add(agent)
-        if told.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
+        if status_reply.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
-                save.sequence = told.status.sequence
+                save.sequence = status_reply.status.sequence
                 save.move(StateOnLeader.STAGED)
                 self.schedule.note_snapshot(now)
-            save.outcome = "held" if told.status.outcome == "held" else save.outcome or told.status.outcome
+            save.outcome = (
+                "held" if status_reply.status.outcome == "held" else save.outcome or status_reply.status.outcome
+            )
 
     async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
         """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""
@@ -194,7 +196,7 @@ class Saves:
         elif save.state is StateOnLeader.COLLECTING:
             return await self._collect(save)
         elif save.state is not StateOnLeader.COMMITTED and save.upload and not self._is_open(save):
-            self._give_way(save)
+            self._supersede(save)
         elif save.state is StateOnLeader.STAGED and (self._is_open(save) or not save.is_snapshot):
             return self._why_upload_fails(save) or await self._open(save)
         elif save.state is StateOnLeader.UPLOADING:
@@ -291,7 +293,7 @@ class Saves:
             save.move(StateOnLeader.ENDED)
             del self.live[save.attempt]
 
-    def _give_way(self, save: LeaderSave) -> None:
+    def _supersede(self, save: LeaderSave) -> None:
         """Another save was opened in its place. Unless this is a snapshot, the catalog already lists it as failed."""
         save.move(StateOnLeader.STAGED if save.is_snapshot else StateOnLeader.ENDED)
         if not save.is_snapshot:

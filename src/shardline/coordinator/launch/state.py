@@ -20,11 +20,11 @@ from shardline.format.records import Launch
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     Demand,
-    Homes,
     HostStatus,
     HostStatusReply,
     LaunchId,
     LaunchView,
+    Owners,
     Progress,
     Successor,
     Watch,
@@ -51,17 +51,21 @@ class _AskedRestore(NamedTuple):
 
 class LaunchState:
     def __init__(
-        self, launch: LaunchId, sessions: Mapping[LaunchId, "LaunchState"], context: LeaderContext, pin_seconds: float
+        self,
+        launch: LaunchId,
+        launch_states: Mapping[LaunchId, "LaunchState"],
+        context: LeaderContext,
+        pin_seconds: float,
     ) -> None:
         self._id = launch
-        self._sessions = sessions
+        self._launch_states = launch_states
         self._records = context.records
         self._manifest_store = context.manifest_store
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership()
         self.saves = Saves(launch, self._membership, context, self._has_news.set)
-        self._exchanges: dict[int, OwnerAssignment] = {}
+        self._owner_assignments: dict[int, OwnerAssignment] = {}
         self._background = TaskScope()
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
@@ -79,11 +83,11 @@ class LaunchState:
     def _launch(self) -> Launch | None:
         return rules.find_launch(self._records.run(self._id.run), self._id.token)
 
-    async def tell(self, tell: HostStatus) -> HostStatusReply:
+    async def report_status(self, host_status: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()
-        if not self._launch and not tell.epoch and tell.members:
-            token, first = self._id.token, tell.members[0]
-            active = {other.token for other in self._sessions if other.run == self._id.run}
+        if not self._launch and not host_status.epoch and host_status.members:
+            token, first = self._id.token, host_status.members[0]
+            active = {other.token for other in self._launch_states if other.run == self._id.run}
             await self._records.update(
                 self._id.run,
                 lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
@@ -91,28 +95,30 @@ class LaunchState:
         self._is_known_to_hosts = True
         self._has_news.set()
         launch, fenced, now = self._launch, self._why_fenced(), clock.now()
-        self._membership.hear_agent(tell.agent, now, tell.address)
-        told = HostStatusReply(self._view.session, launch.epoch if launch else tell.epoch)
-        told.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
+        self._membership.hear_agent(host_status.agent, now, host_status.address)
+        status_reply = HostStatusReply(self._view.session, launch.epoch if launch else host_status.epoch)
+        status_reply.run_has_checkpoints = bool(self._records.run(self._id.run).checkpoints)
         # Those that were admitted come first. A newcomer must find their ranks taken, or it would be admitted too.
-        members = sorted(tell.members, key=lambda member: not member.epoch)
-        misfits = {member.nonce: self._membership.add(member, launch, tell.host, now) for member in members if launch}
-        for member in tell.members:
+        members = sorted(host_status.members, key=lambda member: not member.epoch)
+        mismatches = {
+            member.nonce: self._membership.add(member, launch, host_status.host, now) for member in members if launch
+        }
+        for member in host_status.members:
             if member.epoch or member.left:
                 continue
-            if reason := misfits.get(member.nonce) or fenced or (launch and self._membership.why_refused(launch)):
-                told.refused[member.nonce] = Failure.of(LaunchError(reason))
+            if reason := mismatches.get(member.nonce) or fenced or (launch and self._membership.why_refused(launch)):
+                status_reply.refused[member.nonce] = Failure.of(LaunchError(reason))
             elif launch and launch.roster is not None and launch.roster == self._membership.digest:
-                told.admitted.append(member.nonce)
-            elif launch and tell.asks_who_is_absent:
-                told.absent = self._absent(launch)
+                status_reply.admitted.append(member.nonce)
+            elif launch and host_status.asks_who_is_absent:
+                status_reply.absent = self._absent(launch)
         if launch and not fenced:
-            told.unknown_layouts = self.saves.hear(tell)
-        if tell.restores:
-            for number, step in tell.restores.items():
-                self._asked_restores.setdefault(number, _AskedRestore(step, number in tell.rewinds))
+            status_reply.unknown_layouts = self.saves.hear(host_status)
+        if host_status.restores:
+            for number, step in host_status.restores.items():
+                self._asked_restores.setdefault(number, _AskedRestore(step, number in host_status.rewinds))
             self._workers_heard = clock.now()
-        return told
+        return status_reply
 
     async def watch(self, watch: Watch) -> Watched:
         self._agents_heard = clock.now()
@@ -129,9 +135,9 @@ class LaunchState:
         self._membership.hear_agent(watch.agent, clock.now())
         return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""))
 
-    async def want(self, want: Demand) -> Homes:
-        owner_assignment = self._owner_assignment(want.restore.number)
-        return await owner_assignment.ask(want) if owner_assignment else Homes(is_ready=True)
+    async def demand(self, demand: Demand) -> Owners:
+        owner_assignment = self._owner_assignment(demand.restore.number)
+        return await owner_assignment.ask(demand) if owner_assignment else Owners(is_ready=True)
 
     async def progress(self, progress: Progress) -> Watermark:
         owner_assignment = self._owner_assignment(progress.restore.number)
@@ -142,10 +148,10 @@ class LaunchState:
         pin = next((pin for pin in launch.pins if pin.number == number), None) if launch else None
         if not (launch and pin and pin.checkpoint):  # the pin has expired, so the other hosts have long finished
             return None
-        if number not in self._exchanges:
+        if number not in self._owner_assignments:
             linger = linger_seconds(launch.world_size, pin.checkpoint.size)
-            self._exchanges[number] = OwnerAssignment(launch.world_size, linger, self._background)
-        return self._exchanges[number]
+            self._owner_assignments[number] = OwnerAssignment(launch.world_size, linger, self._background)
+        return self._owner_assignments[number]
 
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
@@ -201,7 +207,9 @@ class LaunchState:
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
-            self._exchanges = {number: self._exchanges[number] for number in self._exchanges.keys() & numbers}
+            self._owner_assignments = {
+                number: self._owner_assignments[number] for number in self._owner_assignments.keys() & numbers
+            }
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
 
@@ -211,7 +219,9 @@ class LaunchState:
         if launch is None or number < launch.restores or asked.rewinds:
             return False
         if self._rescue is None:
-            others = [each for name, each in self._sessions.items() if name.run == self._id.run and each is not self]
+            others = [
+                each for name, each in self._launch_states.items() if name.run == self._id.run and each is not self
+            ]
             self._rescue = Rescue([each.saves for each in others], asked.step, launch.read_only, now)
         if self._rescue.is_over(now):
             self._rescue = None

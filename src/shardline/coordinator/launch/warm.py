@@ -11,7 +11,7 @@ import numpy as np
 
 from shardline.errors import ShardlineError
 from shardline.format.records import SaveId
-from shardline.protocol.peer_api import IsKept, Kept
+from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope, run_all
@@ -33,7 +33,7 @@ class _Poll:
 
     async def _ask(self, client: Client, save: SaveId, address: str) -> None:
         with contextlib.suppress(ShardlineError):
-            if (await client.call(address, IsKept(save), Kept)).is_kept:
+            if (await client.call(address, IsWarm(save), Warm)).is_warm:
                 self.willing.add(address)
                 self.last_news = clock.now()
         client.hang_up(address)  # agents come and go, and are seldom asked twice

@@ -27,7 +27,7 @@ class _Refusal:
     first_at: float
     last_at: float
     is_outvoted: bool
-    has_notes: bool
+    has_record_copies: bool
 
 
 class _Vote(NamedTuple):
@@ -46,7 +46,7 @@ class Admission:
         """The names of the nodes that vote: the witnesses, as the catalog lists them."""
         self.nodes: Collection[str] = ()
         """The names of all nodes that the catalog lists, witnesses or not."""
-        self.inherited: recovery.Notes | None = {}
+        self.inherited: recovery.CopiesByKey | None = {}
         """The catalog's records. This is None once the leader has heard a witness of every commit and begun."""
         self._votes: dict[str, _Vote] = {}
         self._refusals: dict[tuple[str, str], _Refusal] = {}
@@ -55,9 +55,9 @@ class Admission:
         self._forget_stopped()
         return [RefusedInfo(*who, refusal.reason) for who, refusal in sorted(self._refusals.items())]
 
-    def refused_with_notes(self) -> list[RefusedInfo]:
+    def refused_with_record_copies(self) -> list[RefusedInfo]:
         """The refused nodes that can be asked for their record copies at the address that they give."""
-        return [each for each in self.refused() if self._refusals[each.name, each.address].has_notes]
+        return [each for each in self.refused() if self._refusals[each.name, each.address].has_record_copies]
 
     def count_vote(self, name: str, origin: Origin, has_caught_up: bool) -> None:
         is_ours = origin.store_id == self.store_id
@@ -81,12 +81,13 @@ class Admission:
         against = sum(vote is not None and vote.agrees and vote.at > since for vote in votes)
         if lineage.is_majority(against, len(votes)):
             reason = (
-                "its disk has a history that most nodes do not share, so it comes from a copy of this store. "
+                "its disk has a history that most nodes do not share, so it comes from a clone of this store. "
                 "Check its --store, or start it on an empty folder."
             )
             if self.inherited is not None:
                 reason += (
-                    " But if the catalog was rolled back, keep the folder: it may have the only notes of a commit."
+                    " But if the catalog was rolled back, keep the folder: "
+                    "it may have the only record copies of a commit."
                 )
             raise self.refuse(name, address, reason, is_outvoted=True)
         # Witnesses that have lost their record copies are no evidence against the catalog, and there may be only three.
@@ -105,7 +106,7 @@ class Admission:
         refusal = self._refusals.get((name, address))
         return bool(refusal and refusal.is_outvoted) and not lineage.outside(self.lineage, origin.commit_terms)
 
-    def can_spare(self, notes: Iterable[RecordCopy]) -> bool:
+    def can_spare(self, record_copies: Iterable[RecordCopy]) -> bool:
         """Whether a node that `may_start_over` can drop these record copies without losing an acknowledged commit.
 
         A term that committed nothing still rewrites the runs' records, and so passes on the commits of earlier terms.
@@ -113,11 +114,11 @@ class Admission:
         """
         if self.inherited is None:
             return True
-        doomed = (note for note in notes if not lineage.includes(self.lineage, note.term))
-        return all(recovery.lists_nothing_new(note, self.inherited) for note in doomed)
+        doomed = (record_copy for record_copy in record_copies if not lineage.includes(self.lineage, record_copy.term))
+        return all(recovery.lists_nothing_new(record_copy, self.inherited) for record_copy in doomed)
 
     def refuse(
-        self, name: str, address: str, reason: str, *, is_outvoted: bool = False, has_notes: bool = True
+        self, name: str, address: str, reason: str, *, is_outvoted: bool = False, has_record_copies: bool = True
     ) -> RefusedError:
         """Log the refusal if it is news, list it for `shardline status`, and return the error to raise."""
         self._forget_stopped()
@@ -125,7 +126,9 @@ class Admission:
         error = RefusedError(f"{name} at {address} is refused: {reason}")
         if known is None or known.reason != reason:
             log.warning("%s", error)
-        self._refusals[name, address] = _Refusal(reason, known.first_at if known else now, now, is_outvoted, has_notes)
+        self._refusals[name, address] = _Refusal(
+            reason, known.first_at if known else now, now, is_outvoted, has_record_copies
+        )
         return error
 
     def accept(self, name: str, address: str) -> None:

@@ -159,7 +159,7 @@ class FragmentMap:
         is_so: Mask = np.bitwise_or.reduce(self._bits) > _INTACT_BITS
         return is_so
 
-    def has_surplus(self) -> Mask:
+    def has_duplicates(self) -> Mask:
         """Whether each segment has some fragment intact on two nodes."""
         held = self._bits & _INTACT_BITS
         is_so: Mask = np.bitwise_count(held).sum(axis=0) != np.bitwise_count(np.bitwise_or.reduce(held))

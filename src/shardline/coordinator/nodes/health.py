@@ -149,8 +149,8 @@ class NodeState:
     cursor: Cursor | None = None
     listed_so_far: set[SaveId] | None = None
     """The saves that it has listed, or None once it has listed all. After a restart that takes several polls."""
-    note_versions: dict[str, int] = field(default_factory=dict)
-    takes_notes: bool = True
+    record_versions: dict[str, int] = field(default_factory=dict)
+    takes_record_copies: bool = True
     refused_versions: dict[str, int] = field(default_factory=dict)
     """The versions of the record copies that its disk refused at the last try."""
     surveying: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -205,7 +205,7 @@ class NodeState:
 
     @property
     def can_witness(self) -> bool:
-        return self.up and self.takes_notes and not self.has_hung
+        return self.up and self.takes_record_copies and not self.has_hung
 
     @property
     def has_failed(self) -> bool:
@@ -231,13 +231,13 @@ class NodeState:
         return self.listed_so_far is None or save in self.listed_so_far
 
     def knows(self, term: Term) -> bool:
-        return self.note_versions.get(STORE_KEY, 0) >> TERM_SHIFT >= term.number
+        return self.record_versions.get(STORE_KEY, 0) >> TERM_SHIFT >= term.number
 
-    def holds(self, note: RecordCopy) -> bool:
-        return self.note_versions.get(note.key, 0) >= note.version
+    def holds(self, record_copy: RecordCopy) -> bool:
+        return self.record_versions.get(record_copy.key, 0) >= record_copy.version
 
-    def has_refused(self, note: RecordCopy) -> bool:
-        return self.refused_versions.get(note.key, 0) >= note.version
+    def has_refused(self, record_copy: RecordCopy) -> bool:
+        return self.refused_versions.get(record_copy.key, 0) >= record_copy.version
 
 
 def domain_sizes(nodes: Iterable[NodeState]) -> tuple[int, ...]:

@@ -78,8 +78,8 @@ class NodeRegistry:
         self.suspects = Suspects(self.nodes)
         self._client = client
         self._background = background
-        self.notes: dict[str, RecordCopy] = {}
-        self._dismissed: set[str] = set()
+        self.record_copies: dict[str, RecordCopy] = {}
+        self._removed: set[str] = set()
         self._is_uploading: dict[SaveId, bool] = {}
         """For each open save, True until the leader begins to `confirm` it."""
         self._paging = asyncio.Semaphore(_PAGES_AT_ONCE)
@@ -96,7 +96,7 @@ class NodeRegistry:
     def add(self, name: str, address: str) -> None:
         if name in self.nodes:
             self.nodes[name].address = address
-        elif name not in self._dismissed:
+        elif name not in self._removed:
             self.nodes[name] = node = NodeState(name, address)
             node.tasks = [self._background.spawn(job(node)) for job in (self._keep_surveying, self._keep_informed)]
 
@@ -135,10 +135,10 @@ class NodeRegistry:
                     "one, or give it its own --advertise, --name and an empty folder."
                 )
                 name = f"{announce.name} in domain {announce.domain}"
-                raise self.admission.refuse(name, announce.address, reason, has_notes=False)
+                raise self.admission.refuse(name, announce.address, reason, has_record_copies=False)
 
-    def dismiss(self, name: str) -> None:
-        self._dismissed.add(name)
+    def remove_node(self, name: str) -> None:
+        self._removed.add(name)
         for task in self.nodes.pop(name).tasks if name in self.nodes else ():
             task.cancel()
 
@@ -200,15 +200,15 @@ class NodeRegistry:
             return ""
         return str(problems.one_domain(nodes[0].domain))
 
-    def publish(self, note: RecordCopy) -> None:
-        self.notes[note.key] = note
+    def replicate(self, record_copy: RecordCopy) -> None:
+        self.record_copies[record_copy.key] = record_copy
         for node in self.nodes.values():
             node.has_news.set()
 
-    async def until_all_hold(self, note: RecordCopy, seconds: float) -> None:
+    async def until_all_hold(self, record_copy: RecordCopy, seconds: float) -> None:
         def is_nobody_worth_waiting_for() -> bool:
-            prompt = (node for node in self.up() if node.takes_notes and node.own_health.is_worth_waiting_for)
-            return all(node.holds(note) for node in prompt)
+            prompt = (node for node in self.up() if node.takes_record_copies and node.own_health.is_worth_waiting_for)
+            return all(node.holds(record_copy) for node in prompt)
 
         await self.changed.until(is_nobody_worth_waiting_for, seconds)
 
@@ -240,8 +240,8 @@ class NodeRegistry:
 
     def is_dead(self, save: SaveId) -> bool:
         """Whether a record tells the nodes to delete this save. That can be so just before `Records` shows it."""
-        note = self.notes.get(RUN_KEY_PREFIX + save.run)
-        return note is not None and note.declares_dead(save.serial)
+        record_copy = self.record_copies.get(RUN_KEY_PREFIX + save.run)
+        return record_copy is not None and record_copy.declares_dead(save.serial)
 
     async def learn(self, save: SaveId) -> None:
         """Have the nodes list this save out of turn, without waiting long for any. Many may call this at once."""
@@ -328,14 +328,14 @@ class NodeRegistry:
 
     async def _vet(self, node: NodeState, node_report: NodeReport) -> None:
         admission, origin = self.admission, node_report.origin
-        admission.count_vote(node.name, origin, STORE_KEY in node_report.note_versions)
+        admission.count_vote(node.name, origin, STORE_KEY in node_report.record_versions)
         try:
             admission.check(node.name, node.address, origin)
         except RefusedError:
             if admission.may_start_over(node.name, node.address, origin):
                 with contextlib.suppress(DiskError):  # it stays refused, and the next poll tries again
                     if admission.can_spare(
-                        (await self._client.call(node.address, GetRecordCopies(), RecordCopies)).notes
+                        (await self._client.call(node.address, GetRecordCopies(), RecordCopies)).record_copies
                     ):
                         await self._client.call(node.address, DropRecordCopies(admission.unknown_terms(origin)), Done)
             raise
@@ -353,8 +353,8 @@ class NodeRegistry:
         if (fault := node_report.disk_fault) != node.disk_fault:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
         node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault
-        node.takes_notes &= not node.has_hung  # don't wait for a call to the hung disk to time out
-        node.note_versions, node.domain = dict(node_report.note_versions), node_report.domain
+        node.takes_record_copies &= not node.has_hung  # don't wait for a call to the hung disk to time out
+        node.record_versions, node.domain = dict(node_report.record_versions), node_report.domain
         node.has_news.set()
 
     def _take_page(self, node: NodeState, page: Page, wanted: Sequence[SaveId]) -> None:
@@ -390,9 +390,12 @@ class NodeRegistry:
             await wait_for_event(node.has_news, None)
             node.has_news.clear()
             # The store's record goes last, because the leader takes a node that has it to have caught up.
-            lacking = sorted((note for note in self.notes.values() if not node.holds(note)), key=_is_store_note)
+            lacking = sorted(
+                (record_copy for record_copy in self.record_copies.values() if not node.holds(record_copy)),
+                key=_is_store_copy,
+            )
             if not lacking:
-                node.takes_notes, node.refused_versions = True, {}
+                node.takes_record_copies, node.refused_versions = True, {}
             # A node with a term that we do not know shows that the catalog was lost, or that its disk is from a copy of
             # the store. We must not overwrite its record copies, which a recovery may need.
             if (
@@ -401,16 +404,19 @@ class NodeRegistry:
                 or self.admission.unknown_terms(node.node_report.origin)
             ):
                 continue
-            versions = {note.key: note.version for note in lacking}
+            versions = {record_copy.key: record_copy.version for record_copy in lacking}
             try:
                 await self._client.call(node.address, PutRecordCopies(lacking), Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
-                if node.takes_notes:
-                    log.warning("%s did not take a note: %s", node.name, error)
-                node.takes_notes, node.refused_versions = False, versions if isinstance(error, DiskError) else {}
+                if node.takes_record_copies:
+                    log.warning("%s did not take a record copy: %s", node.name, error)
+                node.takes_record_copies, node.refused_versions = (
+                    False,
+                    versions if isinstance(error, DiskError) else {},
+                )
             else:
-                node.takes_notes, node.refused_versions = True, {}
-                node.note_versions.update(versions)
+                node.takes_record_copies, node.refused_versions = True, {}
+                node.record_versions.update(versions)
             self.changed.fire()
 
 
@@ -434,5 +440,5 @@ def _has_more(node: NodeState) -> bool:
     return node.up and node.node_report is not None and not node.node_report.page.is_last
 
 
-def _is_store_note(note: RecordCopy) -> bool:
-    return note.key == STORE_KEY
+def _is_store_copy(record_copy: RecordCopy) -> bool:
+    return record_copy.key == STORE_KEY

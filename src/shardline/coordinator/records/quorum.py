@@ -48,23 +48,23 @@ def is_enough(store: Store, holders: Nodes, nodes: Nodes) -> bool:
     return is_spread and all(_count(quorum, holders) >= quorum.needed for quorum in store.quorums)
 
 
-def is_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
-    return is_enough(store, _holders(note, nodes), nodes)
+def is_commit_witnessed(record_copy: RecordCopy, store: Store, nodes: Nodes) -> bool:
+    return is_enough(store, _holders(record_copy, nodes), nodes)
 
 
-def is_inherited_commit_witnessed(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
+def is_inherited_commit_witnessed(record_copy: RecordCopy, store: Store, nodes: Nodes) -> bool:
     """Like `is_commit_witnessed`, but a leader must be able to start in a store of two domains with one down."""
-    holders, up = _holders(note, nodes), [node for node in nodes if node.up]
+    holders, up = _holders(record_copy, nodes), [node for node in nodes if node.up]
     return _is_all_that_can_be(store, holders, up) and all(
         _count(quorum, holders) >= min(quorum.needed, len(set(quorum.witnesses.values())) - quorum.silent_max)
         for quorum in store.quorums
     )
 
 
-def is_witnessed_as_far_as_possible(note: RecordCopy, store: Store, nodes: Nodes) -> bool:
+def is_witnessed_as_far_as_possible(record_copy: RecordCopy, store: Store, nodes: Nodes) -> bool:
     """Do not count on nodes that are down or cannot write, since restores must work with fewer nodes than commits."""
-    willing = [node for node in nodes if node.up and not node.has_refused(note)]
-    return _is_all_that_can_be(store, _holders(note, nodes), willing)
+    willing = [node for node in nodes if node.up and not node.has_refused(record_copy)]
+    return _is_all_that_can_be(store, _holders(record_copy, nodes), willing)
 
 
 def meets_every_witness(store: Store, heard: Nodes) -> bool:
@@ -77,28 +77,32 @@ def meets_every_witness(store: Store, heard: Nodes) -> bool:
 
 
 def unheard(store: Store, heard: Nodes) -> list[str]:
-    return sorted(store.quorum.witnesses.keys() - {node.name for node in heard if STORE_KEY in node.note_versions})
+    return sorted(store.quorum.witnesses.keys() - {node.name for node in heard if STORE_KEY in node.record_versions})
 
 
-def next_quorums(store: Store, notes: Mapping[str, RecordCopy], nodes: Nodes) -> tuple[Quorum, Quorum | None]:
+def next_quorums(store: Store, record_copies: Mapping[str, RecordCopy], nodes: Nodes) -> tuple[Quorum, Quorum | None]:
     """Return what the record should have as its quorum, and as its former quorum. Usually neither changes."""
     current, former = store.quorum, store.former_quorum
     members = [node for node in nodes if node.name in store.nodes and not node.is_leaving]
     if not current.witnesses:
         return quorum_of(members), None
-    if STORE_KEY not in notes or (former and not _can_replace(former, _holders(notes[STORE_KEY], nodes))):
+    if STORE_KEY not in record_copies or (
+        former and not _can_replace(former, _holders(record_copies[STORE_KEY], nodes))
+    ):
         return current, former
-    ready = _ready(notes[STORE_KEY], nodes)
+    ready = _ready(record_copies[STORE_KEY], nodes)
     wanted = quorum_of(_choose(members, current, ready))
     if wanted == current or not (wanted.witnesses and _can_replace(current, ready) and _can_replace(wanted, ready)):
         return current, None
-    has_all_notes = all(_count(wanted, _holders(note, nodes)) >= wanted.needed for note in notes.values())
-    return (wanted, current) if has_all_notes else (current, None)
+    has_all_record_copies = all(
+        _count(wanted, _holders(record_copy, nodes)) >= wanted.needed for record_copy in record_copies.values()
+    )
+    return (wanted, current) if has_all_record_copies else (current, None)
 
 
-def forced_quorum(store: Store, store_note: RecordCopy, nodes: Nodes) -> Quorum | None:
+def forced_quorum(store: Store, store_copy: RecordCopy, nodes: Nodes) -> Quorum | None:
     """The quorum for `recover --force` in a serving store. None if it would not help, or the leader needs no help."""
-    ready = [node for node in _ready(store_note, nodes) if node.name in store.nodes]
+    ready = [node for node in _ready(store_copy, nodes) if node.name in store.nodes]
     return quorum_of(ready) if _is_stuck(store, nodes) and count_domains(ready) >= WITNESSES_MIN else None
 
 
@@ -157,17 +161,17 @@ def _is_all_that_can_be(store: Store, holders: Nodes, candidates: Nodes) -> bool
     )
 
 
-def _holders(note: RecordCopy, nodes: Nodes) -> list[NodeState]:
-    return [node for node in nodes if node.holds(note)]
+def _holders(record_copy: RecordCopy, nodes: Nodes) -> list[NodeState]:
+    return [node for node in nodes if node.holds(record_copy)]
 
 
 def _able(nodes: Nodes) -> list[NodeState]:
     return [node for node in nodes if node.can_witness]
 
 
-def _ready(store_note: RecordCopy, nodes: Nodes) -> list[NodeState]:
+def _ready(store_copy: RecordCopy, nodes: Nodes) -> list[NodeState]:
     """The leader sends the store's record last, so a node that holds it has caught up."""
-    return _holders(store_note, _able(nodes))
+    return _holders(store_copy, _able(nodes))
 
 
 def _missing(quorum: Quorum, nodes: Iterable[NodeState]) -> list[str]:

@@ -19,12 +19,11 @@ from shardline.catalog import ABSENT
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
-from shardline.coordinator.records import lineage, recovery, rules
-from shardline.coordinator.records import quorum as witnesses
+from shardline.coordinator.records import lineage, quorum, recovery, rules
 from shardline.coordinator.status import problems
 from shardline.errors import RefusedError, UnavailableError, VersionError
 from shardline.format import FORMAT_VERSION, READABLE_FORMATS
-from shardline.format.checksums import seal, unseal
+from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, Run, Store, Term
 from shardline.limits import CONTROL_SECONDS
 from shardline.protocol.operator_api import Problem
@@ -48,7 +47,9 @@ def copy_of(record: T) -> T:
 
 def _as_node(holder: recovery.RecordHolder) -> NodeState:
     return NodeState(
-        holder.name, holder.address, note_versions={key: note.version for key, note in holder.notes.items()}
+        holder.name,
+        holder.address,
+        record_versions={key: record_copy.version for key, record_copy in holder.record_copies.items()},
     )
 
 
@@ -60,7 +61,7 @@ class Records:
         """Where the catalog is. The nodes learn it from the store's note, and repeat it to every coordinator."""
         self._leadership = leadership
         self._registry = registry
-        self._notes: dict[str, RecordCopy] = {}
+        self._record_copies: dict[str, RecordCopy] = {}
         self._revisions: dict[str, int] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._admission = registry.admission
@@ -73,7 +74,7 @@ class Records:
 
     @property
     def is_blank(self) -> bool:
-        return STORE_KEY not in self._notes
+        return STORE_KEY not in self._record_copies
 
     @property
     def _nodes(self) -> Collection[NodeState]:
@@ -85,58 +86,63 @@ class Records:
     async def load(self) -> None:
         for key, entry in (await in_thread(self._leadership.catalog.scan, RECORDS_PREFIX)).items():
             self._revisions[key.removeprefix(RECORDS_PREFIX)] = entry.revision
-            if body := unseal(entry.value):  # a corrupt record counts as lost, and the nodes' copies reveal that
-                self._show(msgspec.msgpack.decode(body, type=RecordCopy))
-        self._admission.inherited = self._notes
+            if body := without_crc(entry.value):  # a corrupt record counts as lost, and the nodes' copies reveal that
+                self._apply(msgspec.msgpack.decode(body, type=RecordCopy))
+        self._admission.inherited = self._record_copies
 
     def is_behind(self, node: NodeState) -> bool:
-        known = self._notes
+        known = self._record_copies
         if node.node_report and self._admission.unknown_terms(node.node_report.origin):
             return True
-        return any(key not in known or known[key].version < version for key, version in node.note_versions.items())
+        return any(key not in known or known[key].version < version for key, version in node.record_versions.items())
 
     def is_foreign(self) -> bool:
         """Whether the catalog is from a cloned store: it says that most nodes know some term, and none of ours does.
 
         If we sent them its records, they would delete what the clone has retired, and forget their own later commits.
         """
-        last_known = max((note.term.number for note in self._notes.values() if note.is_term_known), default=0)
+        last_known = max(
+            (record_copy.term.number for record_copy in self._record_copies.values() if record_copy.is_term_known),
+            default=0,
+        )
         heard = [node for node in self._registry.nodes.values() if node.node_report and node.name in self.store.nodes]
-        terms = [node.note_versions[STORE_KEY] >> TERM_SHIFT for node in heard if STORE_KEY in node.note_versions]
+        terms = [node.record_versions[STORE_KEY] >> TERM_SHIFT for node in heard if STORE_KEY in node.record_versions]
         voters = self.store.quorum.witnesses
-        votes = len(voters) - len(witnesses.unheard(self.store, heard))
+        votes = len(voters) - len(quorum.unheard(self.store, heard))
         is_unknown = lineage.is_majority(votes, len(voters)) and max(terms) < last_known
-        return is_unknown and witnesses.meets_every_witness(self.store, heard)
+        return is_unknown and quorum.meets_every_witness(self.store, heard)
 
     def has_heard_enough(self, nodes_expected: int) -> bool:
         """Whether the nodes that have answered must include a witness of every acknowledged commit."""
         heard = [node for node in self._registry.nodes.values() if node.node_report]
         if self.is_blank:
             return len(heard) >= nodes_expected
-        return witnesses.meets_every_witness(self.store, heard)
+        return quorum.meets_every_witness(self.store, heard)
 
     def unsettled_commits(self) -> list[RecordCopy]:
-        return [note for note in self._notes.values() if note.key != STORE_KEY and not note.is_settled]
+        return [
+            record_copy
+            for record_copy in self._record_copies.values()
+            if record_copy.key != STORE_KEY and not record_copy.is_settled
+        ]
 
     async def witness_inherited_commits(self, seconds: float) -> bool:
         """Replicate the commits that the last leader may have left unfinished. Return whether all have a quorum."""
 
         def are_witnessed() -> bool:
-            return all(witnesses.is_inherited_commit_witnessed(each, self.store, self._nodes) for each in unsettled)
+            return all(quorum.is_inherited_commit_witnessed(each, self.store, self._nodes) for each in unsettled)
 
         unsettled = self.unsettled_commits()
-        for note in self._notes.values():
-            self._registry.publish(note)
+        for record_copy in self._record_copies.values():
+            self._registry.replicate(record_copy)
         return await self._registry.changed.until(are_witnessed, seconds)
 
     def why_no_commit(self, soon: bool = False) -> Problem | None:
         """Say why no commit is possible now. With `soon`, record copies that are on their way count as delivered."""
         store, nodes = self._newest_store, self._nodes
-        if not witnesses.can_witness(store, nodes):
-            return problems.too_few_witnesses(
-                max(each.needed for each in store.quorums), witnesses.unable(store, nodes)
-            )
-        unaware = witnesses.could_outvote(store, self._term, nodes, soon)
+        if not quorum.can_witness(store, nodes):
+            return problems.too_few_witnesses(max(each.needed for each in store.quorums), quorum.unable(store, nodes))
+        unaware = quorum.could_outvote(store, self._term, nodes, soon)
         return problems.term_unknown(unaware) if unaware else None
 
     def would_hear_enough(self, names: Collection[str], nodes_expected: int) -> bool:
@@ -147,26 +153,26 @@ class Records:
         if self.is_blank:
             return len(names) >= nodes_expected
         known = {name: node for name, node in self._registry.nodes.copy().items() if node.node_report}
-        heard = [known.get(name) or NodeState(name, "", note_versions={STORE_KEY: 0}) for name in names]
-        return witnesses.meets_every_witness(self.store, heard)
+        heard = [known.get(name) or NodeState(name, "", record_versions={STORE_KEY: 0}) for name in names]
+        return quorum.meets_every_witness(self.store, heard)
 
     async def begin_term(self) -> None:
-        number = max((note.term.number for note in self._notes.values()), default=0) + 1
+        number = max((record_copy.term.number for record_copy in self._record_copies.values()), default=0) + 1
         self._term = Term(number, clock.new_id() | 1)
         self._admission.inherited = None
         self._admission.lineage = lineage.extend(self._admission.lineage, self._term)
         self._admission.store_id = self._admission.store_id or clock.new_name(8)
-        for note in self._notes.values():
-            self._registry.publish(note)
-        await self.enrol(node for node in self._registry.nodes.values() if node.up)
-        for note in self.unsettled_commits():
-            self._show(await self._settle(note))
+        for record_copy in self._record_copies.values():
+            self._registry.replicate(record_copy)
+        await self.add_nodes(node for node in self._registry.nodes.values() if node.up)
+        for record_copy in self.unsettled_commits():
+            self._apply(await self._allow_deletions(record_copy))
 
     def is_store_outdated(self) -> bool:
         self._follow_nodes(store := msgspec.structs.replace(self.store))
         return store != self.store
 
-    async def enrol(self, nodes: Iterable[NodeState]) -> None:
+    async def add_nodes(self, nodes: Iterable[NodeState]) -> None:
         def add(store: Store) -> None:
             store.nodes |= {node.name: node.address for node in nodes if node.name not in store.drained}
             self._follow_nodes(store)
@@ -182,8 +188,8 @@ class Records:
         """Replace the quorum by force, when too many of its witnesses are lost to replace it safely."""
 
         def force(store: Store) -> None:
-            if quorum := witnesses.forced_quorum(store, self._notes[STORE_KEY], self._nodes):
-                store.quorum, store.former_quorum = quorum, None
+            if forced := quorum.forced_quorum(store, self._record_copies[STORE_KEY], self._nodes):
+                store.quorum, store.former_quorum = forced, None
 
         await self.update_store(force)
 
@@ -195,7 +201,7 @@ class Records:
                     others = ", ".join(sorted(store.nodes.keys() - names)) or "none"
                     log.info("%d nodes are witnesses now. Left out: %s", len(names), others)
                 self._newest_store = store
-                await self._record(self._next_note(STORE_KEY, msgspec.msgpack.encode(store)))
+                await self._record(self._next_record_copy(STORE_KEY, msgspec.msgpack.encode(store)))
 
     async def update(self, name: str, change: Callable[[Run], T]) -> T:
         """Apply one of the `rules` to a run, durably. Whatever changes its latest checkpoint counts as a commit."""
@@ -208,7 +214,7 @@ class Records:
                 is_commit = run.checkpoints[-1:] != before.checkpoints[-1:]
                 if is_commit:
                     await self._require_witnesses_at_hand()
-                await self._record(self._next_note(key, msgspec.msgpack.encode(run), run, is_commit), is_commit)
+                await self._record(self._next_record_copy(key, msgspec.msgpack.encode(run), run, is_commit), is_commit)
             return result
 
     async def require_witnessed(self, name: str, frees_space: bool = False) -> None:
@@ -220,24 +226,26 @@ class Records:
 
         def is_witnessed() -> bool:
             store, nodes = self._newest_store, self._nodes
-            holders = [node for node in nodes if node.holds(note) or (frees_space and node.has_refused(note))]
-            is_safe_from_a_vote = frees_space or not witnesses.could_outvote(store, self._term, nodes)
-            return is_safe_from_a_vote and witnesses.is_enough(store, holders, nodes)
+            holders = [
+                node for node in nodes if node.holds(record_copy) or (frees_space and node.has_refused(record_copy))
+            ]
+            is_safe_from_a_vote = frees_space or not quorum.could_outvote(store, self._term, nodes)
+            return is_safe_from_a_vote and quorum.is_enough(store, holders, nodes)
 
-        if (key := RUN_KEY_PREFIX + name) in self._notes:
-            note = self._notes[key]
+        if (key := RUN_KEY_PREFIX + name) in self._record_copies:
+            record_copy = self._record_copies[key]
             if not await self._registry.changed.until(is_witnessed, _OPERATOR_PATIENCE_SECONDS):
                 raise RefusedError(
-                    "The catalog has the change, but too few storage nodes have a note of it, so it would be lost with "
-                    f"the catalog. {self.why_no_commit() or 'Some are slow. Try again.'}"
+                    "The catalog has the change, but too few storage nodes have a record copy, so it would be lost "
+                    f"with the catalog. {self.why_no_commit() or 'Some are slow. Try again.'}"
                 )
 
     def plan_recovery(self, holders: Sequence[recovery.RecordHolder], force: bool) -> recovery.RecoveryPlan:
-        plan = recovery.plan(self._notes, holders, self.is_foreign(), force)
+        plan = recovery.plan(self._record_copies, holders, self.is_foreign(), force)
         heard = list(map(_as_node, plan.heard))
         if force and not plan.believed:
             raise UnavailableError("no storage node answers, so there is none to go on with")
-        if not (plan.store and witnesses.meets_every_witness(plan.store, heard)) and not force:
+        if not (plan.store and quorum.meets_every_witness(plan.store, heard)) and not force:
             names = sorted(plan.store.nodes.keys() - {node.name for node in heard}) if plan.store else ["most nodes"]
             strays = ", ".join(f"{each.name} at {each.address}" for each in plan.left_out if each.name in names)
             raise UnavailableError(
@@ -250,14 +258,14 @@ class Records:
     async def recover(self, plan: recovery.RecoveryPlan, force: bool) -> None:
         for node in plan.left_out:
             if node.name in self._registry.nodes and self._registry.nodes[node.name].address == node.address:
-                self._registry.dismiss(node.name)  # or the new term would send it record copies
-        for note in plan.changes:
-            await self._write(note)
-            self._show(note)
+                self._registry.remove_node(node.name)  # or the new term would send it record copies
+        for record_copy in plan.changes:
+            await self._write(record_copy)
+            self._apply(record_copy)
         if force:
             drained = self.store.drained
             nodes = {node.name: node.address for node in plan.believed if node.name not in drained}
-            vouching = {node.name: node.address for node in plan.believed if STORE_KEY in node.notes}
+            vouching = {node.name: node.address for node in plan.believed if STORE_KEY in node.record_copies}
             store = Store({name: nodes[name] for name in nodes if name in vouching} or dict(nodes), [], drained)
             # The others are witnesses no longer. They stay nodes, or what they hold would be reported as lost.
             store.nodes = self.store.nodes | nodes
@@ -266,7 +274,7 @@ class Records:
 
     def _follow_nodes(self, store: Store) -> None:
         store.domains = {node.name: node.domain for node in self._nodes if node.name in store.nodes}
-        store.quorum, store.former_quorum = witnesses.next_quorums(store, self._notes, self._nodes)
+        store.quorum, store.former_quorum = quorum.next_quorums(store, self._record_copies, self._nodes)
 
     async def _require_witnesses_at_hand(self) -> None:
         """Fail a commit before it is written if no quorum is in reach.
@@ -276,21 +284,21 @@ class Records:
         if not await self._registry.changed.until(lambda: not self.why_no_commit(), _COMMIT_PATIENCE_SECONDS):
             raise RefusedError(str(self.why_no_commit()))
 
-    def _next_note(self, key: str, body: bytes, run: Run | None = None, is_commit: bool = False) -> RecordCopy:
+    def _next_record_copy(self, key: str, body: bytes, run: Run | None = None, is_commit: bool = False) -> RecordCopy:
         assert self._admission.store_id
-        old = self._notes.get(key)
+        old = self._record_copies.get(key)
         version = max(old.version + 1 if old else 0, self._term.number << TERM_SHIFT)
-        note = RecordCopy(self._admission.store_id, key, version, body, term_id=self._term.id)
+        record_copy = RecordCopy(self._admission.store_id, key, version, body, term_id=self._term.id)
         if run is None:
-            return msgspec.structs.replace(note, lineage=self._admission.lineage, catalog=self.location)
-        old, voters = old or note, self._newest_store.quorum.witnesses
+            return msgspec.structs.replace(record_copy, lineage=self._admission.lineage, catalog=self.location)
+        old, voters = old or record_copy, self._newest_store.quorum.witnesses
         aware = sum(node.knows(self._term) for node in self._nodes if node.name in voters)
         live, committed = rules.live_serials(run), tuple(rules.readable(run))
         if is_commit:  # keep what it retires, in case the catalog is lost before the commit is replicated
             live = tuple(sorted({*live, *old.live_serials}))
             committed = tuple(sorted({*committed, *old.committed_serials}))
         return msgspec.structs.replace(
-            note,
+            record_copy,
             next_serial=run.next_serial,
             live_serials=live,
             committed_serials=committed,
@@ -299,65 +307,72 @@ class Records:
             is_settled=not is_commit,
         )
 
-    async def _record(self, note: RecordCopy, is_commit: bool = False) -> None:
+    async def _record(self, record_copy: RecordCopy, is_commit: bool = False) -> None:
         try:
-            await self._write_and_witness(note, is_commit)
+            await self._write_and_witness(record_copy, is_commit)
         except Exception:
             # The catalog may hold a change that we have not applied. If we went on, we could abort a committed save.
             self._leadership.end()
             raise
 
-    async def _write_and_witness(self, note: RecordCopy, is_commit: bool) -> None:
-        await self._write(note)
-        self._registry.publish(note)
+    async def _write_and_witness(self, record_copy: RecordCopy, is_commit: bool) -> None:
+        await self._write(record_copy)
+        self._registry.replicate(record_copy)
         # A commit waits for its witnesses however long that takes. Restores must work with fewer nodes.
         if is_commit:
-            await self._until(witnesses.is_commit_witnessed, note, None)
-            note = await self._settle(note)
-            await self._registry.until_all_hold(note, _LAST_WITNESS_SECONDS)
+            await self._until(quorum.is_commit_witnessed, record_copy, None)
+            record_copy = await self._allow_deletions(record_copy)
+            await self._registry.until_all_hold(record_copy, _LAST_WITNESS_SECONDS)
         else:
-            await self._until(witnesses.is_witnessed_as_far_as_possible, note, CONTROL_SECONDS)
-        self._show(note)
+            await self._until(quorum.is_witnessed_as_far_as_possible, record_copy, CONTROL_SECONDS)
+        self._apply(record_copy)
 
-    async def _settle(self, commit: RecordCopy) -> RecordCopy:
+    async def _allow_deletions(self, commit: RecordCopy) -> RecordCopy:
         """Record that a quorum holds the commit. Nodes may then delete what it retired, and no leader waits for it."""
-        note = self._next_note(commit.key, commit.body, msgspec.msgpack.decode(commit.body, type=Run))
-        await self._write(note)
-        self._registry.publish(note)
-        return note
+        record_copy = self._next_record_copy(commit.key, commit.body, msgspec.msgpack.decode(commit.body, type=Run))
+        await self._write(record_copy)
+        self._registry.replicate(record_copy)
+        return record_copy
 
     async def _until(
         self,
         is_witnessed: Callable[[RecordCopy, Store, Collection[NodeState]], bool],
-        note: RecordCopy,
+        record_copy: RecordCopy,
         seconds: float | None,
     ) -> None:
-        await self._registry.changed.until(lambda: is_witnessed(note, self._newest_store, self._nodes), seconds)
+        await self._registry.changed.until(lambda: is_witnessed(record_copy, self._newest_store, self._nodes), seconds)
 
-    async def _write(self, note: RecordCopy) -> None:
-        old_revision, value = self._revisions.get(note.key, ABSENT), seal(msgspec.msgpack.encode(note))
-        self._revisions[note.key] = await self._leadership.write(RECORDS_PREFIX + note.key, old_revision, value)
-        self._notes[note.key] = note
+    async def _write(self, record_copy: RecordCopy) -> None:
+        old_revision, value = (
+            self._revisions.get(record_copy.key, ABSENT),
+            with_crc(msgspec.msgpack.encode(record_copy)),
+        )
+        self._revisions[record_copy.key] = await self._leadership.write(
+            RECORDS_PREFIX + record_copy.key, old_revision, value
+        )
+        self._record_copies[record_copy.key] = record_copy
 
-    def _show(self, note: RecordCopy) -> None:
-        if note.format not in READABLE_FORMATS:
-            raise VersionError(f"The catalog has format {note.format}, and this release reads up to {FORMAT_VERSION}.")
-        self._notes[note.key] = note
-        if note.key == STORE_KEY:
-            self.store = self._newest_store = msgspec.msgpack.decode(note.body, type=Store)
-            self._admission.store_id, self._admission.lineage = note.store_id, note.lineage
+    def _apply(self, record_copy: RecordCopy) -> None:
+        if record_copy.format not in READABLE_FORMATS:
+            raise VersionError(
+                f"The catalog has format {record_copy.format}, and this release reads up to {FORMAT_VERSION}."
+            )
+        self._record_copies[record_copy.key] = record_copy
+        if record_copy.key == STORE_KEY:
+            self.store = self._newest_store = msgspec.msgpack.decode(record_copy.body, type=Store)
+            self._admission.store_id, self._admission.lineage = record_copy.store_id, record_copy.lineage
             self._admission.members, self._admission.nodes = self.store.quorum.witnesses.keys(), self.store.nodes.keys()
             for name, address in self.store.nodes.items():
                 if name not in self._registry.nodes:
                     self._registry.add(name, address)
             for name in self.store.drained:
-                self._registry.dismiss(name)
+                self._registry.remove_node(name)
             for node in self._registry.nodes.values():
                 node.is_draining = node.name in self.store.draining
                 node.is_leaving &= node.is_draining
                 if not node.node_report:
                     node.domain = self.store.domain_of(node.name)
         else:
-            run = msgspec.msgpack.decode(note.body, type=Run)
+            run = msgspec.msgpack.decode(record_copy.body, type=Run)
             self.runs[run.name] = run
             self._registry.set_open_saves(run.name, rules.open_serials(run))

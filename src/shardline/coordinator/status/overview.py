@@ -32,12 +32,12 @@ _OF_RUNS = {
 
 class Overview:
     def __init__(
-        self, context: LeaderContext, repair: Repair, sessions: Mapping[LaunchId, LaunchState], address: str
+        self, context: LeaderContext, repair: Repair, launch_states: Mapping[LaunchId, LaunchState], address: str
     ) -> None:
         self._context = context
         self._records, self._registry = context.records, context.registry
         self._repair = repair
-        self._sessions = sessions
+        self._launch_states = launch_states
         self._address = address
 
     def status(self) -> Status:
@@ -46,7 +46,7 @@ class Overview:
         nodes = [self._describe(node, each) for node, each in health]
         saves = [
             SaveInfo(launch.run, each.attempt.step, now - each.barrier.began, each.slowest_hosts(now))
-            for launch, session in self._sessions.items()
+            for launch, session in self._launch_states.items()
             for each in session.saves.in_flight()
         ]
         writes, drained = self._context.leadership.writes, self._records.store.drained
@@ -67,7 +67,7 @@ class Overview:
         saves = {(run, status): self._figures(run).saves[status] for run in runs for status in _OF_SAVES}
         snapshots = {(run, status): self._figures(run).snapshots[status] for run in runs for status in _OF_SNAPSHOTS}
         writers, tolerates = dict.fromkeys(runs, 0), dict[str, int]()
-        for launch, session in self._sessions.items():
+        for launch, session in self._launch_states.items():
             writers[launch.run] = writers.get(launch.run, 0) + session.count_writers()
         for save, health in self._repair.health.items():
             tolerates[save.run] = min(health.tolerates, tolerates.get(save.run, health.tolerates))
@@ -78,7 +78,7 @@ class Overview:
             for kind in get_args(DiskFaultKind)
         }
         writable = [node for node in self._registry.staying() if node.is_writable]
-        in_flight = sum(len(session.saves.in_flight()) for session in self._sessions.values())
+        in_flight = sum(len(session.saves.in_flight()) for session in self._launch_states.values())
         committed_at = {run: each.committed_at for run, each in latest.items()}
 
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")
@@ -106,7 +106,7 @@ class Overview:
 
     def _runs(self) -> list[RunInfo]:
         now, infos, held = clock.now(), [], dict[str, LeaderSave]()
-        for launch, session in self._sessions.items():  # a newer launch's first snapshot ends those of the older
+        for launch, session in self._launch_states.items():  # a newer launch's first snapshot ends those of the older
             if snapshots := [each for each in session.saves.uncommitted_snapshots() if each.outcome == "held"]:
                 held[launch.run] = snapshots[-1]
         for name, run in sorted(self._records.runs.items()):

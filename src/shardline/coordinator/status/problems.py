@@ -94,13 +94,15 @@ def commit_not_witnessed(unable: Sequence[NodeState]) -> Problem:
 
 
 def too_few_witnesses(needed: int, unable: Sequence[NodeState]) -> Problem:
-    cause = f"A commit needs a note on witnesses in {needed} failure domains, so saves fail.{_list_unable(unable)}"
+    cause = (
+        f"A commit needs a record copy on witnesses in {needed} failure domains, so saves fail.{_list_unable(unable)}"
+    )
     return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
 
 
 def term_unknown(unaware: Sequence[str]) -> Problem:
     cause = (
-        "A new leader commits nothing until half of the witnesses have a note of it, and these have none: "
+        "A new leader commits nothing until half of the witnesses have its record copy, and these have none: "
         f"{_some(unaware, ', ')}."
     )
     return Problem("too_few_witnesses", cause, _MEND_THE_WITNESSES)
@@ -181,7 +183,7 @@ def _list_down(nodes: Sequence[NodeState]) -> str:
 
 def _list_unable(nodes: Sequence[NodeState]) -> str:
     said = sorted(f"{node.name} ({'cannot write' if node.up else 'down'})" for node in nodes)
-    return f" These can take no note: {_some(said, ', ')}." if said else ""
+    return f" These can take no record copy: {_some(said, ', ')}." if said else ""
 
 
 def _list_refused(refused: Sequence[RefusedInfo]) -> str:

@@ -65,12 +65,12 @@ class Drainer:
         await self._records.update_store(self._let_go)
 
     def _let_go(self, store: Store) -> None:
-        # Nothing is awaited between this check and `dismiss`, so no commit can come to rely on the node meanwhile.
+        # Nothing is awaited between this check and `remove_node`, so no commit can come to rely on the node meanwhile.
         saves = [save for save, _ in self._manifest_store.checkpoints()]
         if self._still_whole(saves) == saves:
             idle = [node for name in store.draining if not self._holds_open_save(node := self._registry.nodes[name])]
             for name in [node.name for node in idle if self._records.release_witness(node)]:
-                self._registry.dismiss(name)
+                self._registry.remove_node(name)
                 del store.nodes[name]
                 store.domains.pop(name, None)
                 store.draining.remove(name)

@@ -42,40 +42,40 @@ log = logging.getLogger(__name__)
 _PAUSE_SECONDS = 10.0
 CALM_SECONDS = 600.0
 """Duplicates stay until no node has come, gone or changed for this long, since another failure may need them."""
-_SURPLUS_AT_ONCE = 1024
+_DUPLICATES_AT_ONCE = 1024
 
 
-class Surplus(NamedTuple):
+class Duplicate(NamedTuple):
     fragment: Fragment
     address: str
-    twin: str
+    other_copy: str
 
 
-def find_strays(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]) -> dict[NodeState, list[int]]:
-    nodes, strays = list(holdings), dict[NodeState, list[int]]()
+def find_orphans(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]) -> dict[NodeState, list[int]]:
+    nodes, orphans = list(holdings), dict[NodeState, list[int]]()
     holders, ids, _ = unpack_holdings(list(holdings.values()))
-    is_stray = ~np.isin(ids, np.array([segment.id for segment in segments], np.int64))
-    for holder, segment_id in zip(holders[is_stray].tolist(), ids[is_stray].tolist(), strict=True):
-        strays.setdefault(nodes[holder], []).append(segment_id)
-    return strays
+    is_orphan = ~np.isin(ids, np.array([segment.id for segment in segments], np.int64))
+    for holder, segment_id in zip(holders[is_orphan].tolist(), ids[is_orphan].tolist(), strict=True):
+        orphans.setdefault(nodes[holder], []).append(segment_id)
+    return orphans
 
 
-def find_surplus(save: SaveId, donors: Sequence[str], fragment_map: FragmentMap) -> list[Surplus]:
+def find_duplicates(save: SaveId, donors: Sequence[str], fragment_map: FragmentMap) -> list[Duplicate]:
     """Find at most one duplicate of each segment, without which it still has its full width in the right places.
 
     `donors` are the addresses of the nodes that may lose a copy. The first of them that can spare one is chosen.
     """
-    fragment_map = fragment_map.only(np.flatnonzero(fragment_map.has_surplus() & ~fragment_map.has_damage()))
-    ranks, found = {address: rank for rank, address in enumerate(donors)}, list[Surplus]()
+    fragment_map = fragment_map.only(np.flatnonzero(fragment_map.has_duplicates() & ~fragment_map.has_damage()))
+    ranks, found = {address: rank for rank, address in enumerate(donors)}, list[Duplicate]()
     for segment, copies in zip(fragment_map.segments, fragment_map.copies(), strict=True):
         counts = Counter(index for index, _ in copies)
         for _, index, address in sorted((ranks[at], i, at) for i, at in copies if at in ranks and counts[i] > 1):
             rest = [each for each in copies if each != (index, address)]
             in_place = well_placed(rest, fragment_map.domains, fragment_map.limits[segment.width])
             if index in in_place and len(in_place) >= segment.width:
-                found.append(Surplus(Fragment(save, segment, index), address, in_place[index]))
+                found.append(Duplicate(Fragment(save, segment, index), address, in_place[index]))
                 break
-        if len(found) >= _SURPLUS_AT_ONCE:
+        if len(found) >= _DUPLICATES_AT_ONCE:
             break
     return found
 
@@ -109,9 +109,9 @@ class GarbageCollector:
                 if before.get(save) == version and not is_clean and self._registry.is_listed(save):
                     await asyncio.sleep(0)
                     with contextlib.suppress(ShardlineError):  # the manifest is out of reach, or has been retired
-                        has_strays = await self._drop_strays(save, checkpoints[save])
-                        has_surplus = await self._drop_surplus(save, is_calm)
-                        if not (has_strays or has_surplus):
+                        has_orphans = await self._drop_orphans(save, checkpoints[save])
+                        has_duplicates = await self._drop_duplicates(save, is_calm)
+                        if not (has_orphans or has_duplicates):
                             self._clean[save] = version, is_calm
 
     def _is_calm(self) -> bool:
@@ -121,24 +121,24 @@ class GarbageCollector:
         is_draining = any(node.is_draining for node in self._registry.nodes.values())
         return not is_draining and clock.now() - self._nodes_changed_at >= CALM_SECONDS
 
-    async def _drop_strays(self, save: SaveId, checkpoint: Checkpoint) -> bool:
+    async def _drop_orphans(self, save: SaveId, checkpoint: Checkpoint) -> bool:
         """Return whether there were any."""
         fragment_map = await self._manifest_store.fragment_map(save)
         holdings = {node: node.holdings[save] for node in self._registry.up() if save in node.holdings}
-        if not (strays := await ask(fragment_map, lambda each: find_strays(holdings, each.segments))):
+        if not (orphans := await ask(fragment_map, lambda each: find_orphans(holdings, each.segments))):
             return False
         # With a wrong list of segments, everything would look like an orphan. So delete only if the list begins with
         # the manifest's segments from the record, and the segments that it names can survive the loss of a domain.
         is_committed_list = tuple(fragment_map.segments[: len(checkpoint.manifest)]) == checkpoint.manifest
         if is_committed_list and await ask(fragment_map.among(self._registry.up()), FragmentMap.tolerance) >= 1:
-            for node, ids in strays.items():
+            for node, ids in orphans.items():
                 if node.is_writable:
                     with contextlib.suppress(ShardlineError):  # the next round tries again
-                        await self._client.call(node.address, DropOrphans(save, *self._note_of(save), ids), Done)
-                        log.info("%s has deleted %d stray segments of run %r", node.name, len(ids), save.run)
+                        await self._client.call(node.address, DropOrphans(save, *self._record_copy_of(save), ids), Done)
+                        log.info("%s has deleted %d orphaned segments of run %r", node.name, len(ids), save.run)
         return True
 
-    async def _drop_surplus(self, save: SaveId, is_calm: bool) -> bool:
+    async def _drop_duplicates(self, save: SaveId, is_calm: bool) -> bool:
         """Return whether there may be more duplicates. Each costs a fragment's read, so they go singly, when idle."""
         is_postponed = is_calm and self._registry.is_store_busy
         if not self._no_room and (is_postponed or not is_calm):
@@ -147,20 +147,20 @@ class GarbageCollector:
         nodes = [node for node in self._registry.staying() if node.own_health.can_free_space]
         urgent = {node.address for node in self._no_room}
         # A node deletes nothing unless it has the run's newest record, and its refusal would hold up the others.
-        note = self._registry.notes[RUN_KEY_PREFIX + save.run]
-        informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(note)]
+        record_copy = self._registry.record_copies[RUN_KEY_PREFIX + save.run]
+        informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(record_copy)]
         donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]
-        surplus = await ask(fragment_map.among(nodes), partial(find_surplus, save, donors))
-        for fragment, address, twin in surplus:
+        duplicates = await ask(fragment_map.among(nodes), partial(find_duplicates, save, donors))
+        for fragment, address, other_copy in duplicates:
             is_calm = is_calm and not self._registry.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
-                request = DropDuplicates(fragment, *self._note_of(save), twin)
+                request = DropDuplicates(fragment, *self._record_copy_of(save), other_copy)
                 await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
-        return is_postponed or bool(surplus) or len(informed) < len(nodes)
+        return is_postponed or bool(duplicates) or len(informed) < len(nodes)
 
-    def _note_of(self, save: SaveId) -> tuple[int, int]:
-        note = self._registry.notes[RUN_KEY_PREFIX + save.run]
-        return note.version, note.term_id
+    def _record_copy_of(self, save: SaveId) -> tuple[int, int]:
+        record_copy = self._registry.record_copies[RUN_KEY_PREFIX + save.run]
+        return record_copy.version, record_copy.term_id
 
 
 def _free_fraction(node: NodeState) -> float:

@@ -37,7 +37,7 @@ INTACT_PATH = "/intact"
 """The gate answers this itself, since an etcd that has had no quorum since it started answers nothing."""
 
 MARK_POLL_SECONDS = 0.2
-STRANGERS_MAX = 256
+UNAUTHENTICATED_MAX = 256
 STRANGER_SECONDS = 30.0
 HEAD_BYTES_MAX = 4096
 CHUNK_BYTES = 1 << 16
@@ -108,7 +108,7 @@ class _Gate:
         self._token = token
         self._tls = tls
         self._data_dir = data_dir
-        self._strangers: dict[asyncio.Timeout, str] = {}
+        self._unauthenticated: dict[asyncio.Timeout, str] = {}
         """The client's host for each unauthenticated connection, oldest first."""
         self._etcd = _Etcd()
 
@@ -147,17 +147,17 @@ class _Gate:
     async def _as_stranger(self, host: str) -> AsyncIterator[asyncio.Timeout]:
         """Time out an unauthenticated connection. If there are too many, drop the oldest of the host with the most."""
         async with asyncio.timeout(STRANGER_SECONDS) as patience:
-            if len(self._strangers) == STRANGERS_MAX:
-                [(busiest, _)] = Counter(self._strangers.values()).most_common(1)
-                oldest = next(each for each, its_host in self._strangers.items() if its_host == busiest)
-                del self._strangers[oldest]
+            if len(self._unauthenticated) == UNAUTHENTICATED_MAX:
+                [(busiest, _)] = Counter(self._unauthenticated.values()).most_common(1)
+                oldest = next(each for each, its_host in self._unauthenticated.items() if its_host == busiest)
+                del self._unauthenticated[oldest]
                 if not oldest.expired():
                     oldest.reschedule(0)
-            self._strangers[patience] = host
+            self._unauthenticated[patience] = host
             try:
                 yield patience
             finally:
-                self._strangers.pop(patience, None)
+                self._unauthenticated.pop(patience, None)
 
     async def _admit(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, patience: asyncio.Timeout
@@ -168,7 +168,7 @@ class _Gate:
         challenge = secrets.token_hex(16)  # so that an overheard proof is of no use on another connection
         proof = prove(self._token, challenge).encode()
         writer.transport.set_write_buffer_limits(1)  # a client that reads no replies must time out, not fill memory
-        while patience in self._strangers:
+        while patience in self._unauthenticated:
             patience.reschedule(asyncio.get_running_loop().time() + STRANGER_SECONDS)
             head = await reader.readuntil(b"\r\n\r\n")
             request_line, headers = _parse(head)

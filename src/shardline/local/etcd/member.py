@@ -183,7 +183,7 @@ def _await_turn(
                         _resign(gateway, me)
                         _discard(data_dir)
                         beacon.state = _read_state(data_dir)
-                        peer_urls = _enrol_as_learner(gateway, me, others, keys.token)
+                        peer_urls = _add_as_learner(gateway, me, others, keys.token)
                         return verdict, [member for member in everyone if member.peer_url in peer_urls]
             time.sleep(POLL_SECONDS)
 
@@ -255,7 +255,7 @@ def _discard(data_dir: Path) -> None:
         shutil.rmtree(scratch)
 
 
-def _enrol_as_learner(gateway: Gateway, me: EtcdMember, others: Sequence[EtcdMember], token: str) -> set[str]:
+def _add_as_learner(gateway: Gateway, me: EtcdMember, others: Sequence[EtcdMember], token: str) -> set[str]:
     """Return the peer URLs of the cluster that now expects us."""
     reply = gateway.call("cluster/member/add", {"peerURLs": [me.peer_url], "isLearner": True})
     # etcd will ask any one of them for its new ID. A linearizable read makes each apply the change first.

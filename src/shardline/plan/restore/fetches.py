@@ -9,7 +9,14 @@ import numpy as np
 
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SECTION_BYTES
 from shardline.plan.boxes import Ints
-from shardline.plan.restore.owners import DUE_MAX, SMALL_EXTENT_BYTES, STRIPS_FRACTION_MAX, Partitions, Runs, Wants
+from shardline.plan.restore.owners import (
+    DUE_MAX,
+    SMALL_EXTENT_BYTES,
+    STRIPS_FRACTION_MAX,
+    DemandedRuns,
+    Partitions,
+    Runs,
+)
 
 Run = tuple[int, int]
 """The addresses from the first to before the second. They are whole blocks."""
@@ -45,13 +52,15 @@ class _Wanted(NamedTuple):
     density: float
 
 
-def plan_fetches(wants: Wants, partitions: Partitions, rng: np.random.Generator, world_size: int = 1) -> list[Fetch]:
+def plan_fetches(
+    demands: DemandedRuns, partitions: Partitions, rng: np.random.Generator, world_size: int = 1
+) -> list[Fetch]:
     """Return the fetches in the order in which to make them.
 
     All hosts take each owner's partitions in the order in which they are due, so an owner caches only a few at a time.
     The order among the owners is random, so that the hosts do not all begin with the same one.
     """
-    most, total = EXTENT_BYTES, (wants.stop - wants.start).sum()
+    most, total = EXTENT_BYTES, (demands.stop - demands.start).sum()
     fewest = _FETCHES_MIN_IN_A_CROWD if world_size >= _CROWD_RANKS else _FETCHES_MIN
     while most * fewest > total and most > SMALL_EXTENT_BYTES:
         most //= 2
@@ -61,7 +70,7 @@ def plan_fetches(wants: Wants, partitions: Partitions, rng: np.random.Generator,
         partitions.due_until.tolist(),
     )
     timed: list[tuple[float, Fetch]] = []
-    for partition, rows in _wants_by_partition(wants, partitions):
+    for partition, rows in _demands_by_partition(demands, partitions):
         if partition == NO_PARTITION:
             parts = [part for section in by_section(_runs_of(rows)) for part in _by_size(section, most)]
             timed += [(rng.random() * DUE_MAX, Fetch(part, partition)) for part in parts]
@@ -147,16 +156,16 @@ def _by_size(runs: Sequence[Run], most: int) -> Iterator[tuple[Run, ...]]:
         yield tuple(part)
 
 
-def _wants_by_partition(wants: Wants, partitions: Partitions) -> Iterator[tuple[int, list[_Wanted]]]:
+def _demands_by_partition(demands: DemandedRuns, partitions: Partitions) -> Iterator[tuple[int, list[_Wanted]]]:
     """Yield each partition's first row, and what is wanted of it."""
-    edges = np.unique(np.concatenate([wants.start, wants.stop, partitions.start, partitions.stop]))
-    is_wanted = (want := _rows_with(wants, edges[:-1])) >= 0
-    start, stop, want = edges[:-1][is_wanted], edges[1:][is_wanted], want[is_wanted]
+    edges = np.unique(np.concatenate([demands.start, demands.stop, partitions.start, partitions.stop]))
+    is_wanted = (demand := _rows_with(demands, edges[:-1])) >= 0
+    start, stop, demand = edges[:-1][is_wanted], edges[1:][is_wanted], demand[is_wanted]
     partition = np.append(np.searchsorted(partitions.number, partitions.number), NO_PARTITION)[
         _rows_with(partitions, start)
     ]
     order = np.argsort(partition, kind="stable")
-    columns = (each[order].tolist() for each in (partition, start, stop, wants.density()[want]))
+    columns = (each[order].tolist() for each in (partition, start, stop, demands.density()[demand]))
     for first_row, group in groupby(zip(*columns, strict=True), lambda row: row[0]):
         yield first_row, [_Wanted(*row[1:]) for row in group]
 

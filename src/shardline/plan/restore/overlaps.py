@@ -19,7 +19,7 @@ from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, Mask, c_strides, expand, product, run_starts, starts_of
 from shardline.plan.index import Listings
 from shardline.plan.restore.fetches import Fetch, by_section, size_of
-from shardline.plan.restore.owners import ADDRESS_MAX, STRIPS_FRACTION_MAX, Runs, demand_of, wants_of
+from shardline.plan.restore.owners import ADDRESS_MAX, STRIPS_FRACTION_MAX, Runs, demand_of, demands_of
 from shardline.plan.restore.pieces import Pieces, WantedBoxes
 from shardline.plan.restore.strips import Strips
 
@@ -29,7 +29,7 @@ _BYTES_PER_STRIP = 32
 """The estimated size of one strip's description in a request."""
 
 
-class PageFetch(NamedTuple):
+class PlannedFetch(NamedTuple):
     """A fetch, and the form in which its bytes come."""
 
     fetch: Fetch
@@ -40,7 +40,7 @@ class PageFetch(NamedTuple):
 
 
 class Round(NamedTuple):
-    fetches: list[PageFetch]
+    fetches: list[PlannedFetch]
     pieces: Pieces
     """In order of address."""
 
@@ -65,7 +65,7 @@ class Overlaps:
             demands.append(demand_of(pieces[pieces.itemsize > 0]))
             reached.append(_Reached(**vars(part), pieces=counts)[counts > 0].narrowed())
         self.unfilled_boxes = np.flatnonzero(filled != wanted.boxes.volumes())
-        self.wants = wants_of(demands)
+        self.demands = demands_of(demands)
         chunks = _Reached.concatenate(reached)
         reached.clear()
         self._chunks = chunks[np.argsort(chunks.address)]
@@ -133,9 +133,9 @@ def _lay_out(block_fetches: list[Fetch], pieces: Pieces, is_from_peer: Callable[
 
     rows, ranges_rows = (_slices_by(each, len(block_fetches)) for each in (fetch, fetch[is_first]))
     fetches = [
-        PageFetch(each, strips[rows[n]], ranges[ranges_rows[n]], int(size[n]))
+        PlannedFetch(each, strips[rows[n]], ranges[ranges_rows[n]], int(size[n]))
         if is_cut[n]
-        else PageFetch(each, None, each.runs, size_of(each.runs))
+        else PlannedFetch(each, None, each.runs, size_of(each.runs))
         for n, each in enumerate(block_fetches)
     ]
     return Round(fetches, Pieces.concatenate([pieces[is_in_blocks], packed]))

@@ -1,9 +1,10 @@
 """Which host reads each block from storage, when several want it.
 
 A block that only one host wants is read by that host. The other blocks are grouped into partitions. Each partition has
-an owner (`home`), which reads it once and serves the other hosts. Any host can be an owner, so the load is even however
-uneven the demand is. A host that wants only strips of a partition asks for them all at once. Partitions are therefore
-large, so that the number of requests follows the number of partitions and not that of the checkpoint's sections.
+an owner (`owner`), which reads it once and serves the other hosts. Any host can be an owner, so the load is even
+however uneven the demand is. A host that wants only strips of a partition asks for them all at once. Partitions are
+therefore large, so that the number of requests follows the number of partitions and not that of the checkpoint's
+sections.
 """
 
 from collections.abc import Callable, Sequence
@@ -57,7 +58,7 @@ class Runs(Table):
 
 
 @dataclass(frozen=True)
-class Wants(Runs):
+class DemandedRuns(Runs):
     size: Ints
     """The bytes that are really wanted of the run: few, if the host wants only strips."""
 
@@ -76,7 +77,7 @@ class Partitions(Runs):
     """A partition is one or more consecutive rows, which agree in all but their runs."""
 
     number: Ints
-    home: Ints
+    owner: Ints
     readers: Ints
     due_from: Ints
     due_until: Ints
@@ -95,20 +96,20 @@ def no_partitions() -> Partitions:
     return Partitions(*np.zeros((7, 0), np.int64))
 
 
-def demand_of(pieces: Pieces) -> Wants:
+def demand_of(pieces: Pieces) -> DemandedRuns:
     """Return the exact demand, in which a run ends wherever the blocks of a piece do. No piece may be empty."""
     start, stop = pieces.address // BLOCK_BYTES * BLOCK_BYTES, -(-pieces.ends() // BLOCK_BYTES) * BLOCK_BYTES
-    return _add_up([Wants(start, stop, product(pieces.counts) * pieces.itemsize)])
+    return _add_up([DemandedRuns(start, stop, product(pieces.counts) * pieces.itemsize)])
 
 
-def wants_of(demands: Sequence[Wants]) -> Wants:
+def demands_of(demands: Sequence[DemandedRuns]) -> DemandedRuns:
     """Add the demands up into few runs. Dense and sparse runs are not merged, since that would hide a hot spot."""
     demand = _close_gaps(_add_up(demands))
     cells = _join(demand, demand.start // _CELL_BYTES)
     return _join(cells, np.searchsorted(_DENSITY_STEPS, cells.density()))
 
 
-def share_out(hosts: Sequence[Wants]) -> tuple[Partitions, list[Ints]]:
+def share_out(hosts: Sequence[DemandedRuns]) -> tuple[Partitions, list[Ints]]:
     """Return the partitions, and for each host the rows of those that it reads from."""
     shared, load = _shared_stretches(hosts)
     if not len(shared):
@@ -119,15 +120,15 @@ def share_out(hosts: Sequence[Wants]) -> tuple[Partitions, list[Ints]]:
     if (is_heavy := (load > load.sum() / len(hosts)) & (size > BLOCK_BYTES)).any():
         middles = (starts_of(size) + size // (2 * BLOCK_BYTES) * BLOCK_BYTES)[is_heavy]
         runs, number, read_by_host, size, load = _weigh_partitions(shared, np.union1d(cuts, middles), hosts)
-    home, readers = _deal(load, size, len(hosts)), np.bincount(np.concatenate(read_by_host), minlength=len(size))
+    owner, readers = _assign(load, size, len(hosts)), np.bincount(np.concatenate(read_by_host), minlength=len(size))
     rows = np.bincount(number)
     first_row = starts_of(rows)
     rows_by_host = [expand(first_row[partitions], rows[partitions])[1] for partitions in read_by_host]
-    columns = (column[number] for column in (home, readers, *_schedule(home, size)))
+    columns = (column[number] for column in (owner, readers, *_schedule(owner, size)))
     return Partitions(runs.start, runs.stop, number, *columns), rows_by_host
 
 
-def _overlay(tables: Sequence[Wants], amount: Callable[[Floats], Floats]) -> tuple[Runs, Floats, Floats]:
+def _overlay(tables: Sequence[DemandedRuns], amount: Callable[[Floats], Floats]) -> tuple[Runs, Floats, Floats]:
     """Cut at the edges of all runs. Return the stretches, how many runs cover each, and the sum of their amounts.
 
     `amount` is given the runs' densities. The tables are taken a few at a time, since they can have millions of runs.
@@ -138,46 +139,46 @@ def _overlay(tables: Sequence[Wants], amount: Callable[[Floats], Floats]) -> tup
         edges = np.sort(np.concatenate([edges, *(side for each in batch for side in (each.start, each.stop))]))
         edges = edges[run_starts(edges)]
     covers, sums = np.zeros((2, len(edges)))
-    for wants in map(Wants.concatenate, batches):
-        amounts = amount(wants.density())
-        for sign, position in ((1, np.searchsorted(edges, wants.start)), (-1, np.searchsorted(edges, wants.stop))):
+    for demands in map(DemandedRuns.concatenate, batches):
+        amounts = amount(demands.density())
+        for sign, position in ((1, np.searchsorted(edges, demands.start)), (-1, np.searchsorted(edges, demands.stop))):
             covers += sign * np.bincount(position, minlength=len(edges))
             sums += sign * np.bincount(position, amounts, len(edges))
     return Runs(edges[:-1], edges[1:]), np.cumsum(covers)[:-1], np.cumsum(sums)[:-1]
 
 
-def _add_up(overlapping: Sequence[Wants]) -> Wants:
+def _add_up(overlapping: Sequence[DemandedRuns]) -> DemandedRuns:
     runs, covers, density = _overlay(overlapping, lambda density: density)
     size = np.round(np.maximum(density, 0) * (runs.stop - runs.start)).astype(np.int64)
-    return Wants(runs.start, runs.stop, size)[covers > 0]
+    return DemandedRuns(runs.start, runs.stop, size)[covers > 0]
 
 
-def _close_gaps(wants: Wants) -> Wants:
+def _close_gaps(demands: DemandedRuns) -> DemandedRuns:
     """Bridge small gaps between sparse runs. Reading columns of long rows would otherwise make a run of every chunk."""
-    gaps, is_sparse = wants.start[1:] - wants.stop[:-1], wants.density() <= STRIPS_FRACTION_MAX
+    gaps, is_sparse = demands.start[1:] - demands.stop[:-1], demands.density() <= STRIPS_FRACTION_MAX
     small = np.flatnonzero((gaps > 0) & (gaps <= _CELL_BYTES) & is_sparse[1:] & is_sparse[:-1])
     if len(small) <= _SPARSE_RUNS_MAX:
-        return wants
+        return demands
     small = small[np.argsort(gaps[small], kind="stable")]
-    closed = small[np.cumsum(gaps[small]) <= _GAPS_FRACTION * (wants.stop - wants.start)[is_sparse].sum()]
-    stop = wants.stop.copy()
+    closed = small[np.cumsum(gaps[small]) <= _GAPS_FRACTION * (demands.stop - demands.start)[is_sparse].sum()]
+    stop = demands.stop.copy()
     stop[closed] += gaps[closed]
-    return Wants(wants.start, stop, wants.size)
+    return DemandedRuns(demands.start, stop, demands.size)
 
 
-def _join(wants: Wants, kind: Ints) -> Wants:
+def _join(demands: DemandedRuns, kind: Ints) -> DemandedRuns:
     """Make one run of neighbours that touch and are of a kind."""
     is_first = run_starts(kind)
-    is_first[1:] |= wants.start[1:] > wants.stop[:-1]
-    size = np.add.reduceat(wants.size, np.flatnonzero(is_first))
-    return Wants(wants.start[is_first], wants.stop[np.roll(is_first, -1)], size)
+    is_first[1:] |= demands.start[1:] > demands.stop[:-1]
+    size = np.add.reduceat(demands.size, np.flatnonzero(is_first))
+    return DemandedRuns(demands.start[is_first], demands.stop[np.roll(is_first, -1)], size)
 
 
 def _fraction_sent(density: Floats) -> Floats:
     return np.where(density > STRIPS_FRACTION_MAX, 1, density)
 
 
-def _shared_stretches(hosts: Sequence[Wants]) -> tuple[Runs, Ints]:
+def _shared_stretches(hosts: Sequence[DemandedRuns]) -> tuple[Runs, Ints]:
     """Return the stretches worth sharing, and about how many bytes serving each of them moves."""
     stretches, readers, demand = _overlay(hosts, _fraction_sent)
     lengths = stretches.stop - stretches.start
@@ -214,41 +215,41 @@ def _cut_into_partitions(shared: Runs, cuts: Ints) -> tuple[Runs, Ints]:
 
 
 def _weigh_partitions(
-    shared: Runs, cuts: Ints, hosts: Sequence[Wants]
+    shared: Runs, cuts: Ints, hosts: Sequence[DemandedRuns]
 ) -> tuple[Runs, Ints, Sequence[Ints], Ints, Ints]:
     """Return the runs, each run's partition, each host's partitions to read, and each partition's size and load."""
     runs, number = _cut_into_partitions(shared, cuts)
-    read_by_host, sent_by_host = zip(*(_sent_of_partitions(wants, runs, number) for wants in hosts), strict=True)
+    read_by_host, sent_by_host = zip(*(_sent_of_partitions(demands, runs, number) for demands in hosts), strict=True)
     size = np.bincount(number, runs.stop - runs.start).astype(np.int64)
     sent = np.bincount(np.concatenate(read_by_host), np.concatenate(sent_by_host), len(size)).astype(np.int64)
     return runs, number, read_by_host, size, size + sent
 
 
-def _deal(load: Ints, size: Ints, hosts: int) -> Ints:
+def _assign(load: Ints, size: Ints, hosts: int) -> Ints:
     """Give each partition, largest first, to the host where it adds least to the imbalance of load and of memory."""
     costs = np.column_stack([load / load.sum(), size / size.sum()])
-    totals, homes = np.zeros((hosts, 2)), np.empty(len(costs), np.int64)
+    totals, owners = np.zeros((hosts, 2)), np.empty(len(costs), np.int64)
     for partition in np.argsort(-costs.sum(axis=1), kind="stable"):
-        homes[partition] = home = np.argmin(totals @ costs[partition])
-        totals[home] += costs[partition]
-    return homes
+        owners[partition] = owner = np.argmin(totals @ costs[partition])
+        totals[owner] += costs[partition]
+    return owners
 
 
-def _schedule(home: Ints, size: Ints) -> tuple[Ints, Ints]:
+def _schedule(owner: Ints, size: Ints) -> tuple[Ints, Ints]:
     """Spread each owner's partitions over the restore, one after the other and by their sizes."""
-    order, share = np.argsort(home, kind="stable"), np.bincount(home, size).astype(np.int64)
+    order, share = np.argsort(owner, kind="stable"), np.bincount(owner, size).astype(np.int64)
     before = np.empty_like(size)
-    before[order] = starts_of(size[order]) - starts_of(share)[home[order]]
-    due_from, due_until = (np.round(each / share[home] * DUE_MAX).astype(np.int64) for each in (before, before + size))
+    before[order] = starts_of(size[order]) - starts_of(share)[owner[order]]
+    due_from, due_until = (np.round(each / share[owner] * DUE_MAX).astype(np.int64) for each in (before, before + size))
     return due_from, due_until
 
 
-def _sent_of_partitions(wants: Wants, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
+def _sent_of_partitions(demands: DemandedRuns, runs: Runs, number: Ints) -> tuple[Ints, Floats]:
     """The partitions that a host reads from, and how many bytes of each `plan_fetches` will ask for."""
-    first = np.searchsorted(runs.stop, wants.start, "right")
-    want, row = expand(first, np.searchsorted(runs.start, wants.stop) - first)
-    lengths = np.minimum(wants.stop[want], runs.stop[row]) - np.maximum(wants.start[want], runs.start[row])
+    first = np.searchsorted(runs.stop, demands.start, "right")
+    demand, row = expand(first, np.searchsorted(runs.start, demands.stop) - first)
+    lengths = np.minimum(demands.stop[demand], runs.stop[row]) - np.maximum(demands.start[demand], runs.start[row])
     firsts = np.flatnonzero(run_starts(number[row]))
-    density = wants.density()[want]
+    density = demands.density()[demand]
     touched, wanted, sent = (np.add.reduceat(lengths * each, firsts) for each in (1, density, _fraction_sent(density)))
     return number[row[firsts]], np.where(touched > EXTENT_BYTES, sent, touched * _fraction_sent(wanted / touched))
