@@ -11,7 +11,7 @@ from shardline.protocol.coordinator_api import HostSave, SnapshotOutcome, Upload
 
 
 def part(attempt: Attempt, rank: int, upload: UploadGrant | None = None, is_mirror: bool = False) -> HostSave:
-    report = upload and UploadResult(upload, [], b"", "")
+    report = UploadResult(upload, [], b"", "") if upload else None
     return HostSave(attempt, [rank], 600, 0, [()], bytes([rank]), report, is_mirror=is_mirror)
 
 
