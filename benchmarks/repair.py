@@ -21,12 +21,13 @@ from unittest import mock
 import typer
 from simulation.loop import Loop
 
-from shardline.coordinator.nodes.health import POLL_SECONDS, NodeState
+from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.manifests import ManifestStore, _Summary
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.format.records import Checkpoint, Run, SaveId
 from shardline.format.segments import Segment
+from shardline.limits import NODE_POLL_SECONDS
 from shardline.protocol.listing import pack_holding
 from shardline.protocol.node_api import Rebuild
 from shardline.runtime import clock
@@ -83,7 +84,7 @@ class Store:
 
     async def keep_surveying(self) -> None:
         while True:
-            await asyncio.sleep(POLL_SECONDS)
+            await asyncio.sleep(NODE_POLL_SECONDS)
             while self._unsurveyed:
                 name, request = self._unsurveyed.pop()
                 node, fragment = self.registry.nodes[name], request.fragment

@@ -41,7 +41,7 @@ def _units(section_blocks: int) -> dict[str, float]:
         "RESERVED_BYTES": RESERVED_BYTES,
         "CALM_SECONDS": CALM_SECONDS,
         "coordinator.upkeep.garbage._PAUSE_SECONDS": 1.0,
-        "coordinator.upkeep.repair._AWAY_SECONDS": 2.0,
+        "REPAIR_GRACE_SECONDS": 2.0,
     }
 
 

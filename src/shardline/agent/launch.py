@@ -10,7 +10,7 @@ from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import InternalError, ShardlineError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import RETRY_SECONDS, SILENT_WORKER_SECONDS
 from shardline.protocol.agent_api import Decided, Fenced, LaunchNews, Resolve
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -28,7 +28,6 @@ from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 _LINGER_SECONDS = 0.25
 """How long the agent delays one worker's news, so that the others' can go in the same `HostStatus`."""
 _HOLD_SECONDS = 1.5
-_ALIVE_SECONDS = 3.0
 _REFUSALS_KEPT = 4096
 SNAPSHOT_KEPT_SECONDS = 600.0
 """The least that a dead job's snapshots wait for the store. A short `save_deadline` must not cost the job its step."""
@@ -211,7 +210,7 @@ class HostLaunch:
         while True:
             old, hold = self.view, self._hold_seconds()
             silence = {each.member.rank: clock.now() - each.channel.last_heard for each in self.present()}
-            are_alive = any(seconds < _ALIVE_SECONDS for seconds in silence.values())
+            are_alive = any(seconds < SILENT_WORKER_SECONDS for seconds in silence.values())
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence)
             try:

@@ -9,7 +9,7 @@ from typing import Any
 
 from shardline.coordinator import handlers
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.election.connectivity import NODE_SILENCE_SECONDS, Connectivity
+from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
 from shardline.coordinator.nodes.health import count_domains
@@ -18,6 +18,7 @@ from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.garbage import GarbageCollector
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import CatalogLostError, ShardlineError, UnavailableError
+from shardline.limits import LEADER_CUT_OFF_SECONDS, SILENT_NODE_SECONDS
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
 from shardline.protocol.messages import Done, Message
@@ -31,7 +32,6 @@ log = logging.getLogger(__name__)
 
 Request = handlers.Request | api.NodeHeartbeat | api.IsLeading | operator_api.Recover
 
-_CUT_OFF_SECONDS = 5.0
 _FIRST_POLLS_SECONDS = 1.0
 _ONE_DOMAIN_SECONDS = 3.0
 """How long the leader of a blank catalog waits for a second failure domain. It then begins, but refuses saves."""
@@ -257,10 +257,10 @@ class Leader:
 
     def _measure_own(self) -> Connections:
         """Measure the leader's own connections. It also counts the nodes that answer its polls but cannot call it."""
-        oldest = clock.now() - NODE_SILENCE_SECONDS
+        oldest = clock.now() - SILENT_NODE_SECONDS
         surveyed = {name for name, node in self._registry.nodes.copy().items() if node.up and node.last_seen > oldest}
         return self._measure(self._reach.nodes() | surveyed, self._reach.count_hosts())
 
     def _reaches_a_node(self) -> bool:
-        oldest = clock.now() - _CUT_OFF_SECONDS
+        oldest = clock.now() - LEADER_CUT_OFF_SECONDS
         return self._began > oldest or any(node.last_seen > oldest for node in list(self._registry.nodes.values()))

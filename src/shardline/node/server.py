@@ -9,7 +9,7 @@ from pathlib import Path
 
 from shardline.errors import DiskError, InvalidInputError, RefusedError, ShardlineError, UnavailableError
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
-from shardline.limits import TRANSFER_SECONDS
+from shardline.limits import NODE_HEARTBEAT_SECONDS_MAX, TRANSFER_SECONDS
 from shardline.node import rebuild
 from shardline.node.admission import AdmissionControl
 from shardline.node.direct_io import ALIGNMENT, round_up
@@ -39,7 +39,7 @@ Request = JobRequest | _RecordCopyRequest | api.Rebuild | api.DropOrphans | api.
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
 """The longest wait between two sections. The writer may be queued at another node, or may have lost power."""
-_HEARTBEAT_SECONDS, _HEARTBEAT_SECONDS_MAX = 0.5, 1.5
+_HEARTBEAT_SECONDS = 0.5
 _ANNOUNCEMENTS_PER_SECOND = 256
 """The rate of heartbeats that all nodes together aim for, once the leader knows them."""
 _SWEEP_SECONDS = 2.0
@@ -260,7 +260,7 @@ class Node:
                 level, news = logging.INFO if isinstance(error, UnavailableError) else logging.WARNING, str(error)
             else:
                 level, news = logging.INFO, f"{coordinator} leads, and has heard of {self._name} at {address}"
-                pause = min(max(pause, reply.nodes / _ANNOUNCEMENTS_PER_SECOND), _HEARTBEAT_SECONDS_MAX)
+                pause = min(max(pause, reply.nodes / _ANNOUNCEMENTS_PER_SECOND), NODE_HEARTBEAT_SECONDS_MAX)
                 self._has_served |= reply.is_drained is False
                 if reply.is_drained:
                     return await self._retire()

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, Segment, check, decode, salvage
-from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, TRANSFER_SECONDS
+from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SILENT_READ_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import Fragment, GetRecords, Inspect, Inspected
@@ -26,7 +26,6 @@ from shardline.storage.stats import NodeStats
 EXTENTS_AT_ONCE = 8
 _STRAGGLER_SECONDS_MIN = 0.5
 _LOOK_SECONDS = 0.25
-_SILENT_SECONDS = 3.0
 _TIMES_FELLOWS = 4
 _QUEUED_SECONDS_MAX = 10.0
 _SHUN_SECONDS = 10.0
@@ -151,7 +150,7 @@ class _Fetch:
                 continue
             # If more nodes keep us waiting than are left to ask, the whole store is busy, and hedging cannot help.
             is_stuck = now - started > _QUEUED_SECONDS_MAX and len(self._pending) <= len(self._untried)
-            is_overdue = (patience or is_stuck) and now - last_change >= (patience or _SILENT_SECONDS)
+            is_overdue = (patience or is_stuck) and now - last_change >= (patience or SILENT_READ_SECONDS)
             stalled = [index for index in self._pending if self._has_stalled(index)]
             if is_overdue or len(stalled) > spares:
                 spares, last_change = spares + 1, now
@@ -170,7 +169,7 @@ class _Fetch:
         seconds = clock.now() - self._last_heard[index]
         if index in self._replying and seconds < _TIMES_FELLOWS * statistics.median(self._reply_seconds or [math.inf]):
             return False
-        return seconds >= _SILENT_SECONDS
+        return seconds >= SILENT_READ_SECONDS
 
     def _ask_another(self) -> bool:
         for index, node in self._untried:

@@ -18,7 +18,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from shardline.errors import ShardlineError, UnavailableError
-from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS, WORKER_HEARTBEAT_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Failure, Message
@@ -35,7 +35,6 @@ C = TypeVar("C")
 log = logging.getLogger("shardline")
 
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
-_HEARTBEAT_SECONDS = 1.0
 
 
 class _Received(NamedTuple):
@@ -185,12 +184,12 @@ class AgentClient:
         last_heartbeat = time.monotonic()
         while not self._closed.is_set():
             poller.register(channel.socket, select.POLLIN | (select.POLLOUT if channel.outbox else 0))
-            poller.poll(_HEARTBEAT_SECONDS * 1000)
+            poller.poll(WORKER_HEARTBEAT_SECONDS * 1000)
             while received := channel.receive():
                 self._take(*received)
             with self.lock:
                 channel.flush()
-                if not channel.outbox and time.monotonic() - last_heartbeat >= _HEARTBEAT_SECONDS:
+                if not channel.outbox and time.monotonic() - last_heartbeat >= WORKER_HEARTBEAT_SECONDS:
                     channel.send(api.Alive())
                     last_heartbeat = time.monotonic()
 

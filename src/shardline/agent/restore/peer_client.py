@@ -11,7 +11,7 @@ from shardline.agent.restore.peer_server import checksum_of, verify
 from shardline.errors import DataLossError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.tables import pack_table
-from shardline.limits import CONTROL_SECONDS, TRANSFER_SECONDS
+from shardline.limits import CONTROL_SECONDS, SILENT_PEER_SECONDS_MIN, TRANSFER_SECONDS
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.protocol.peer_api import GetBlocks, IsWarm, Served, Warm
 from shardline.runtime import clock
@@ -19,8 +19,7 @@ from shardline.runtime.tasks import TaskScope, cancel_all, maybe_in_thread
 
 log = logging.getLogger(__name__)
 
-_SILENT_SECONDS_MIN = 2.0
-_LOOK_SECONDS = _SILENT_SECONDS_MIN / 4
+_LOOK_SECONDS = SILENT_PEER_SECONDS_MIN / 4
 _TIMES_TYPICAL = 6
 
 
@@ -109,7 +108,7 @@ class PeerClient:
                 now, usual = clock.now(), _TIMES_TYPICAL * statistics.median(self._durations)
                 # If this process was paused, that time does not count against the peer.
                 last_heard, last_looked = min(last_heard + max(now - last_looked - _LOOK_SECONDS, 0), now), now
-                is_silent = now - last_heard > max(_SILENT_SECONDS_MIN, usual)
+                is_silent = now - last_heard > max(SILENT_PEER_SECONDS_MIN, usual)
                 # Storage may take longer than any fixed time, so keep waiting while other owners deliver.
                 is_stalled = now - max(started, self._last_fetched) > self._stalled_seconds_max
                 if is_silent or is_stalled or owner in self._shunned:

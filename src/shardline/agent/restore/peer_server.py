@@ -16,7 +16,14 @@ from shardline.format.parsing import require
 from shardline.format.records import SaveId
 from shardline.format.segments import Blocks, Segment, are_intact
 from shardline.format.strips import Cutter, checksum_strips, unpack_strips
-from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS, EXTENT_BYTES, QUEUED_SECONDS, SECTION_BYTES
+from shardline.limits import (
+    BLOCK_BYTES,
+    CONTROL_SECONDS,
+    EXTENT_BYTES,
+    PEER_KEEPALIVE_SECONDS,
+    QUEUED_SECONDS,
+    SECTION_BYTES,
+)
 from shardline.plan.restore.fetches import FEW_READERS, Run, by_section, sections_of, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES_MAX
 from shardline.protocol.agent_api import AgentTraffic
@@ -35,7 +42,6 @@ from shardline.storage.reader import EXTENTS_AT_ONCE, SegmentReader
 _CUTS_AT_ONCE = 4
 """Hundreds of hosts ask for strips at once, and a thread for each would hold megabytes of tables."""
 _READ_AHEAD_AT_ONCE = EXTENTS_AT_ONCE // 2
-_LOADING_SECONDS = 0.5
 _STORAGE_SILENT_SECONDS = 6 * QUEUED_SECONDS
 
 _Parts = list[tuple[int, memoryview]]
@@ -69,7 +75,7 @@ class PeerServer:
         _check(request)
         if self._is_warm(request):
             async with contextlib.AsyncExitStack() as stack:
-                async with sending_keepalives(connection, _LOADING_SECONDS):
+                async with sending_keepalives(connection, PEER_KEEPALIVE_SECONDS):
                     buffer = await stack.enter_async_context(self._warm_buffers.borrow())
                 # A reader checks blocks against the writer's checksums itself, but it cannot check strips.
                 if checksums := await self._read_warm(request, buffer, must_verify=request.strips is not None):
@@ -160,14 +166,14 @@ class PeerServer:
         """Wait until the wanted blocks are in memory. Meanwhile, tell `reassure` since when storage is awaited."""
         cache = self._cache
         while not (held := self._take(request)):
-            if not await cache.changed.until(lambda: self._take(request), _LOADING_SECONDS):
+            if not await cache.changed.until(lambda: self._take(request), PEER_KEEPALIVE_SECONDS):
                 await reassure(clock.now())
         held.users += 1
         try:
             sections = (section for first, stop in sections_of(request.wanted) for section in range(first, stop))
             loads = [self._start_loading(held, section, request.segments) for section in sections]
             while pending := [load for load in loads if not load.done()]:
-                if (await asyncio.wait(pending, timeout=_LOADING_SECONDS))[1]:
+                if (await asyncio.wait(pending, timeout=PEER_KEEPALIVE_SECONDS))[1]:
                     await reassure(held.last_load_began)
             for load in loads:
                 load.result()
@@ -191,7 +197,7 @@ class PeerServer:
             progress = Progress(restore, [], position, QUEUED_SECONDS)
             self.release(restore, await self._leader.call(progress, Watermark, held_seconds=QUEUED_SECONDS))
         except ShardlineError:
-            await asyncio.sleep(_LOADING_SECONDS)
+            await asyncio.sleep(PEER_KEEPALIVE_SECONDS)
         finally:
             self._watched.remove(restore)
             self._cache.changed.fire()

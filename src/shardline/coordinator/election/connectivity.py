@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 
 from shardline.errors import ShardlineError
+from shardline.limits import SILENT_NODE_SECONDS
 from shardline.protocol.coordinator_api import Heartbeat
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Ping
@@ -15,7 +16,6 @@ from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
-NODE_SILENCE_SECONDS = 4.0
 _PING_SECONDS = 1.0
 _HOSTS_MAX = 1 << 16
 
@@ -32,7 +32,7 @@ class Connectivity:
         self._host_expires_at: dict[int, float] = {}
 
     def nodes(self) -> set[str]:
-        oldest = clock.now() - NODE_SILENCE_SECONDS
+        oldest = clock.now() - SILENT_NODE_SECONDS
         return {name for (name, _), answered_at in self._answered_at.copy().items() if answered_at > oldest}
 
     def count_hosts(self) -> int:
@@ -51,7 +51,7 @@ class Connectivity:
     async def run(self) -> None:
         try:
             while True:
-                await asyncio.sleep(NODE_SILENCE_SECONDS)
+                await asyncio.sleep(SILENT_NODE_SECONDS)
                 now = clock.now()
                 self._host_expires_at = {host: at for host, at in self._host_expires_at.items() if at > now}
         finally:
@@ -59,7 +59,7 @@ class Connectivity:
 
     async def _keep_pinging(self, name: str, address: str) -> None:
         """Ping a node for as long as it calls us. Its calls do not show that this coordinator can call it."""
-        while clock.now() - self._announced_at[name, address] < NODE_SILENCE_SECONDS:
+        while clock.now() - self._announced_at[name, address] < SILENT_NODE_SECONDS:
             with contextlib.suppress(ShardlineError):
                 await self._client.call(address, Ping(), Done)
                 self._answered_at[name, address] = clock.now()

@@ -11,11 +11,10 @@ import msgspec
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.format.records import Attempt, ResumePoint, SaveOutcome
+from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_absent, name_ranks
 from shardline.protocol.coordinator_api import HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
 
-LOST_HOST_SECONDS = 10.0
-"""A host that says nothing for this long is taken to be lost, so that nobody waits longer for its upload."""
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
 _RESTORED_SECONDS = 1.0

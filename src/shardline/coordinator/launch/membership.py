@@ -6,12 +6,11 @@ from dataclasses import dataclass
 
 from shardline.coordinator.records.rules import Intent
 from shardline.format.records import Launch, ResumePoint, RetentionChange
+from shardline.limits import SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
 
 _STALL_SECONDS = 1.0
-_SILENT_WORKER_SECONDS = 3.0
-"""This is added to the time for which the leader holds the agent's `Watch`. A live worker reports every second."""
 
 
 @dataclass
@@ -56,7 +55,7 @@ class Membership:
             return problem
         self.members[member.rank], self.hosts[member.rank] = member, host
         if not is_holder:
-            self._workers_heard[member.rank] = now - _SILENT_WORKER_SECONDS
+            self._workers_heard[member.rank] = now - SILENT_WORKER_SECONDS
             self.commit_every = min(self.commit_every, member.commit_every)
             self.save_deadline = max(self.save_deadline, member.save_deadline)
             self.wants_mirror &= member.mirror
@@ -111,7 +110,7 @@ class Membership:
 
     def are_workers_failing(self, world_size: int, now: float) -> bool:
         """Whether some worker is gone or silent."""
-        return len(self.heard_ranks(now - _SILENT_WORKER_SECONDS - 2 * self._hold_seconds - 1)) < world_size
+        return len(self.heard_ranks(now - SILENT_WORKER_SECONDS - 2 * self._hold_seconds - 1)) < world_size
 
     def why_refused(self, launch: Launch) -> str:
         """Why the members that have not been admitted never will be, if that is known."""

@@ -8,14 +8,13 @@ import asyncio
 import logging
 from collections.abc import Iterable, Mapping
 
-from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_lost
 from shardline.coordinator.records import rules
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import LOST_HOST_SECONDS, RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.operator_api import Flush, Flushed
 from shardline.runtime import clock

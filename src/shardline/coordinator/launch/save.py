@@ -12,10 +12,11 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
 
-from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
+from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.format.manifest import Index
 from shardline.format.records import Attempt, SaveOutcome
+from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.boxes import Tensor
 from shardline.plan.ranks import name_ranks
 from shardline.plan.save import ReplicaPairs, UploadAssignment

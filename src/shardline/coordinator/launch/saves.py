@@ -11,7 +11,7 @@ import numpy as np
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
-from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS, SaveBarrier
+from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
@@ -19,6 +19,7 @@ from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.records import rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveOutcome
+from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.coordinator_api import (
     CommitFailure,

@@ -6,18 +6,14 @@ Nothing here does I/O, and the time is passed in. Lists of snapshots hold only f
 from collections import deque
 from collections.abc import Sequence
 
-from shardline.coordinator.launch.barrier import LOST_HOST_SECONDS
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.format.records import Attempt
+from shardline.limits import FALLBACK_SECONDS, LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
 from shardline.protocol.coordinator_api import SnapshotOutcome
 
-FALLBACK_SECONDS = 2.0
-"""After this silence a host's partner uploads in its place. If the host was only slow, its part is sent twice."""
 _MIRROR_SECONDS = 60.0
 """A snapshot that is not mirrored by then is only staged. A mirror takes about 10 s at 25 Gbit/s."""
-_SILENT_SECONDS = 5.0
-"""A snapshot also gets the outcome "staged" once a host that should mirror it has been silent for this long."""
 _HUNG_SECONDS_MIN, _HUNG_GAPS = 30.0, 4
 """A job counts as hung after no snapshot for that many seconds, and for that many times its longest recent gap."""
 _RETRY_SECONDS_MAX = 300.0
@@ -60,7 +56,7 @@ class Mirroring:
         if all(len(each) >= min(2, len(barrier.parts)) for each in kinds):
             return "held"
         is_stuck = snapshot.attempt == self.attempt and (
-            not self.partners or any(membership.silence(agent, now) > _SILENT_SECONDS for agent in self.partners)
+            not self.partners or any(membership.silence(agent, now) > SILENT_MIRROR_SECONDS for agent in self.partners)
         )
         is_late = now - barrier.began > _MIRROR_SECONDS
         return "staged" if snapshot.has_mirror_failed or barrier.failures or is_stuck or is_late else None

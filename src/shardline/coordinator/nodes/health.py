@@ -14,12 +14,11 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, SaveId, Term
+from shardline.limits import LATE_NODE_SECONDS, NODE_POLL_SECONDS
 from shardline.protocol.coordinator_api import Use
 from shardline.protocol.node_api import Cursor, DiskFault, NodeReport
 from shardline.runtime import clock
 
-POLL_SECONDS = 0.5
-_PROMPT_SECONDS = 1.0
 _ANSWERS_REMEMBERED = 4
 _HESITANT_POLLS = 3
 
@@ -104,7 +103,7 @@ def conclude_health(seen: Evidence) -> NodeHealth:
     elif seen.blame:
         blame = f"{seen.blame} The next save tries it again."
     if seen.answers_late and seen.most_answer_promptly:
-        found[HealthState.LATE] = f"{seen.name} keeps taking over {_PROMPT_SECONDS:g} s to answer the leader."
+        found[HealthState.LATE] = f"{seen.name} keeps taking over {LATE_NODE_SECONDS:g} s to answer the leader."
     if fault:
         found[_STATE_OF_DISK[fault.kind]] = f"{disk_trouble.rstrip('.')}."
     if seen.why_down:
@@ -145,7 +144,7 @@ class NodeState:
     node_report: NodeReport | None = None
     holdings: dict[SaveId, bytes] = field(default_factory=dict)
     """Its fragments of each save, packed by protocol/listing.py. If it `has_listed` a save not here, it has none."""
-    poll_seconds: float = POLL_SECONDS
+    poll_seconds: float = NODE_POLL_SECONDS
     cursor: Cursor | None = None
     listed_so_far: set[SaveId] | None = None
     """The saves that it has listed, or None once it has listed all. After a restart that takes several polls."""
@@ -177,7 +176,7 @@ class NodeState:
     @property
     def is_lagging(self) -> bool:
         """Whether two of its last answers were so late that it may count as down at any moment."""
-        return len(self.answer_seconds) >= 2 and sorted(self.answer_seconds)[-2] > _PROMPT_SECONDS
+        return len(self.answer_seconds) >= 2 and sorted(self.answer_seconds)[-2] > LATE_NODE_SECONDS
 
     @property
     def shows_trouble(self) -> bool:

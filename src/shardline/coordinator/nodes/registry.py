@@ -17,14 +17,7 @@ from typing import TypeVar
 
 from shardline.coordinator.nodes.admission import Admission
 from shardline.coordinator.nodes.fragment_map import FragmentMap
-from shardline.coordinator.nodes.health import (
-    HEALTHY,
-    POLL_SECONDS,
-    NodeHealth,
-    NodeState,
-    conclude_health,
-    count_domains,
-)
+from shardline.coordinator.nodes.health import HEALTHY, NodeHealth, NodeState, conclude_health, count_domains
 from shardline.coordinator.nodes.suspects import Suspects
 from shardline.coordinator.status import problems
 from shardline.errors import (
@@ -37,7 +30,7 @@ from shardline.errors import (
 )
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, RecordCopy, SaveId
 from shardline.format.segments import Segment
-from shardline.limits import TRANSFER_SECONDS
+from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import NodeHeartbeat, NodeRow, NodeSet, Placement, Use
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import (
@@ -279,7 +272,7 @@ class NodeRegistry:
         """Ask the nodes now, without waiting long for any."""
         idle = [node for node in self.nodes.values() if not (node.surveying.locked() or self._is_large)]
         if polls := [self._background.spawn(self.poll(node)) for node in idle]:
-            await asyncio.wait(polls, timeout=POLL_SECONDS)
+            await asyncio.wait(polls, timeout=NODE_POLL_SECONDS)
 
     async def confirm(self, save: SaveId, segments: Sequence[Segment]) -> bool:
         """Ask the nodes anew whether every segment would survive the loss of one of their domains.
@@ -383,7 +376,7 @@ class NodeRegistry:
                 node.poll_seconds = _POLL_SECONDS_LARGE
                 await asyncio.sleep(_POLL_SECONDS_LARGE * clock.random().uniform(0.75, 1.25))
             else:
-                await asyncio.sleep(POLL_SECONDS)
+                await asyncio.sleep(NODE_POLL_SECONDS)
 
     async def _keep_informed(self, node: NodeState) -> None:
         while True:

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
-from shardline.coordinator.nodes.health import POLL_SECONDS, NodeState
+from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
@@ -27,7 +27,7 @@ from shardline.coordinator.upkeep.headroom import headroom_fraction, is_short_of
 from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Health, RepairJob, assess, list_jobs
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, SaveId
-from shardline.limits import MIB, TRANSFER_SECONDS
+from shardline.limits import MIB, NODE_POLL_SECONDS, REPAIR_GRACE_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Rebuild
 from shardline.rpc.client import Client
@@ -36,11 +36,9 @@ from shardline.runtime.tasks import cancel_all
 
 log = logging.getLogger(__name__)
 
-_AWAY_SECONDS = 15.0
-"""A node that is down for less is probably restarting, and its fragments are not rebuilt unless all margin is gone."""
 _PAUSE_SECONDS = 0.5
 _RETRY_SECONDS = 5.0
-_SURVEYED_SECONDS = 4 * POLL_SECONDS
+_SURVEYED_SECONDS = 4 * NODE_POLL_SECONDS
 """By then a fragment that has been rebuilt is in its node's listing."""
 _AVOID_SECONDS = 30.0
 """After a node has failed to rebuild, others are preferred. Its disk may be well, but its way to other nodes cut."""
@@ -122,7 +120,7 @@ class Repair:
             launches = (launch for run in self._records.runs.values() for launch in run.launches)
             self._registry.is_store_busy = any(launch.open or launch.pins for launch in launches)
             self._registry.headroom = headroom_fraction(self._records.runs.values(), self._registry.staying())
-            await asyncio.sleep(POLL_SECONDS)
+            await asyncio.sleep(NODE_POLL_SECONDS)
 
     async def _find_jobs(self) -> dict[str, deque[RepairJob]]:
         """Replace every node's queue."""
@@ -232,7 +230,7 @@ class Repair:
 
     def _returning(self) -> list[NodeState]:
         down = (node for node in self._registry.nodes.values() if not node.up)
-        return [node for node in down if clock.now() - node.last_seen < _AWAY_SECONDS]
+        return [node for node in down if clock.now() - node.last_seen < REPAIR_GRACE_SECONDS]
 
     async def _work(self, node: str) -> None:
         states = [each for each in self._registry.up() if each.address == node]

@@ -5,14 +5,13 @@ import contextlib
 from typing import NamedTuple
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
-from shardline.coordinator.nodes.health import POLL_SECONDS
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import retention
 from shardline.coordinator.records.store import Records
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, Run, SaveId
-from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS
+from shardline.limits import CONTROL_SECONDS, NODE_POLL_SECONDS, RETRY_SECONDS
 from shardline.protocol.coordinator_api import CheckpointInfo
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
@@ -38,7 +37,7 @@ class Tolerances:
     async def run(self) -> None:
         saves: list[SaveId] = []
         while True:
-            await asyncio.sleep(POLL_SECONDS)
+            await asyncio.sleep(NODE_POLL_SECONDS)
             before, saves = saves, [save for save, _ in self._manifest_store.checkpoints()][::-1]
             if saves != before:
                 self._counts = {save: self._counts[save] for save in saves if save in self._counts}
