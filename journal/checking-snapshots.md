@@ -25,7 +25,7 @@ A snapshot is judged as a save is, under *bytes*, *one step*, *latest*, *final*,
 Each limit of the fifth promise is an excuse, which is counted and covers one snapshot: a newer launch had begun to save, more hosts were killed than the mirror can bear, or the catalog was lost.
 Hosts that are out of reach and storage nodes that are down excuse a loss only if two were so together for 2.5 s while a restore waited, since the store tries three times in 3 s.
 
-A store fails if it met no rescue by a partner, no rescue behind a snapshot that was not whole, or fewer than two rescues. A run of 300 faults or more must also show eight rarer cases.
+A store fails if it met no rescue by a partner, no rescue behind a snapshot that was not whole, or fewer than two rescues. A run of 150 faults or more must also show eight rarer cases.
 
 **Not judged:** the 15 s in which a lost snapshot is given up, since some fault is in force for most of a run; damaged mirrors; the bounds on memory; the absence of writes for a snapshot that is not committed;
 that a rescue retires no ordinary commit; and a first snapshot without `overwrite`.
@@ -59,7 +59,7 @@ With two coordinators and so short a timeout that gains little, so a starved mac
 - The endings first took turns by launch, and a lost catalog used most turns up: 81 faults gave two rescues. Each ending is now tried until a launch gets that far.
 - `rollback-keeps-snapshots` survived 170 s twice. A newer snapshot always replaced the one that should have gone, so a job may now end with its rollback. And the bug only made the restore hang, until it was planted in the agent too.
   **The checker excused that hang of 30 s as an outage**, since that excuse holds for 70 to 95% of a run. Only the floors bound it.
-- The floors were first one rescue in 40 faults, and every rarer case in each store of 150. A sound store met three of them with nothing to spare, so they were set as above before anything relied on them.
+- The floors were first one rescue in 40 faults, and every rarer case in each store of 150. A sound store met three of them with nothing to spare, so they were lowered to 75 and 300. [A review](replaced-tests.md#a-second-reader-from-02823e0-to-b806945) put them back.
 - One run on etcd is left out, because the checker's files were edited while it ran.
 
 ## The soak

@@ -274,15 +274,15 @@ def figures(model: Model) -> Counter[str]:
 def floors(counts: Counter[str]) -> dict[str, int]:
     """A run that never met a rescue, or a partner's upload, says nothing about the fifth promise.
 
-    A store gets through the ten endings once in about 150 faults, so the rarer cases are asked of longer runs. The
-    stores of one run may add theirs up.
+    A store gets through the ten endings once in about 150 faults, so the rarer cases are asked only of that many. The
+    stores of a shorter run must show them together.
     """
     if not any(name.endswith(f"{SNAP}: launches") for name in counts):
         return {}
     faults = counts["faults"]
-    least = {"held": faults // 3, "whole, overlapped": faults // 4, "rescues": max(2, faults // 75)}
+    least = {"held": faults // 3, "whole, overlapped": faults // 4, "rescues": max(2, faults // 40)}
     least |= {"rescues by a partner": 1, "rescues behind a snapshot that was not whole": 1}
-    if faults >= 300:
+    if faults >= 150:
         rarer = ["staged with no mirror", "whole, not overlapped", "saves committed behind snapshots in flight"]
         rarer += ["commits by the clock", "commits by close", "rollbacks that discarded one"]
         least |= dict.fromkeys([*rarer, "flushes", "rescues after SIGTERM"], 1)

@@ -28,7 +28,7 @@ from simulation.doubts import Doubts
 from simulation.history import History, Launch
 from simulation.loop import Process
 from simulation.snapshot_checks import SnapshotChecks
-from simulation.succession import Succession, why_retention_is_wrong
+from simulation.succession import Succession, why_retention_is_wrong, wrongly_abandoned
 from simulation.witnesses import Witnesses, note_in
 
 _RECORDS = b"shardline/records/"
@@ -238,6 +238,8 @@ class Auditor:
             self._succession.start_over(run)
         if not is_recovered:
             self._check_kept_steps(before, run)
+            if wrong := wrongly_abandoned(before, run):
+                self._cluster.violate("safety", "retention", f"no rewind of {run.name} went past the steps {wrong}")
             self.snapshots.follow(before, run)
             commit = next((each for each in run.checkpoints if each not in before.checkpoints), None)
             if commit:

@@ -178,8 +178,8 @@ class SnapshotChecks:
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall, calls: list[SaveCall]) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
+        since = self._first_needed(old, restore) - _PROMISED_SILENCE_SECONDS
         for host, times in self._unreachable.items():
-            since = old.failed - _PROMISED_SILENCE_SECONDS
             if _SAMPLE_SECONDS * len(_between(times, since, restore.ended)) >= _SILENCE_SECONDS:
                 lost.add(host)
         copies = min(len(old.hosts), 2 if call.status == "held" else 1)
@@ -194,6 +194,13 @@ class SnapshotChecks:
             or cluster.excuses("two domains failed during the rescue", has_tried and len(troubled) >= 2)
             or self._was_catalog_lost(old.started, restore.ended)
         )
+
+    def _first_needed(self, old: Launch, restore: Restore) -> float:
+        """Only a restore or an agent that must stop may give up a silent host. An earlier outage is no excuse."""
+        if any(agent.machine in old.hosts for agent in self._cluster.told_to_stop):
+            return old.failed
+        others = (each for each in self._history.restores if each.launch.run == old.run and each.launch is not old)
+        return min([restore.began, *(max(each.began, old.failed) for each in others if each.ended > old.failed)])
 
     def _was_catalog_lost(self, since: float, until: float) -> bool:
         return self._cluster.excuses("catalog lost under a snapshot", since <= self.catalog_lost_at <= until)

@@ -66,6 +66,14 @@ class Succession:
         return since.count("commit") < 3 and all(cause in ("commit", launch) for cause in since)
 
 
+def wrongly_abandoned(before: Run, run: Run) -> list[int]:
+    """Retention may delete abandoned steps first, so the record must not list more of them than a rewind went past."""
+    added = [each for each in run.checkpoints if each.serial in set(run.abandoned) - set(before.abandoned)]
+    if not added or (latest := run.checkpoints[-1]) not in before.checkpoints:  # a commit abandons nothing
+        return [each.step for each in added]
+    return [each.step for each in added if each.serial <= latest.serial and each.step <= latest.step]
+
+
 def why_retention_is_wrong(gone: Checkpoint, before: Run, run: Run, launch: Launch | None) -> str:
     """The launch has made the run's latest commit, and is None for an import."""
     abandoned, keep_last = set(before.abandoned), (launch and launch.keep_last) or before.retention.keep_last

@@ -44,7 +44,8 @@ from shardline.plan.restore.strips import Strips
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Done, Message, Payload
 from shardline.protocol.node_api import Fragment, GetRecords, Inspect, PutFragment
-from shardline.protocol.peer_api import GetBlocks, IsWarm, Partition, Segments
+from shardline.protocol.operator_api import AwaitRescue
+from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, Partition, PutMirror, Segments
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.connection import Connection
@@ -343,9 +344,10 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
         host_trace = HostTrace("host", [0], 1.0, [Span("fetching", 0.0, 1.0)], True, 1, "node", bytes(56))
         partition, wanted = Partition(((0, 2 * BLOCK_BYTES),), 2), ((BLOCK_BYTES, 2 * BLOCK_BYTES),)
         blocks = GetBlocks(save, Segments([placement], [0]), partition, wanted, 1.0, pack_table(STRIPS))
+        mirroring = example_of(BeginMirror), example_of(PutMirror)
         sound: dict[str, list[Message]] = {
             "node": [PutFragment(fragment), GetRecords(fragment, (0, 2)), Inspect(fragment)],
-            "agent": [blocks, msgspec.structs.replace(blocks, save=SaveId("victim", 2)), IsWarm(save)],
+            "agent": [blocks, msgspec.structs.replace(blocks, save=SaveId("victim", 2)), IsWarm(save), *mirroring],
             "coordinator": [
                 joining,
                 api.Watch(reader, 0, 0, 0.0, True),
@@ -357,6 +359,7 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
                 api.Locate(save, [(0, 1)]),
                 api.PutTrace(api.OperationId(reader, "restore", 1, 0), host_trace),
                 api.GetTrace("victim", "restore"),
+                msgspec.structs.replace(example_of(AwaitRescue), run="victim"),
                 *map(example_of, (api.GetUploadAssignment, api.Find, api.ListSteps, api.Describe)),
             ],
         }
@@ -407,6 +410,21 @@ def test_a_long_reason_is_cut_before_it_reaches_the_catalog(healthy: Cluster) ->
     )
     call(server_of(healthy, "coordinator")[1], job_token(healthy.token), host_status, api.HostStatusReply)
     note = healthy.folder("node-0") / "notes/run.wordy"
+    eventually(lambda: note.exists() and "éé".encode() in note.read_bytes())
+    assert note.stat().st_size < 2000
+
+
+def test_a_long_refusal_of_an_open_save_is_cut_too(healthy: Cluster) -> None:
+    """The leader keeps most refusals in memory, but one that aborts an open save is recorded."""
+    tell, port = hostile_tell("curt", pack_layout(LAYOUT)), server_of(healthy, "coordinator")[1]
+    tell.refusals, tell.saves[0].report = [], None
+    tell.saves[0].seconds_left = PATIENCE
+    watch = api.Watch(tell.launch, 0, 0, 0.0, True)
+    call(port, job_token(healthy.token), tell, api.HostStatusReply)
+    eventually(lambda: (view := call(port, job_token(healthy.token), watch, api.Watched).view) and view.upload)
+    tell.refusals = [SaveOutcome(Attempt(1, 0), "failed", "é" * MIB)]
+    call(port, job_token(healthy.token), tell, api.HostStatusReply)
+    note = healthy.folder("node-0") / "notes/run.curt"
     eventually(lambda: note.exists() and "éé".encode() in note.read_bytes())
     assert note.stat().st_size < 2000
 

@@ -10,6 +10,7 @@ from simulation.faults import next_message, rot_snapshot
 from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.snapshot_checks import launches_on
 
 
 def test_an_agent_and_its_replacement_do_not_count_as_two_hosts() -> None:
@@ -202,3 +203,37 @@ def test_a_rescue_turns_to_the_held_snapshot_as_soon_as_the_newest_lacks_a_host(
         assert await restored_step(cluster, history) == 1
 
     play(script, Shape(domains=3, hosts=3))
+
+
+def test_hosts_give_back_the_memory_of_a_snapshot_that_no_host_can_complete() -> None:
+    """The drills excuse such a snapshot for ten minutes, and none of them lasts that long."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("snapshot"), FOR_GOOD], 2, mirror=False, save_deadline=60, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 1)
+        cluster.power_off("host0")
+        job.kill()
+        await asyncio.sleep(5)
+        assert any(launch.saves.parts() for launch in launches_on(cluster, "host1"))
+        await asyncio.sleep(630)
+        assert not any(launch.saves.parts() for launch in launches_on(cluster, "host1"))
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_whole_snapshot_is_not_called_failed_by_a_host_that_is_cut_off_past_its_deadline() -> None:
+    """The leader may yet commit it, so "failed" would not be final."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("snapshot"), FOR_GOOD], 2, save_deadline=3, uses_all_hosts=True)
+        cluster.network.cuts.append(({"host1"}, {"host0"}))  # so that the snapshot has no outcome yet
+        job = Job(cluster, history, MODEL, program)
+        await job.changed.until(lambda: job.action == 0, None)
+        await asyncio.sleep(1)
+        assert not job.outcomes
+        others = set(cluster.machines()) - {"host0"}
+        cluster.network.cuts += [({"host0"}, others), (others, {"host0"})]
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 2, 60)
+        assert job.outcomes == ["staged"] * 2
+
+    play(script, Shape(domains=3, hosts=2))
