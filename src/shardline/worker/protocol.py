@@ -264,7 +264,9 @@ class WorkerProtocol:
     def _hear_background_commit(self, outcome: SaveOutcome, wall_time: float) -> None:
         if outcome.status == "committed":
             self._note_commit(outcome, wall_time)
-            self.continuity.note_outcome(outcome, ())
+            # A process that reuses a launch's name hears this before it is refused, and does not have that state.
+            if self.member.epoch:
+                self.continuity.note_outcome(outcome, ())
         else:  # it counts as a save that nobody has looked at
             (save := Save(outcome.attempt.step))._settle(outcome)
             self._count(Flight(save, outcome.attempt, False, 0), outcome)

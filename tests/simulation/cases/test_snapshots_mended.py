@@ -237,3 +237,18 @@ def test_a_whole_snapshot_is_not_called_failed_by_a_host_that_is_cut_off_past_it
         assert job.outcomes == ["staged"] * 2
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_process_that_is_refused_for_reusing_a_name_does_not_inherit_that_launch_s_commit() -> None:
+    """With that step in its memory, its next Checkpointer could take the run over without having restored."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        owner = start(cluster, history, [Action("snapshot"), FOR_GOOD], commit_every=0.01)
+        await outcomes(owner, 1)
+        await asyncio.sleep(5)
+        assert [memory.point and memory.point.step for memory in owner.memories] == [1]
+        other = Job(cluster, history, MODEL, Program([Action("restore")], 3, reuses=owner.launch.name))
+        assert await other.changed.until(lambda: other.is_over, 20) and "LaunchError" in other.errors[0]
+        assert not other.has_a_step_to_pass_on
+
+    play(script, Shape(domains=3, hosts=1))
