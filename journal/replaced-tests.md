@@ -195,3 +195,26 @@ All are in `test_strangers.py`. [The journal](strangers.md#coordinators-no-longe
 | Another store on the same etcd | That coordinator is not in our `--store`, so the same reason must be in its own log. It must still never lead. |
 | A node that is pointed at both stores | Our leader no longer asks the other store's coordinator. The node's log and that coordinator's must both name the refusal, and both stores must still commit. |
 | Of two elected coordinators one gives way | It tested the ranking. `test_most_nodes_decide_whether_a_catalog_is_the_wrong_one` tests the rule that replaces it. |
+
+## A second reader, from 02823e0 to b806945
+
+Somebody who wrote none of it read the changes to the simulator's checks, the history checker and the tests named below. That includes checks that were added in this range and then loosened.
+
+| Test or check | Verdict |
+|---|---|
+| The history checker's floors for snapshots (1a25f02) | **Lowered, and put back** to one rescue in 40 faults, and every rarer case in 150. The records of 207, 306 and 306 faults meet them, and so do their first 167 faults, in places with nothing to spare. One of 153 faults does not, but it is older than the rule that each ending is tried until a launch gets that far. |
+| The excuse for hosts that were out of reach (ff82969) | **Widened without a word, and narrowed.** It counted outages from the job's failure on, even if they were over before anybody needed the snapshot. It now counts from the first restore, unless an agent was told to stop. |
+| The 600 s in `drills.py` (a0807e5), and the half-received mirror (954e697) | Both follow the documented rule. But no drill lasts 600 s, so **nothing checked that this memory is ever given back.** A scripted case now does, with a figure of its own, and fails if the agents keep it. |
+| The planted bug `whole-snapshot-fails` (954e697) | **Removed because no seed found it.** A scripted case now fails with that bug. |
+| The auditor's list of abandoned steps | **It trusted the store's record, and is mended.** A step may join the list only if it lies beyond the new latest step, and never in a commit. A planted rewind that abandons every other step was found in 2 seeds. |
+| The long reason in `test_fuzz.py` | **Weaker, and mended.** A refusal that aborts an open save still reaches the catalog. Left uncut, it passed the changed test, and fails the new one with a record of 2 MB. |
+| The job's list in `test_security.py` | Forced. `AwaitRescue`, `BeginMirror` and `PutMirror` were not among the requests that the fuzzer garbles, and now are. The last two name no live launch there. |
+| `doubts.py` and `witnesses.py` | Stricter than the excuses that they replace, which never ended. The excuse during `recover --force` lasts 30 s. The mended `KeyError` excuses nothing. |
+| The history checker's rule for two unread saves, and its excuses | The rule is right, since docs/api.md counts a rank that has ended. The excuses are stricter, though the one for an outage still holds for most of a run. |
+| `test_strangers.py` | As strict about who leads and what commits. That `status` names a coordinator outside `--store` was given up with the feature. |
+| The ailing peer, `broadcast`, `recorded_training.py`, the example, `test_links.py`, `test_placement.py`, `test_fleet.py` | No limit or assertion was loosened, and `test_fleet.py` asks for more. The tests of `broadcast` went with the option. |
+
+198 seeds with snapshots ran with the narrower excuse or its original form, and the check of abandoned steps. None broke either, which is too few to rule out a false alarm.
+
+**Seed 3001 broke the rule for a first save, and the store was wrong.** A job reused a live launch's name and was refused. Before that, its agent had told it of that launch's last
+snapshot commit, and the process remembered that step as its own. Its next `Checkpointer` then took the run over without having restored anything. A rank now remembers such a commit only once it has been admitted.
