@@ -104,6 +104,10 @@ Two more took a thousand seeds each, and have their cases in `tests/unit/test_sn
 | 1012 | A partner had uploaded a part as a fallback, and that commit failed. On the second try its old report kept overwriting the owner's new one, so the rescue waited for its deadline of ten minutes. | The leader keeps each holder's report. |
 | 1249 | A paused leader woke, called two snapshots held, and let the hosts drop the first. The new leader then waited a minute for the first one's mirror, and held no later snapshot meanwhile. | A snapshot needs no mirror once a later one has an outcome. |
 
+The first long run found one that broke the fifth promise, in seed 7000258. A job hung, and the leader was paused while the restart waited. The agents' requests said how long each worker
+had been silent, and had themselves waited for seconds when the leader read them. So the silence seemed to have begun after the restore, the job counted as alive, and the restart
+went on without the held snapshot. Subtracting the leader's own stall would not cover a delay in the network. Instead each request now repeats the time of the leader's last answer, and silences count from then.
+
 A storm alone is a weak test of the fifth promise, since with 60 faults in 30 s two hosts are often in trouble. So there are also drills, which stay within the promise.
 
 Wrong guesses and false alarms:

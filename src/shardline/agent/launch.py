@@ -207,15 +207,17 @@ class HostLaunch:
         return [worker.member for worker in self.workers.values() if worker.member.epoch]
 
     async def _keep_watching(self) -> None:
+        answered_at = 0.0
         while True:
             old, hold = self.view, self._hold_seconds()
             silence = {each.member.rank: clock.now() - each.channel.last_heard for each in self.present()}
             are_alive = any(seconds < SILENT_WORKER_SECONDS for seconds in silence.values())
             session, version = (old.session, old.version) if old else (0, 0)
-            watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence)
+            watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence, answered_at)
             try:
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
+                answered_at = watched.answered_at
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()

@@ -183,6 +183,8 @@ class Watch(Message):
     agent: int = 0
     worker_silence: dict[Rank, Seconds] = {}
     """For each rank that is connected, how long ago the agent last heard from it."""
+    last_answered_at: float = 0
+    """It repeats `answered_at` of the last answer, so the leader knows how old this request can be."""
 
 
 class Use(enum.IntEnum):
@@ -272,6 +274,8 @@ class Watched(Message):
     """None if nothing has changed."""
     partner: str = ""
     """The address to which this host must send its part of the snapshot named in `view.mirroring`."""
+    answered_at: float = 0
+    """By the leader's clock."""
 
 
 class GetUploadAssignment(Message):

@@ -252,3 +252,22 @@ def test_a_process_that_is_refused_for_reusing_a_name_does_not_inherit_that_laun
         assert not other.has_a_step_to_pass_on
 
     play(script, Shape(domains=3, hosts=1))
+
+
+@pytest.mark.parametrize("seconds", [2, 4, 6, 8, 10])
+def test_a_paused_leader_does_not_take_old_news_of_a_hung_job_for_a_sign_of_life(seconds: float) -> None:
+    """The hosts' requests had waited during the pause, so the workers' silence seemed to begin after the restart."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(job := start(cluster, history, [Action("snapshot"), FOR_GOOD]), 1)
+        for rank in range(job.launch.world_size):
+            cluster.processes[f"{job.launch}/{rank}"].pause()
+        restart = asyncio.create_task(restored_step(cluster, history))
+        await asyncio.sleep(3)
+        cluster.processes["coordinator0"].pause()
+        cluster.network.delays.update(dict.fromkeys(cluster.hosts, 0.2))  # so that fresh news comes a little later
+        await asyncio.sleep(seconds)
+        cluster.processes["coordinator0"].resume()
+        assert await restart == 1
+
+    play(script, Shape(domains=3, hosts=2))

@@ -78,10 +78,15 @@ class Membership:
         else:
             known.address, known.heard_until = address, max(known.heard_until, until)
 
-    def hear_workers(self, watch: Watch, hold_seconds: float, now: float) -> None:
+    def hear_workers(self, watch: Watch, hold_seconds: float) -> None:
+        """The request may have waited for long, in the network or for a paused leader.
+
+        So the silences count from the earliest time at which it can have been sent. Otherwise a hung job would look as
+        if it had just been heard, and a restart would not wait for its snapshot.
+        """
         self._hold_seconds = hold_seconds
         for rank in watch.worker_silence.keys() & self._workers_heard.keys():
-            self._workers_heard[rank] = now - watch.worker_silence[rank]
+            self._workers_heard[rank] = watch.last_answered_at - watch.worker_silence[rank]
 
     def stalled_seconds(self, now: float) -> float:
         """Return how long the leader has been stalled in all. That time must not count as the hosts' silence.

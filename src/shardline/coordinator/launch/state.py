@@ -126,14 +126,15 @@ class LaunchState:
             self._workers_heard = self._agents_heard
         hold = min(watch.hold_seconds, _HOLD_SECONDS_MAX)
         self._membership.hear_agent(watch.agent, self._agents_heard + hold)
-        self._membership.hear_workers(watch, hold, self._agents_heard)
+        if watch.session == self._view.session:  # otherwise its time is from another leader's clock
+            self._membership.hear_workers(watch, hold)
 
         def differs() -> bool:
             return (self._view.session, self._view.version) != (watch.session, watch.version)
 
         has_changed = await self._changed.until(differs, hold)
         self._membership.hear_agent(watch.agent, clock.now())
-        return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""))
+        return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""), clock.now())
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore.number)
