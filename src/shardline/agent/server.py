@@ -185,7 +185,7 @@ class Agent:
                 await launch.run()
             finally:
                 del self._launches[name]
-                self._context.warm_cache.orphan(name)
+                self._context.warm_cache.mark_launch_ended(name)
                 self._last_busy = clock.now()
                 await launch.close()
 
@@ -257,7 +257,7 @@ class Conversation:
                 case api.AskContents():
                     await calls.list_contents(self._context, SaveId(launch.id.run, ask.serial), ask.prefix, call)
                 case api.EvictWarmCache():
-                    self._context.warm_cache.forget_orphans()
+                    self._context.warm_cache.forget_ended_launches()
                     call.answer(Done())
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))

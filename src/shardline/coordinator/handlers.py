@@ -83,7 +83,7 @@ class Handlers:
             case api.Watch():
                 return await self._launch_state(request.launch).watch(request)
             case api.GetUploadAssignment():
-                return self._launch_state(request.launch).saves.share(request)
+                return self._launch_state(request.launch).saves.upload_assignment(request)
             case api.Demand(restore):
                 return await self._launch_state(restore.launch).demand(request)
             case api.Progress(restore):

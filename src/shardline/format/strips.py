@@ -13,7 +13,7 @@ from shardline.limits import EXTENT_BYTES, SECTION_BYTES
 from shardline.native.copy import Copies
 from shardline.native.library import isal, pointer_to
 from shardline.plan.boxes import c_strides, starts_of
-from shardline.plan.restore.fetches import Run
+from shardline.plan.restore.fetches import BlockRun
 from shardline.plan.restore.owners import ADDRESS_MAX
 from shardline.plan.restore.strips import Strips
 
@@ -21,7 +21,7 @@ _TABLE_BYTES_MAX = 2 * SECTION_BYTES
 
 
 class Cutter:
-    def __init__(self, runs: Sequence[Run], strips: Strips) -> None:
+    def __init__(self, runs: Sequence[BlockRun], strips: Strips) -> None:
         start, stop = np.array(runs, np.int64).take(strips.run, axis=0).T
         before = strips.bytes_before(start)
         sizes = strips.bytes_before(stop) - before
@@ -58,7 +58,7 @@ def unpack_strips(data: bytes, runs: int) -> Strips:
     return strips
 
 
-def checksum_strips(segment_id: int, runs: Sequence[Run], description: bytes, packed: memoryview) -> bytes:
+def checksum_strips(segment_id: int, runs: Sequence[BlockRun], description: bytes, packed: memoryview) -> bytes:
     """The seed ties the checksum to one segment and request, so that intact bytes meant for another fail it."""
     seed = segment_id ^ zlib.crc32(description + repr(tuple(runs)).encode())
     crc64 = isal().crc64_ecma_refl

@@ -9,12 +9,12 @@ import msgspec
 from shardline.format.parsing import require
 from shardline.format.records import Attempt, Natural, SaveId
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
-from shardline.plan.restore.fetches import Run
+from shardline.plan.restore.fetches import BlockRun
 from shardline.protocol.agent_api import Staged
 from shardline.protocol.coordinator_api import LaunchId, Placement, Rank, RestoreId, Seconds, SnapshotStatus
 from shardline.protocol.messages import Message
 
-RunList = Annotated[tuple[Run, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
+RunList = Annotated[tuple[BlockRun, ...], msgspec.Meta(min_length=1, max_length=1 << 16)]
 
 
 class Partition(msgspec.Struct, frozen=True, array_like=True):
@@ -37,14 +37,14 @@ class Segments(msgspec.Struct, array_like=True):
     placements: list[Placement]
     first_sections: list[int]
 
-    def around(self, runs: Sequence[Run]) -> "Segments":
+    def around(self, runs: Sequence[BlockRun]) -> "Segments":
         rows = slice(self._row_of(runs[0][0]), self._row_of(runs[-1][1] - 1) + 1)
         return Segments(self.placements[rows], self.first_sections[rows])
 
     def placement_at(self, address: int) -> Placement:
         return self.placements[self._row_of(address)]
 
-    def find(self, runs: Sequence[Run]) -> tuple[Placement, tuple[int, ...]]:
+    def find(self, runs: Sequence[BlockRun]) -> tuple[Placement, tuple[int, ...]]:
         """Return the segment that has these runs of one section, and the numbers of their blocks in it."""
         row = self._row_of(runs[0][0])
         base, blocks = self.first_sections[row] * SECTION_BYTES, list[int]()

@@ -1,4 +1,4 @@
-"""Reads blocks from whichever k fragments answer first, and checks every one."""
+"""Reads blocks from k fragments, asks another whenever one fails or lags, and checks every block."""
 
 import asyncio
 import contextlib

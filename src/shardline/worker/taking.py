@@ -17,8 +17,8 @@ from shardline.worker.sources import Sources
 _SAMPLED_ITEMS = 16
 
 
-class Taking:
-    """Serves any sources that it `fits`. It knows where items are within each box, but keeps no address."""
+class ClonesAndSamples:
+    """Says which items to clone and to sample. It keeps no address, so later saves can reuse it while it `fits`."""
 
     def __init__(self, sources: Sources, cloned_names: Set[str]) -> None:
         self._made_for = sources.boxes, sources.strides.copy(), set(sources.on_devices), cloned_names

@@ -183,6 +183,6 @@ def test_a_save_whose_workers_have_gone_is_let_go(
     monkeypatch.setattr(keeper_module, "available_bytes", lambda: available)
     warm_cache.forget_spent(seconds)
     assert warm_cache.has(SAVE)
-    warm_cache.orphan(LAUNCH)
+    warm_cache.mark_launch_ended(LAUNCH)
     warm_cache.forget_spent(seconds)
     assert not warm_cache.has(SAVE)

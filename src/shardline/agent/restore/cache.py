@@ -11,7 +11,7 @@ import numpy as np
 
 from shardline.format.records import SaveId
 from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
-from shardline.plan.restore.fetches import Run, by_section, size_of
+from shardline.plan.restore.fetches import BlockRun, by_section, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.peer_api import Partition
@@ -26,7 +26,7 @@ _AHEAD_BYTES_MIN, _AHEAD_PARTITIONS = 256 * MIB, 3
 _NOBODY = 1e-6
 """Fewer unserved readers than this count as none. Requests count as fractions of a reader, so sums are inexact."""
 
-_Key = tuple[SaveId, tuple[Run, ...]]
+_Key = tuple[SaveId, tuple[BlockRun, ...]]
 
 
 class CachedPartition:
@@ -54,11 +54,11 @@ class CachedPartition:
         run = bisect_right(self.partition.runs, (address, ADDRESS_MAX)) - 1
         return self._places[run] + address - self.partition.runs[run][0]
 
-    def parts(self, runs: Sequence[Run]) -> Iterator[tuple[int, memoryview]]:
+    def parts(self, runs: Sequence[BlockRun]) -> Iterator[tuple[int, memoryview]]:
         for start, stop in runs:
             yield start, self.data[self.place_of(start) :][: stop - start]
 
-    def checksums_of(self, runs: Sequence[Run]) -> bytes:
+    def checksums_of(self, runs: Sequence[BlockRun]) -> bytes:
         rows = ((self.place_of(start) // BLOCK_BYTES, (stop - start) // BLOCK_BYTES) for start, stop in runs)
         return b"".join(self.checksums[first : first + count].tobytes() for first, count in rows)
 

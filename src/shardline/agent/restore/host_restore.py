@@ -16,7 +16,7 @@ from shardline.format.tables import dump_columns
 from shardline.limits import EXTENT_BYTES, MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.restore import owners
-from shardline.plan.restore.fetches import Run, RunSet, size_of
+from shardline.plan.restore.fetches import BlockRun, RunSet, size_of
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.plan.restore.pieces import PieceFinder, Pieces
 from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, RestorePlan
@@ -39,7 +39,7 @@ _DATA_LOSS_TRIES = 5
 class Reader:
     """One worker's call to fill its arrays."""
 
-    def __init__(self, call: Call, rank: int, layout: bytes, timeout: float, runs_sent: list[Run]) -> None:
+    def __init__(self, call: Call, rank: int, layout: bytes, timeout: float, runs_sent: list[BlockRun]) -> None:
         self.call = call
         self.rank = rank
         self.layout = layout
@@ -189,7 +189,7 @@ class HostRestore:
             for reader in self._readers:
                 reader.call.still_waiting(None)
 
-    def _is_for(self, reader: Reader, ranges: Sequence[Run]) -> bool:
+    def _is_for(self, reader: Reader, ranges: Sequence[BlockRun]) -> bool:
         found = (self._finders[reader].within(start, stop) for start, stop in ranges)
         return any(rows.stop > rows.start for rows in found)
 

@@ -45,12 +45,12 @@ class PeerClient:
         self._probes = TaskScope()
         self._durations: deque[float] = deque([0.0], maxlen=16)
 
-    async def fetch(self, owner: str, request: GetBlocks, fetch: PlannedFetch, out: memoryview) -> bool:
+    async def fetch(self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview) -> bool:
         """Fill `out` from that host, checked. Return False if it fails now, or has failed before."""
         if owner in self._shunned:
             return False
         try:
-            await self._fetch_checked(owner, request, fetch, out)
+            await self._fetch_checked(owner, request, planned, out)
         except ShardlineError as error:
             if owner not in self._shunned:
                 log.warning("Going around the peer at %s: %s", owner, error)
@@ -70,16 +70,16 @@ class PeerClient:
     async def close(self) -> None:
         await self._probes.close()
 
-    async def _fetch_checked(self, owner: str, request: GetBlocks, fetch: PlannedFetch, out: memoryview) -> None:
-        if fetch.strips is None:
+    async def _fetch_checked(self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview) -> None:
+        if planned.strips is None:
             placement, blocks = request.segments.find(request.wanted)
             data = out[: placement.segment.plain_size(blocks)]
             checksums = await self._ask(owner, request, data)
             await maybe_in_thread(len(data), verify, placement.segment, blocks, checksums, data)
         else:
-            request.strips = request.strips or pack_table(fetch.strips)
-            checksum = await self._ask(owner, request, out[: fetch.size])
-            if checksum != await maybe_in_thread(fetch.size, checksum_of, request, out[: fetch.size]):
+            request.strips = request.strips or pack_table(planned.strips)
+            checksum = await self._ask(owner, request, out[: planned.size])
+            if checksum != await maybe_in_thread(planned.size, checksum_of, request, out[: planned.size]):
                 raise DataLossError("its strips fail their checksum")
 
     async def _probe(self, owner: str, save: SaveId) -> None:

@@ -24,7 +24,7 @@ from shardline.limits import (
     QUEUED_SECONDS,
     SECTION_BYTES,
 )
-from shardline.plan.restore.fetches import FEW_READERS, Run, by_section, sections_of, size_of
+from shardline.plan.restore.fetches import FEW_READERS, BlockRun, by_section, sections_of, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES_MAX
 from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import Progress, RestoreId, Watermark
@@ -78,13 +78,15 @@ class PeerServer:
                 async with sending_keepalives(connection, PEER_KEEPALIVE_SECONDS):
                     buffer = await stack.enter_async_context(self._warm_buffers.borrow())
                 # A reader checks blocks against the writer's checksums itself, but it cannot check strips.
-                if checksums := await self._read_warm(request, buffer, must_verify=request.strips is not None):
+                if checksums := await self._read_own_warm_cache(
+                    request, buffer, must_verify=request.strips is not None
+                ):
                     connection.silence_seconds = CONTROL_SECONDS  # others wait for the buffer
                     await self._send(request, connection, parts_of(request.wanted, buffer), checksums)
                     return
-        async with self._holding(request, reassure) as held:
-            checksums = b"" if request.strips is not None else held.checksums_of(request.wanted)
-            await self._send(request, connection, list(held.parts(request.wanted)), checksums)
+        async with self._holding(request, reassure) as cached:
+            checksums = b"" if request.strips is not None else cached.checksums_of(request.wanted)
+            await self._send(request, connection, list(cached.parts(request.wanted)), checksums)
 
     async def read(self, request: GetBlocks, cutter: Cutter | None, out: memoryview) -> None:
         """For this host's own workers. Fill `out` with the wanted blocks, or with their strips, checked."""
@@ -94,15 +96,15 @@ class PeerServer:
 
         if self._is_warm(request):
             async with self._warm_buffers.borrow() if cutter else contextlib.nullcontext(out) as buffer:
-                if await self._read_warm(request, buffer, must_verify=True):
+                if await self._read_own_warm_cache(request, buffer, must_verify=True):
                     if cutter:
                         await maybe_in_thread(cutter.size, cutter.cut, parts_of(request.wanted, buffer), out)
                     return
-        async with self._holding(request, go_on_waiting) as held:
+        async with self._holding(request, go_on_waiting) as cached:
             if cutter:
-                await maybe_in_thread(cutter.size, cutter.cut, held.parts(request.wanted), out)
+                await maybe_in_thread(cutter.size, cutter.cut, cached.parts(request.wanted), out)
             else:
-                parts, size = [part for _, part in held.parts(request.wanted)], size_of(request.wanted)
+                parts, size = [part for _, part in cached.parts(request.wanted)], size_of(request.wanted)
                 await maybe_in_thread(size, np.concatenate, parts, 0, np.asarray(out[:size]))
 
     async def read_ahead(
@@ -116,8 +118,8 @@ class PeerServer:
         async def load(partition: Partition, section: int) -> None:
             cache, is_done = self._cache, partial(self._cache.has_dropped, save, partition, since)
             await cache.changed.until(lambda: is_done() or cache.has_spare_room(save, partition), None)
-            if not is_done() and (held := cache.take(save, partition)):
-                await asyncio.wait([self._start_loading(held, section, segments())])
+            if not is_done() and (cached := cache.take(save, partition)):
+                await asyncio.wait([self._start_loading(cached, section, segments())])
 
         extents = (
             (partition, runs[0][0] // SECTION_BYTES) for partition in partitions for runs in by_section(partition.runs)
@@ -137,7 +139,7 @@ class PeerServer:
             return False
         return self._warm_cache.has(request.save, request.segments.placement_at(start).segment)
 
-    async def _read_warm(self, request: GetBlocks, out: memoryview, must_verify: bool) -> bytes | None:
+    async def _read_own_warm_cache(self, request: GetBlocks, out: memoryview, must_verify: bool) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
         data = out[: placement.segment.plain_size(blocks)]
         if checksums := await self._warm_cache.read(request.save, placement.segment, blocks, data):
@@ -165,32 +167,32 @@ class PeerServer:
     ) -> AsyncIterator[CachedPartition]:
         """Wait until the wanted blocks are in memory. Meanwhile, tell `reassure` since when storage is awaited."""
         cache = self._cache
-        while not (held := self._take(request)):
+        while not (cached := self._take(request)):
             if not await cache.changed.until(lambda: self._take(request), PEER_KEEPALIVE_SECONDS):
                 await reassure(clock.now())
-        held.users += 1
+        cached.users += 1
         try:
             sections = (section for first, stop in sections_of(request.wanted) for section in range(first, stop))
-            loads = [self._start_loading(held, section, request.segments) for section in sections]
+            loads = [self._start_loading(cached, section, request.segments) for section in sections]
             while pending := [load for load in loads if not load.done()]:
                 if (await asyncio.wait(pending, timeout=PEER_KEEPALIVE_SECONDS))[1]:
-                    await reassure(held.last_load_began)
+                    await reassure(cached.last_load_began)
             for load in loads:
                 load.result()
-            yield held
+            yield cached
         finally:
-            held.users -= 1
-            held.unserved -= request.portion
-            cache.settle(held)
+            cached.users -= 1
+            cached.unserved -= request.portion
+            cache.settle(cached)
 
     def _take(self, request: GetBlocks) -> CachedPartition | None:
         """Return the partition, or None if there is no room. Then ask the leader for a watermark that makes room."""
-        held, restore = self._cache.take(request.save, request.partition), request.partition.restore
-        may_ask = not held and restore not in self._watched
+        cached, restore = self._cache.take(request.save, request.partition), request.partition.restore
+        may_ask = not cached and restore not in self._watched
         if may_ask and restore and (position := self._cache.watermark_needed(request.partition)) is not None:
             self._watched.add(restore)
             self._background.spawn(self._await_watermark(restore, position))
-        return held
+        return cached
 
     async def _await_watermark(self, restore: RestoreId, position: int) -> None:
         try:
@@ -202,38 +204,38 @@ class PeerServer:
             self._watched.remove(restore)
             self._cache.changed.fire()
 
-    def _start_loading(self, held: CachedPartition, section: int, segments: Segments) -> asyncio.Task[None]:
+    def _start_loading(self, cached: CachedPartition, section: int, segments: Segments) -> asyncio.Task[None]:
         def on_done(load: asyncio.Task[None]) -> None:
             if load.cancelled() or load.exception():
-                del held.loads[section]
-            self._cache.settle(held)
+                del cached.loads[section]
+            self._cache.settle(cached)
 
-        if section not in held.loads:
-            held.loads[section] = asyncio.create_task(self._load(held, held.extents[section], segments))
-            held.loads[section].add_done_callback(on_done)
-            held.last_load_began = clock.now()
-        return held.loads[section]
+        if section not in cached.loads:
+            cached.loads[section] = asyncio.create_task(self._load(cached, cached.extents[section], segments))
+            cached.loads[section].add_done_callback(on_done)
+            cached.last_load_began = clock.now()
+        return cached.loads[section]
 
-    async def _load(self, held: CachedPartition, runs: tuple[Run, ...], segments: Segments) -> None:
+    async def _load(self, cached: CachedPartition, runs: tuple[BlockRun, ...], segments: Segments) -> None:
         """Load blocks from this host's warm cache, or else from another host's, or else from the nodes.
 
         That is the order of `BlockFetcher.fetch` without the owner and fallbacks, since this host is acting as one.
         """
-        (placement, blocks), place = segments.find(runs), held.place_of(runs[0][0])
-        out = held.data[place:][: placement.segment.plain_size(blocks)]
-        request = GetBlocks(held.save, segments.around(runs), Partition(runs, 1), runs, 1)
+        (placement, blocks), place = segments.find(runs), cached.place_of(runs[0][0])
+        out = cached.data[place:][: placement.segment.plain_size(blocks)]
+        request = GetBlocks(cached.save, segments.around(runs), Partition(runs, 1), runs, 1)
         async with self._loading:
             checksums = None
             with contextlib.suppress(DataLossError):
-                checksums = await self._read_warm(request, out, must_verify=True)
+                checksums = await self._read_own_warm_cache(request, out, must_verify=True)
             if not checksums:
-                checksums = await self._load_from_warm_cache(request, out)
-                checksums = checksums or (await self._reader.read(held.save, placement, blocks, out)).tobytes()
+                checksums = await self._load_from_peer_warm_cache(request, out)
+                checksums = checksums or (await self._reader.read(cached.save, placement, blocks, out)).tobytes()
                 self._traffic.bytes_in += len(out)
-        held.checksums[place // BLOCK_BYTES :][: len(blocks)] = np.frombuffer(checksums, np.uint64)
+        cached.checksums[place // BLOCK_BYTES :][: len(blocks)] = np.frombuffer(checksums, np.uint64)
         self._last_loaded = clock.now()
 
-    async def _load_from_warm_cache(self, request: GetBlocks, out: memoryview) -> bytes | None:
+    async def _load_from_peer_warm_cache(self, request: GetBlocks, out: memoryview) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
         if placement.warm_address in ("", self._address) or placement.warm_address in self._failed_keepers:
             return None
@@ -257,7 +259,7 @@ def checksum_of(request: GetBlocks, packed: memoryview) -> bytes:
     return checksum_strips(segment.id, request.wanted, request.strips or b"", packed)
 
 
-def parts_of(runs: Sequence[Run], data: memoryview) -> _Parts:
+def parts_of(runs: Sequence[BlockRun], data: memoryview) -> _Parts:
     """`data` holds the runs end to end."""
     parts = []
     for start, stop in runs:

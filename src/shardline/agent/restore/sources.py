@@ -22,8 +22,8 @@ from shardline.plan.boxes import run_starts
 from shardline.plan.restore.fetches import (
     FEW_READERS,
     NO_PARTITION,
+    BlockRun,
     Fetch,
-    Run,
     by_section,
     plan_fetches,
     sections_of,
@@ -140,31 +140,31 @@ class BlockFetcher:
     def is_from_peer(self, fetch: Fetch) -> bool:
         return fetch.partition != NO_PARTITION or self._warm_address_of(fetch) not in ("", self._context.peer_address)
 
-    async def fetch(self, fetch: PlannedFetch, out: memoryview) -> int:
+    async def fetch(self, planned: PlannedFetch, out: memoryview) -> int:
         """Put the fetch's blocks or strips in `out`, checked. Return how many bytes they are.
 
         They come from the first of the sources below that has them. All readers try the same hosts in the same order,
         so a lost owner costs one more read from storage, and not one for each reader.
         """
-        block_fetch, size = fetch.fetch, fetch.size
-        if fetch.strips is None:
-            placement, blocks = self._segments.find(block_fetch.runs)
+        fetch, size = planned.fetch, planned.size
+        if planned.strips is None:
+            placement, blocks = self._segments.find(fetch.runs)
             size = placement.segment.plain_size(blocks)
         # 1. The warm cache, on this host or on another.
-        hosts = [warm_address] if (warm_address := self._warm_address_of(block_fetch)) else []
+        hosts = [warm_address] if (warm_address := self._warm_address_of(fetch)) else []
         # 2. The partition's owner, which loads it once for all its readers, and after that the fallbacks.
-        hosts += self._owners_of.get(block_fetch.partition, [])
+        hosts += self._owners_of.get(fetch.partition, [])
         if hosts:
-            request = self._request_for(block_fetch)
+            request = self._request_for(fetch)
             for host in hosts:
                 if host == self._context.peer_address:
-                    if await self._read_here(request, fetch, out):
+                    if await self._read_here(request, planned, out):
                         return size
                     break  # this host's server has tried storage, perhaps with placements that are out of date
-                if await self._peers.fetch(host, request, fetch, out):
+                if await self._peers.fetch(host, request, planned, out):
                     return size
         # 3. Storage.
-        await self._fetch_from_storage(fetch, out)
+        await self._fetch_from_storage(planned, out)
         return size
 
     def _request_for(self, fetch: Fetch) -> GetBlocks:
@@ -178,22 +178,22 @@ class BlockFetcher:
                 portion = 0
         return GetBlocks(self._save, self._segments.around(fetch.runs), partition, fetch.runs, portion)
 
-    async def _read_here(self, request: GetBlocks, fetch: PlannedFetch, out: memoryview) -> bool:
+    async def _read_here(self, request: GetBlocks, planned: PlannedFetch, out: memoryview) -> bool:
         """Read through this host's own `PeerServer`, as another host would. Return False if it fails."""
         try:
-            cutter = None if fetch.strips is None else Cutter(request.wanted, fetch.strips)
+            cutter = None if planned.strips is None else Cutter(request.wanted, planned.strips)
             await self._context.peer_server.read(request, cutter, out)
         except ShardlineError:
             return False
         self._peers.note_delivery()
         return True
 
-    async def _fetch_from_storage(self, fetch: PlannedFetch, out: memoryview) -> None:
-        if fetch.strips is None:
-            await self._read_from_storage(fetch.fetch.runs, out)
+    async def _fetch_from_storage(self, planned: PlannedFetch, out: memoryview) -> None:
+        if planned.strips is None:
+            await self._read_from_storage(planned.fetch.runs, out)
             return
-        cutter, buffer = Cutter(fetch.fetch.runs, fetch.strips), np.empty(EXTENT_BYTES, np.uint8).data
-        for runs in by_section(fetch.fetch.runs):
+        cutter, buffer = Cutter(planned.fetch.runs, planned.strips), np.empty(EXTENT_BYTES, np.uint8).data
+        for runs in by_section(planned.fetch.runs):
             await self._read_from_storage(runs, buffer)
             await maybe_in_thread(size_of(runs) // 8, cutter.cut, parts_of(runs, buffer), out)
 
@@ -257,7 +257,7 @@ class BlockFetcher:
             partition.restore,
         )
 
-    async def _read_from_storage(self, runs: tuple[Run, ...], out: memoryview) -> None:
+    async def _read_from_storage(self, runs: tuple[BlockRun, ...], out: memoryview) -> None:
         placement, blocks = self._segments.find(runs)
         try:
             await self._context.reader.read(self._save, placement, blocks, out)

@@ -44,9 +44,7 @@ class HostSaves:
         members: Callable[[], list[LaunchMember]],
         report_status: Callable[[bool], None],
     ) -> None:
-        """`members` lists the host's workers that have been admitted. `host_status(urgently)` schedules a
-        `HostStatus`.
-        """
+        """`members` lists the host's workers that have been admitted. `report_status` takes whether it is urgent."""
         self.own: dict[Attempt, HostSaveState] = {}
         self.mirrors = mirror.Mirrors()
         self.refusals: list[SaveOutcome] = []
@@ -205,7 +203,7 @@ class HostSaves:
         try:
             require_room_for_snapshots(share, taken, is_mirrored)
         except StagingError:
-            self._context.warm_cache.forget_orphans()
+            self._context.warm_cache.forget_ended_launches()
             require_room_for_snapshots(share, taken, is_mirrored)
         self._share_with_room = share
 

@@ -32,38 +32,40 @@ class Uploader:
         self._context = context
         self._launch = launch
         self._nodes = nodes
-        self._shares: dict[tuple[bytes, bytes], UploadAssignmentReply] = {}
+        self._assignments: dict[tuple[bytes, bytes], UploadAssignmentReply] = {}
 
     async def upload(self, upload: UploadGrant, part: HostSaveState) -> UploadResult:
         layout, stagings, arenas = part.layout, list(part.stagings.values()), list(part.arenas.values())
         assert layout is not None
-        share = await self._share(GetUploadAssignment(self._launch, upload.plan_digest, layout.digest))
+        assignment = await self._assignment(GetUploadAssignment(self._launch, upload.plan_digest, layout.digest))
         (span_recorder := part.span_recorder).begin("uploading")
-        uploads, save = _unpack_bits(share.uploads, len(layout)), SaveId(self._launch.run, upload.serial)
+        uploads, save = _unpack_bits(assignment.uploads, len(layout)), SaveId(self._launch.run, upload.serial)
         segments = layout.segments(arenas, uploads)
         writer = SegmentWriter(
             self._context.client, self._context.coding_buffers, save, self._nodes, span_recorder.stats
         )
-        written = await writer.write_all(segments, share.first_segment, SEGMENTS_AT_ONCE)
+        written = await writer.write_all(segments, assignment.first_segment, SEGMENTS_AT_ONCE)
         stored = {each.segment: StagedSegment(each.spans, each.checksums) for each in written}
         found = layout.samples([staging.staged.samples for staging in stagings])
-        await _add_fingerprints(found, layout, arenas, _unpack_bits(share.hashes, len(layout)), upload.attempt.step)
+        await _add_fingerprints(
+            found, layout, arenas, _unpack_bits(assignment.hashes, len(layout)), upload.attempt.step
+        )
         span_recorder.size = sum(segment.size for segment in stored)
         span_recorder.finish()
         if warm_address := self._context.warm_address:
             self._context.warm_cache.keep(self._launch, save, arenas, stored)
         return UploadResult(upload, list(stored), found.tobytes(), warm_address)
 
-    async def _share(self, request: GetUploadAssignment) -> UploadAssignmentReply:
+    async def _assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         """Cache the last two assignments, since a host that also uploads a mirror has two parts."""
         key = request.plan_digest, request.layout_digest
-        while key not in self._shares:
+        while key not in self._assignments:
             try:
-                share = await self._context.leader.call(request, UploadAssignmentReply)
-                self._shares = dict([*self._shares.items(), (key, share)][-2:])
+                assignment = await self._context.leader.call(request, UploadAssignmentReply)
+                self._assignments = dict([*self._assignments.items(), (key, assignment)][-2:])
             except (UnavailableError, CatalogLostError):  # the save's outcome will end this
                 await asyncio.sleep(RETRY_SECONDS)
-        return self._shares[key]
+        return self._assignments[key]
 
 
 async def _add_fingerprints(

@@ -28,7 +28,7 @@ class _Kept:
     launch: LaunchId
     generations: dict[Arena, int]
     segments: Mapping[Segment, StagedSegment]
-    orphaned_at: float | None = None
+    launch_ended_at: float | None = None
 
     @property
     def is_unchanged(self) -> bool:
@@ -73,20 +73,20 @@ class WarmCache:
         # A worker may have begun to overwrite the arena during the copy, so check again.
         return kept.segments[segment].checksums[list(blocks)].tobytes() if kept.is_unchanged else None
 
-    def orphan(self, launch: LaunchId) -> None:
+    def mark_launch_ended(self, launch: LaunchId) -> None:
         """Mark the saves of a launch that has ended. Only the cache holds their memory now, so it may evict them."""
         for kept in self._kept.values():
             if kept.launch == launch:
-                kept.orphaned_at = clock.now()
+                kept.launch_ended_at = clock.now()
 
-    def forget_orphans(self) -> None:
-        self._kept = {save: kept for save, kept in self._kept.items() if kept.orphaned_at is None}
+    def forget_ended_launches(self) -> None:
+        self._kept = {save: kept for save, kept in self._kept.items() if kept.launch_ended_at is None}
 
-    def forget_spent(self, orphan_seconds: float) -> None:
+    def forget_spent(self, seconds_after_launch: float) -> None:
         def is_spent(kept: _Kept) -> bool:
-            if kept.orphaned_at is None:
+            if kept.launch_ended_at is None:
                 return False
             size = sum(arena.capacity for arena in kept.generations)
-            return clock.now() - kept.orphaned_at > orphan_seconds or available_bytes() < 2 * size
+            return clock.now() - kept.launch_ended_at > seconds_after_launch or available_bytes() < 2 * size
 
         self._kept = {save: kept for save, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}

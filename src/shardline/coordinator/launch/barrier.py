@@ -153,10 +153,9 @@ class SaveBarrier:
         if gone := self._membership.departed - self._staged:
             reason = f"Step {step} lacks {name_ranks(gone)}, which closed or died."
             return SaveOutcome(self.attempt, "failed", reason, is_invalid=True, lacks_stopped_ranks=True)
-        # Saves and snapshots of a step share one count of attempts, so no rank is in both this attempt and
-        # `other_copy`.
-        other_copy = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
-        if other_copy in [each.attempt for each in others] + [each.attempt for each in outcomes]:
+        # Saves and snapshots of a step share one count of attempts, so no rank is in both kinds.
+        other_kind = msgspec.structs.replace(self.attempt, is_snapshot=not self.attempt.is_snapshot)
+        if other_kind in [each.attempt for each in others] + [each.attempt for each in outcomes]:
             reason = f"At step {step} some ranks called `snapshot`, and others `save` or `commit`. All must call alike."
             return SaveOutcome(self.attempt, "failed", reason, is_invalid=True)
         if restores > self.attempt.restores and len(self._staged) < self._world_size:

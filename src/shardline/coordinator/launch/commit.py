@@ -55,7 +55,7 @@ async def commit(
         clock.calendar_time(),
         head_size(segments),
     )
-    # This is the commit point. The call returns once a quorum of nodes has a copy of the record.
+    # The commit point is the write to the catalog in `update`, which returns once a quorum of nodes has a copy too.
     save.move(StateOnLeader.RECORDING)
     await context.records.update(run, lambda record: rule(record, checkpoint, warnings))
     save.move(StateOnLeader.COMMITTED)

@@ -96,13 +96,13 @@ class Saves:
             else:  # the rank that refused will never stage it, so this is final without the catalog
                 self._remember(refusal, is_new=number >= host_status.old_refusals)
         unknown = []
-        for status_reply in host_status.saves:
-            if ending := self._endings.get(status_reply.attempt):
+        for host_save in host_status.saves:
+            if ending := self._endings.get(host_save.attempt):
                 self._announce(ending)
-            elif status_reply.attempt not in decided:
-                self._add(status_reply, host_status.agent, now)
-                if status_reply.layout_digest and status_reply.layout_digest not in self._planner.layouts:
-                    unknown.append(status_reply.layout_digest)
+            elif host_save.attempt not in decided:
+                self._add(host_save, host_status.agent, now)
+                if host_save.layout_digest and host_save.layout_digest not in self._planner.layouts:
+                    unknown.append(host_save.layout_digest)
         return unknown
 
     def awaits_hosts(self, now: float) -> bool:
@@ -135,13 +135,15 @@ class Saves:
     def outcomes(self) -> list[SaveOutcome]:
         return [*rules.outcomes(self.record), *self._news]
 
-    def share(self, request: GetUploadAssignment) -> UploadAssignmentReply:
+    def upload_assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         plan = save.plan if (save := self.opened()) else None
         if plan is None or plan.digest != request.plan_digest or request.layout_digest not in plan.assignments:
             raise UnavailableError("the plan for this save is not ready")
-        share = plan.assignments[request.layout_digest]
+        assignment = plan.assignments[request.layout_digest]
         return UploadAssignmentReply(
-            np.packbits(share.uploads).tobytes(), np.packbits(share.hashes).tobytes(), share.first_segment
+            np.packbits(assignment.uploads).tobytes(),
+            np.packbits(assignment.hashes).tobytes(),
+            assignment.first_segment,
         )
 
     async def advance(self, fenced: str) -> None:
@@ -150,20 +152,18 @@ class Saves:
         if not fenced:
             await self._advance_snapshots()
 
-    def _add(self, status_reply: HostSave, agent: int, now: float) -> None:
-        save = self._save(status_reply.attempt, now, status_reply.seconds_left)
-        save.barrier.add(status_reply, agent, now)
-        save.has_mirror_failed |= status_reply.has_mirror_failed
-        if status_reply.is_urgent:
+    def _add(self, host_save: HostSave, agent: int, now: float) -> None:
+        save = self._save(host_save.attempt, now, host_save.seconds_left)
+        save.barrier.add(host_save, agent, now)
+        save.has_mirror_failed |= host_save.has_mirror_failed
+        if host_save.is_urgent:
             save.stopping_agents.add(agent)
-        if status_reply.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
+        if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
             if save.state is StateOnLeader.COLLECTING:
-                save.sequence = status_reply.status.sequence
+                save.sequence = host_save.status.sequence
                 save.move(StateOnLeader.STAGED)
                 self.schedule.note_snapshot(now)
-            save.outcome = (
-                "held" if status_reply.status.outcome == "held" else save.outcome or status_reply.status.outcome
-            )
+            save.outcome = "held" if host_save.status.outcome == "held" else save.outcome or host_save.status.outcome
 
     async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
         """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""

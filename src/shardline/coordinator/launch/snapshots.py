@@ -66,15 +66,15 @@ class Mirroring:
 
         There is no ring if some part is only on a mirror, or if some agent takes no connections from its peers.
         """
-        barrier, membership, owners = snapshot.barrier, self._membership, []
+        barrier, membership, senders = snapshot.barrier, self._membership, []
         for digest in barrier.layout_digests():
             agents = [each.agent for each in barrier.parts[digest].holders if not each.is_mirror]
             if not (agents := [agent for agent in agents if membership.address(agent)]):
                 return {}
-            owners.append(min(agents, key=lambda agent: (membership.silence(agent, now), agent)))
-        count = len(owners)
+            senders.append(min(agents, key=lambda agent: (membership.silence(agent, now), agent)))
+        count = len(senders)
         shift = 1 + (count // 2 - 1 + self._failures % max(3, count // 4)) % max(count - 1, 1)
-        return {agent: membership.address(owners[(at + shift) % count]) for at, agent in enumerate(owners)}
+        return {agent: membership.address(senders[(at + shift) % count]) for at, agent in enumerate(senders)}
 
 
 class Schedule:
@@ -165,7 +165,7 @@ def needless(snapshots: Sequence[LeaderSave], committed_sequence: int) -> list[L
     return [each for each in snapshots if not each.is_sound or (each.outcome and each not in kept)]
 
 
-def fallbacks(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
+def parts_for_partners(snapshot: LeaderSave, membership: Membership, now: float) -> list[bytes]:
     """Return the digests of the parts that a partner must upload, since their own host is silent or has failed."""
     barrier, upload = snapshot.barrier, snapshot.upload
     return [

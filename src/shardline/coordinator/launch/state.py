@@ -13,7 +13,7 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.owners import OwnerAssignment, linger_seconds
 from shardline.coordinator.launch.rescue import Rescue
 from shardline.coordinator.launch.saves import Saves
-from shardline.coordinator.launch.snapshots import fallbacks
+from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
 from shardline.format.records import Launch
@@ -270,7 +270,7 @@ class LaunchState:
             awaits_upload=self._rescue is not None,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
-            fallbacks=fallbacks(opened, self._membership, clock.now())
+            fallbacks=parts_for_partners(opened, self._membership, clock.now())
             if opened and upload and opened.is_snapshot
             else [],
             snapshot_commit=launch.last_snapshot_commit,

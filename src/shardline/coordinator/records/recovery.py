@@ -85,7 +85,7 @@ def plan(catalog: CopiesByKey, holders: Sequence[RecordHolder], is_catalog_forei
 
 
 def lists_nothing_new(record_copy: RecordCopy, known: CopiesByKey) -> bool:
-    """Whether the known notes have each checkpoint and kept step of this one, and the same latest checkpoint."""
+    """Whether the known records have each checkpoint and kept step of this one, and the same latest checkpoint."""
     if record_copy.key == STORE_KEY or record_copy.key not in known:
         return record_copy.key == STORE_KEY or not _run_of(record_copy).checkpoints
     theirs, ours = _run_of(record_copy), _run_of(known[record_copy.key])

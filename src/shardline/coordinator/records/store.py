@@ -58,7 +58,7 @@ class Records:
         self.store = Store()
         self.runs: dict[str, Run] = {}
         self.location: tuple[str, ...] = ()
-        """Where the catalog is. The nodes learn it from the store's note, and repeat it to every coordinator."""
+        """Where the catalog is. The nodes learn it from the store's record, and repeat it to every coordinator."""
         self._leadership = leadership
         self._registry = registry
         self._record_copies: dict[str, RecordCopy] = {}
@@ -316,7 +316,7 @@ class Records:
             raise
 
     async def _write_and_witness(self, record_copy: RecordCopy, is_commit: bool) -> None:
-        await self._write(record_copy)
+        await self._write(record_copy)  # for a save, this is the commit point
         self._registry.replicate(record_copy)
         # A commit waits for its witnesses however long that takes. Restores must work with fewer nodes.
         if is_commit:

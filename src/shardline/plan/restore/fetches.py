@@ -18,7 +18,7 @@ from shardline.plan.restore.owners import (
     Runs,
 )
 
-Run = tuple[int, int]
+BlockRun = tuple[int, int]
 """The addresses from the first to before the second. They are whole blocks."""
 
 NO_PARTITION = -1
@@ -35,7 +35,7 @@ _STRIPS_BYTES = EXTENT_BYTES * 3 // 4
 class Fetch(NamedTuple):
     """Runs that a host fetches in one go. They lie in one section, unless it wants only strips of them."""
 
-    runs: tuple[Run, ...]
+    runs: tuple[BlockRun, ...]
     partition: int
     """The first row of its partition, or `NO_PARTITION`."""
     is_sparse: bool = False
@@ -81,11 +81,11 @@ def plan_fetches(
     return [fetch for _, fetch in sorted(timed, key=lambda pair: pair[0])]
 
 
-def size_of(runs: Iterable[Run]) -> int:
+def size_of(runs: Iterable[BlockRun]) -> int:
     return sum(stop - start for start, stop in runs)
 
 
-def by_section(runs: Iterable[Run]) -> Iterator[tuple[Run, ...]]:
+def by_section(runs: Iterable[BlockRun]) -> Iterator[tuple[BlockRun, ...]]:
     parts = (
         (max(start, section), min(stop, section + SECTION_BYTES))
         for start, stop in runs
@@ -94,7 +94,7 @@ def by_section(runs: Iterable[Run]) -> Iterator[tuple[Run, ...]]:
     return (tuple(group) for _, group in groupby(parts, lambda run: run[0] // SECTION_BYTES))
 
 
-def sections_of(runs: Iterable[Run]) -> list[tuple[int, int]]:
+def sections_of(runs: Iterable[BlockRun]) -> list[tuple[int, int]]:
     """The sections that the runs touch, as few ranges of their numbers."""
     return _joined(sorted((start // SECTION_BYTES, -(-stop // SECTION_BYTES)) for start, stop in runs))
 
@@ -102,10 +102,10 @@ def sections_of(runs: Iterable[Run]) -> list[tuple[int, int]]:
 class RunSet:
     """The addresses of some runs, which may overlap and come in any order."""
 
-    def __init__(self, runs: Iterable[Run]) -> None:
+    def __init__(self, runs: Iterable[BlockRun]) -> None:
         self._runs = _joined(sorted(runs))
 
-    def covers(self, runs: Iterable[Run]) -> bool:
+    def covers(self, runs: Iterable[BlockRun]) -> bool:
         rows = ((bisect_right(self._runs, start, key=lambda run: run[0]) - 1, stop) for start, stop in runs)
         return all(row >= 0 and stop <= self._runs[row][1] for row, stop in rows)
 
@@ -120,7 +120,7 @@ def _joined(runs: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
     return joined
 
 
-def _runs_of(rows: Iterable[_Wanted]) -> list[Run]:
+def _runs_of(rows: Iterable[_Wanted]) -> list[BlockRun]:
     return _joined((row.start, row.stop) for row in rows)
 
 
@@ -143,8 +143,8 @@ def _cut_partition(partition: int, rows: list[_Wanted], may_be_wide: bool) -> li
     return sorted(fetches + [Fetch(part, partition) for part in by_section(_runs_of(dense))])
 
 
-def _by_size(runs: Sequence[Run], most: int) -> Iterator[tuple[Run, ...]]:
-    part, room = list[Run](), most
+def _by_size(runs: Sequence[BlockRun], most: int) -> Iterator[tuple[BlockRun, ...]]:
+    part, room = list[BlockRun](), most
     for start, stop in runs:
         while stop - start >= room:
             yield (*part, (start, start + room))
