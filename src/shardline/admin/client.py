@@ -8,6 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal, TypeVar
 
 from shardline.admin import description, diagnosis, verification
+from shardline.admin.arguments import (
+    check_consent,
+    check_flags,
+    check_step,
+    check_step_if_named,
+    check_steps,
+    check_timeout,
+    refuse,
+)
 from shardline.errors import AuthenticationError, NotFoundError, NotSavedError, RefusedError
 from shardline.format.records import Checkpoint, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
@@ -62,7 +71,9 @@ class Admin:
     """
 
     def __init__(self, store: str, token: str | None = None, timeout: float = 30) -> None:
-        self._store, self._token, self._timeout = store, token, timeout
+        if not isinstance(token, str | None):
+            refuse("token", "a string", type(token))  # the value may be the secret
+        self._store, self._token, self._timeout = store, token, check_timeout(timeout)
 
     def status(self) -> Status:
         """Return the nodes, runs, saves, pins and repair of a store that serves."""
@@ -82,16 +93,18 @@ class Admin:
 
     def find(self, run: str, step: int | None = None) -> Checkpoint:
         """Return a step's record, or by default the latest's, or raise `NotFoundError`."""
-        return self._ask(Find(check_run_name(run), step), Found).checkpoint
+        return self._ask(Find(check_run_name(run), check_step_if_named(step)), Found).checkpoint
 
     def describe(
         self, run: str, step: int | None = None, is_wanted: Callable[[str], bool] = lambda _: True
     ) -> description.Shown:
         """Return a checkpoint's size and timings, and the tensors whose names are wanted."""
+        step = check_step_if_named(step)
         return self.converse(lambda leader: description.describe(leader, check_run_name(run), step, is_wanted))
 
     def timeline(self, run: str, step: int | None = None) -> Timeline:
         """Return the timeline of the save that committed a step."""
+        step = check_step_if_named(step)
 
         async def fetch(leader: LeaderClient) -> Described:
             return await look_at(
@@ -109,15 +122,18 @@ class Admin:
         self, run: str, step: int | None = None, progress: Callable[[int, int], None] = _ignore
     ) -> verification.Verification:
         """Have the nodes check every stored byte. `progress` is called with the bytes done and the total."""
+        step = check_step_if_named(step)
         return self.converse(lambda leader: verification.verify(leader, check_run_name(run), step, progress))
 
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:
         """Exempt a committed step from retention, or with `undo`, leave it to retention again."""
-        self._ask(Keep(check_run_name(run), step, not undo), Done)
+        check_flags(undo=undo)
+        self._ask(Keep(check_run_name(run), check_step(step), not undo), Done)
 
     def rewind(self, run: str, step: int, *, overwrite: bool = False) -> None:
         """Make a step the latest. This fences the job, and deletes nothing."""
-        self._ask(Rewind(check_run_name(run), step, overwrite), Done)
+        check_flags(overwrite=overwrite)
+        self._ask(Rewind(check_run_name(run), check_step(step), overwrite), Done)
 
     def flush(self, run: str) -> Flushed:
         """Commit the run's newest snapshot, and return when that is done."""
@@ -126,9 +142,11 @@ class Admin:
     def remove(self, run: str, steps: Iterable[int], *, dry_run: bool = False) -> list[Checkpoint]:
         """Remove all of these checkpoints or none, and return their records."""
         check_run_name(run)
+        check_flags(dry_run=dry_run)
+        steps = check_steps(steps)
 
         async def remove(leader: LeaderClient) -> list[Checkpoint]:
-            found = [(await leader.call(Find(run, step), Found)).checkpoint for step in dict.fromkeys(steps)]
+            found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
             await leader.call(Remove(run, [each.serial for each in found], dry_run), Done)
             return found
 
@@ -138,6 +156,9 @@ class Admin:
         self, node: str, *, undo: bool = False, wait: bool = True, progress: Callable[[int], object] = _ignore
     ) -> None:
         """Move a node's data to the others, and take it out of the store. `progress` gets the fragments left."""
+        if not isinstance(node, str):
+            refuse("node", "the name of one node", node)
+        check_flags(undo=undo, wait=wait)
         self._ask(Drain(node, not undo), Done)
         if wait and not undo:
             self.converse(lambda leader: _until_drained(leader, node, progress))
@@ -151,9 +172,11 @@ class Admin:
         move_catalog: bool = False,
     ) -> Recovered:
         """Rebuild a lost catalog. If that would delete a checkpoint that `consent` lacks, only return the plan."""
+        check_flags(force=force, dry_run=dry_run, move_catalog=move_catalog)
+        deletions = check_consent(consent)
         # While the store serves, `move_catalog` could only turn a misconfigured standby into a second leader.
         moves = move_catalog and not Admin(self._store, self._token, _FAILOVER_SECONDS).diagnose().status
-        return self._ask(Recover(force, dry_run, consent=list(consent), moves_catalog=moves), Recovered)
+        return self._ask(Recover(force, dry_run, consent=deletions, moves_catalog=moves), Recovered)
 
     def converse(self, job: Callable[[LeaderClient], Awaitable[T]]) -> T:
         """Run a job that makes its own requests. This is for Shardline's own modules, and may change."""
