@@ -23,6 +23,7 @@ from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election.identity import why_wrong_catalog
 from shardline.coordinator.election.leadership import campaign
 from shardline.coordinator.leader import LeaderSettings
+from shardline.errors import RefusedError
 from shardline.local.etcd.member import find_etcd
 from shardline.local.ports import Ports
 from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints, NodeHeartbeat
@@ -139,6 +140,16 @@ def test_a_store_moves_to_another_catalog_only_with_the_flag(pair: Cluster, tmp_
         eventually(lambda: f"have their records from {etcd}" in pair.log("coordinator-1"))
         pair.local.start("coordinator-0")
         commit(pair, 3)
+
+
+def test_a_store_that_serves_is_not_moved_by_an_operator_who_names_only_the_refused_coordinator(pair: Cluster) -> None:
+    restart_with(pair, "coordinator-0", etcd=None)
+    eventually(lambda: "This coordinator is refused" in pair.log("coordinator-0"))
+    terms, leader = count_terms(pair), address_of(pair, "coordinator-1")
+    with pytest.raises(RefusedError, match=f"{leader} still serves"):
+        Admin(f"shardline://{address_of(pair, 'coordinator-0')}", timeout=PATIENCE).recover(move_catalog=True)
+    commit(pair, 2)
+    assert pair.status().leader == leader and count_terms(pair) == terms
 
 
 def test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes(pair: Cluster) -> None:

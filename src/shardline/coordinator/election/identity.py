@@ -23,9 +23,12 @@ from shardline.catalog import Catalog
 from shardline.coordinator.leader import Leader, LeaderSettings
 from shardline.coordinator.records.lineage import is_majority
 from shardline.coordinator.records.store import RECORDS_PREFIX
+from shardline.errors import RefusedError, ShardlineError
 from shardline.format.checksums import without_crc
 from shardline.format.records import STORE_KEY, RecordCopy, Store
 from shardline.protocol.coordinator_api import NodeHeartbeat
+from shardline.protocol.operator_api import GetStatus, Status
+from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread
 
@@ -93,8 +96,9 @@ class IdentityCheck:
         """Whether an operator has asked to recover into this catalog, so that it must accept the nodes' calls."""
         return self._move_began is not None
 
-    async def begin_move(self) -> None:
+    async def begin_move(self, client: Client) -> None:
         """Accept the nodes for the rest of this term, and give them time to call again."""
+        await self._require_that_no_other_serves(client)
         if self._move_began is None:
             self._move_began = clock.now()
         await asyncio.sleep(self._move_began + _ALL_CALL_SECONDS - clock.now())
@@ -143,6 +147,23 @@ class IdentityCheck:
                 log.warning("This coordinator is %s", f"refused: {refusal}" if refusal else "no longer refused")
                 logged = refusal
             await asyncio.sleep(pause)
+
+    async def _require_that_no_other_serves(self, client: Client) -> None:
+        """The operator may have named only this coordinator. A move beside a serving leader would make two leaders."""
+
+        async def serves(address: str) -> bool:
+            with contextlib.suppress(ShardlineError):
+                await client.call(address, GetStatus(), Status, silence_seconds=_ALL_CALL_SECONDS)
+                return True
+            return False
+
+        listed = sorted({address for _, call in self._calls.values() for address in call.coordinators})
+        for address, is_serving in zip(listed, await asyncio.gather(*map(serves, listed)), strict=True):
+            if is_serving:
+                raise RefusedError(
+                    f"Nothing was changed, since the coordinator at {address} still serves the store. To move the "
+                    "catalog, stop the old coordinators first."
+                )
 
     def _count_votes(self) -> None:
         # A node that was stopped loses its vote. But the age of a call is counted from the newest call, and not from
