@@ -152,6 +152,15 @@ def test_a_store_that_serves_is_not_moved_by_an_operator_who_names_only_the_refu
     assert pair.status().leader == leader and count_terms(pair) == terms
 
 
+def test_a_standby_takes_over_from_a_leader_that_came_back_without_its_etcd(pair: Cluster) -> None:
+    """The catalog still names the old leader, which now leads a catalog of its own."""
+    restart_with(pair, "coordinator-1", etcd=None)
+    eventually(lambda: "This coordinator is refused" in pair.log("coordinator-1"))
+    pair.local.start("coordinator-0")
+    assert Admin(pair.store, timeout=PATIENCE / 4).status().leader == address_of(pair, "coordinator-0")
+    commit(pair, 2)
+
+
 def test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes(pair: Cluster) -> None:
     for process in pair.local.processes:
         pair.local.kill(process.name)
