@@ -29,7 +29,7 @@ from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
 
-Request = handlers.Request | api.NodeHeartbeat | api.IsLeading | operator_api.Recover
+Request = handlers.Request | api.NodeHeartbeat | api.IsLeading | api.FindProbe | operator_api.Recover
 
 _CUT_OFF_SECONDS = 5.0
 _FIRST_POLLS_SECONDS = 1.0
@@ -116,6 +116,9 @@ class Leader:
             raise UnavailableError(
                 f"the leader is waiting for storage nodes, of which {len(self._registry.up())} answer{''.join(refused)}"
             )
+        if isinstance(request, api.FindProbe):
+            await self._leadership.find_probe(request.name)
+            return Done()
         return await self._handlers.serve(request)
 
     def problems(self) -> list[operator_api.Problem]:

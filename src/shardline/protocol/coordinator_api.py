@@ -505,6 +505,12 @@ class IsLeading(Message):
     standby: CandidateInfo | None = None
 
 
+class FindProbe(Message):
+    """From a standby that has just written this probe to its catalog. Answered by `Done` if the leader sees it too."""
+
+    name: str
+
+
 class WhichStore(Message):
     """From a client that has been given several coordinators. Standbys answer it too."""
 

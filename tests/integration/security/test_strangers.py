@@ -19,7 +19,7 @@ from harness import PATIENCE, Cluster, eventually, in_background
 
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.admin.client import Admin
-from shardline.catalog import SqliteCatalog
+from shardline.catalog import EtcdCatalog, SqliteCatalog
 from shardline.coordinator.election.identity import why_wrong_catalog
 from shardline.coordinator.election.leadership import campaign
 from shardline.coordinator.leader import LeaderSettings
@@ -158,6 +158,35 @@ def test_a_standby_takes_over_from_a_leader_that_came_back_without_its_etcd(pair
     eventually(lambda: "This coordinator is refused" in pair.log("coordinator-1"))
     pair.local.start("coordinator-0")
     assert Admin(pair.store, timeout=PATIENCE / 4).status().leader == address_of(pair, "coordinator-0")
+    commit(pair, 2)
+
+
+def test_a_standby_on_a_copy_of_the_etcd_does_not_become_a_second_leader(pair: Cluster, tmp_path: Path) -> None:
+    """Otherwise it commits while the leader is paused, and the leader then gives an older step as the latest."""
+    argv, stranger = pair.local.process("coordinator-1").argv, address_of(pair, "coordinator-0")
+    with plain_etcd(tmp_path / "other") as etcd:
+        real = pair.closing(EtcdCatalog(argv[argv.index("--etcd") + 1].split(","), pair.token))
+        copy = pair.closing(EtcdCatalog([etcd], pair.token))
+
+        def has_copied() -> bool:
+            with contextlib.suppress(UnavailableError):
+                return bool(copy.transact({}, {key: entry.value for key, entry in real.scan("").items()}))
+            return False
+
+        eventually(has_copied)
+        restart_with(pair, "coordinator-0", etcd=etcd)
+        eventually(lambda: "is a copy" in pair.log("coordinator-0"), PATIENCE / 4)
+        until_refused(pair, f"coordinator at {stranger}", "is a copy")
+        with pair.frozen("coordinator-1"), pytest.raises(UnavailableError, match=f"{stranger} is refused"):
+            Admin(pair.store, timeout=8).find("run")
+        commit(pair, 2)
+
+
+def test_a_standby_that_knows_the_same_etcd_by_another_url_takes_over(pair: Cluster) -> None:
+    argv = pair.local.process("coordinator-0").argv
+    restart_with(pair, "coordinator-0", etcd=argv[argv.index("--etcd") + 1].replace("127.0.0.1", "localhost"))
+    eventually(lambda: "shares its catalog" in pair.log("coordinator-0"))
+    pair.local.kill("coordinator-1")
     commit(pair, 2)
 
 

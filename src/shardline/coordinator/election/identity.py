@@ -5,21 +5,23 @@ with the wrong one, wins an election of its own, and its catalog then looks lost
 that catalog or from the clients that call it, so it has to refuse itself. Clients then go on to the next address.
 
 Every node calls every coordinator in its `--store`, and says where the catalog is that wrote its copy of the store's
-record. A coordinator refuses itself in three cases:
+record. A coordinator refuses itself in four cases:
 - No node of its catalog's store has called it.
 - Its catalog is blank or behind, and most nodes name another.
 - It has no etcd, and most nodes list several coordinators and do not name its catalog.
+- Most nodes name another catalog, and the leader does not see what it writes to its own, which is then a copy.
 """
 
 import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import msgspec
 
 from shardline.catalog import Catalog
+from shardline.coordinator.election.leadership import KnownLeader, shares_catalog
 from shardline.coordinator.leader import Leader, LeaderSettings
 from shardline.coordinator.records.lineage import is_majority
 from shardline.coordinator.records.store import RECORDS_PREFIX
@@ -79,6 +81,8 @@ class IdentityCheck:
         """The last heartbeat of each node and its time, by the node's name and address."""
         self._wrong_catalog = ""
         """The last result of `why_wrong_catalog`, which is too slow to call for every request in a large store."""
+        self._is_shared: bool | None = None
+        """Whether the leader saw our probe. We ask only if the nodes name another catalog."""
         self.set_leader(None)
 
     def set_leader(self, leader: Leader | None) -> None:
@@ -119,9 +123,11 @@ class IdentityCheck:
             return self._wrong_catalog if self._acting_leader.is_blank_or_behind else ""
         if self.may_challenge() or not self._has_read_catalog or clock.now() - self._started < _FIRST_CALL_SECONDS:
             return ""
+        catalog = ",".join(self._settings.catalog)
+        if self._is_shared is False:
+            return f"its catalog, {catalog}, is a copy of the leader's. Stop it, or give both the same --etcd."
         if self._has_an_unshared_catalog():
             return self._wrong_catalog
-        catalog = ",".join(self._settings.catalog)
         if self._calls:
             return (
                 f"its catalog, {catalog}, is not that of the storage nodes that call it. Stop it, or correct its "
@@ -132,7 +138,7 @@ class IdentityCheck:
             "and check that their --store names it, that they can reach its --listen, and that it has their token."
         )
 
-    async def run(self) -> None:
+    async def run(self, client: Client, known_leader: Callable[[], KnownLeader]) -> None:
         logged = ""
         while True:
             pause = _LOOK_SECONDS
@@ -143,10 +149,22 @@ class IdentityCheck:
                 log.debug("Could not read the store's record: %s", error)
                 pause /= 4
             self._count_votes()
+            await self._probe(client, known_leader())
             if (refusal := self.refusal()) != logged:
                 log.warning("This coordinator is %s", f"refused: {refusal}" if refusal else "no longer refused")
                 logged = refusal
             await asyncio.sleep(pause)
+
+    async def _probe(self, client: Client, leader: KnownLeader) -> None:
+        """A standby on a copy of the etcd could take over without deposing the leader, and both would then answer."""
+        is_following = not self._acting_leader and leader.address and not leader.trouble
+        if not self._wrong_catalog:
+            self._is_shared = None
+        elif self._is_shared is None and is_following and self.may_challenge():
+            with contextlib.suppress(ShardlineError):
+                self._is_shared = await shares_catalog(self._catalog, client, leader.address)
+            if self._is_shared:
+                log.info("This coordinator shares its catalog with the leader, under another URL")
 
     async def _require_that_no_other_serves(self, client: Client) -> None:
         """The operator may have named only this coordinator. A move beside a serving leader would make two leaders."""
@@ -174,7 +192,7 @@ class IdentityCheck:
 
     def _has_an_unshared_catalog(self) -> bool:
         """A copy of the leader's SQLite file looks sound at first, but it can only fall behind."""
-        return self._settings.is_catalog_embedded and bool(self._wrong_catalog)
+        return (self._settings.is_catalog_embedded or self._is_shared is False) and bool(self._wrong_catalog)
 
     def _is_called_by_its_store(self) -> bool:
         """An emptied node has no store id, and is known by its name and address."""

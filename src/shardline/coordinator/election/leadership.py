@@ -16,8 +16,8 @@ from dataclasses import dataclass
 import msgspec
 
 from shardline.catalog import ABSENT, Catalog, Entry
-from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
-from shardline.protocol.coordinator_api import CandidateInfo, IsLeading
+from shardline.errors import AuthenticationError, NotFoundError, ShardlineError, UnavailableError
+from shardline.protocol.coordinator_api import CandidateInfo, FindProbe, IsLeading
 from shardline.protocol.messages import Done
 from shardline.rpc.client import Client
 from shardline.runtime import clock
@@ -26,6 +26,7 @@ from shardline.runtime.tasks import in_thread
 log = logging.getLogger(__name__)
 
 _LEADER, _CHALLENGE = "leader", "leader-challenge"
+_PROBE_PREFIX = "probe/"
 _LOOK_SECONDS = 0.5
 _CHALLENGE_SECONDS = 2.0
 _CATALOG_SILENCE_SECONDS, _CATALOG_MISSES = 10.0, 3
@@ -76,6 +77,13 @@ class Leadership:
     async def confirm(self) -> None:
         """Raise `UnavailableError` if another coordinator leads, or the catalog has lost this leader's last write."""
         await in_thread(self._confirm)
+
+    async def find_probe(self, name: str) -> None:
+        """Raise `NotFoundError` if a standby wrote this probe to another catalog than ours."""
+        entry = await in_thread(self.catalog.get, _PROBE_PREFIX + name)
+        await self.confirm()
+        if entry is None:
+            raise NotFoundError("the leader's catalog has no such probe")
 
     async def defend(self, gives_way_to: Callable[[CandidateInfo], bool]) -> None:
         """Remove the challenges of all other standbys, and return when the leadership has ended.
@@ -149,6 +157,20 @@ async def campaign(
                 log.warning("The catalog is unavailable: %s", error, exc_info=not isinstance(error, ShardlineError))
             last_trouble = str(error)
         await asyncio.sleep(_LOOK_SECONDS)
+
+
+async def shares_catalog(catalog: Catalog, client: Client, leader: str) -> bool:
+    """Whether the leader sees what we write. Nothing else tells a copy of its etcd from a second URL for it."""
+    name = clock.new_name(8)
+    try:
+        await in_thread(catalog.transact, {}, {_PROBE_PREFIX + name: b"probe"})
+        await client.call(leader, FindProbe(name), Done, silence_seconds=_CHALLENGE_SECONDS)
+    except NotFoundError:
+        return False
+    finally:
+        with contextlib.suppress(UnavailableError):
+            await in_thread(catalog.transact, {}, {_PROBE_PREFIX + name: None})
+    return True
 
 
 async def _find_opening(
