@@ -73,3 +73,16 @@ What was given up:
 - Two empty etcds can divide the nodes of a store at its very first start.
 
 Of 150 seeds of the simulator, one failed, with a `KeyError` in the checker of witnesses after `recover --force`. That fault of the checker had been mended separately, and the same run passes with the mended one.
+
+### What an attack on these rules found
+
+Each was reproduced with real processes, and has a test in `test_strangers.py`.
+
+- **A leader that came back without `--etcd` stopped the store.** It refused everything except `IsLeading`. The real catalog still named its address, so a standby that started
+  later took it for a healthy leader and never challenged it. A refused coordinator now refuses that request too. A standby on the same wrong catalog then posts challenges, which the leader removes.
+- **`recover --move-catalog` reported success beside a serving leader,** if `--store` named only the refused coordinator. The command looked only at its own list. No step was lost in the one run
+  under a saving job. The coordinator now also asks those that the nodes list.
+- **A standby on an up-to-date copy of the etcd became a second leader.** It took over from the paused leader and committed step 2, and the resumed leader then answered three requests with step 1.
+  Refusing every standby whose URLs the nodes do not name would also refuse one that knows the real etcd by another URL. Posting a challenge and seeing whether the leader removes it would
+  mistake a slow etcd for a copy. Neither was built. Such a standby now writes a probe and asks the serving leader whether it sees it. One that has never heard a serving leader still takes over,
+  since that is also how a store resumes on a restored snapshot. [The limits](../docs/limits.md) say so.
