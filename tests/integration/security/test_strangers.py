@@ -19,10 +19,11 @@ from harness import PATIENCE, Cluster, eventually, in_background
 
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.admin.client import Admin
-from shardline.catalog import SqliteCatalog
+from shardline.catalog import EtcdCatalog, SqliteCatalog
 from shardline.coordinator.election.identity import why_wrong_catalog
 from shardline.coordinator.election.leadership import campaign
 from shardline.coordinator.leader import LeaderSettings
+from shardline.errors import RefusedError
 from shardline.local.etcd.member import find_etcd
 from shardline.local.ports import Ports
 from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints, NodeHeartbeat
@@ -139,6 +140,54 @@ def test_a_store_moves_to_another_catalog_only_with_the_flag(pair: Cluster, tmp_
         eventually(lambda: f"have their records from {etcd}" in pair.log("coordinator-1"))
         pair.local.start("coordinator-0")
         commit(pair, 3)
+
+
+def test_a_store_that_serves_is_not_moved_by_an_operator_who_names_only_the_refused_coordinator(pair: Cluster) -> None:
+    restart_with(pair, "coordinator-0", etcd=None)
+    eventually(lambda: "This coordinator is refused" in pair.log("coordinator-0"))
+    terms, leader = count_terms(pair), address_of(pair, "coordinator-1")
+    with pytest.raises(RefusedError, match=f"{leader} still serves"):
+        Admin(f"shardline://{address_of(pair, 'coordinator-0')}", timeout=PATIENCE).recover(move_catalog=True)
+    commit(pair, 2)
+    assert pair.status().leader == leader and count_terms(pair) == terms
+
+
+def test_a_standby_takes_over_from_a_leader_that_came_back_without_its_etcd(pair: Cluster) -> None:
+    """The catalog still names the old leader, which now leads a catalog of its own."""
+    restart_with(pair, "coordinator-1", etcd=None)
+    eventually(lambda: "This coordinator is refused" in pair.log("coordinator-1"))
+    pair.local.start("coordinator-0")
+    assert Admin(pair.store, timeout=PATIENCE / 4).status().leader == address_of(pair, "coordinator-0")
+    commit(pair, 2)
+
+
+def test_a_standby_on_a_copy_of_the_etcd_does_not_become_a_second_leader(pair: Cluster, tmp_path: Path) -> None:
+    """Otherwise it commits while the leader is paused, and the leader then gives an older step as the latest."""
+    argv, stranger = pair.local.process("coordinator-1").argv, address_of(pair, "coordinator-0")
+    with plain_etcd(tmp_path / "other") as etcd:
+        real = pair.closing(EtcdCatalog(argv[argv.index("--etcd") + 1].split(","), pair.token))
+        copy = pair.closing(EtcdCatalog([etcd], pair.token))
+
+        def has_copied() -> bool:
+            with contextlib.suppress(UnavailableError):
+                return bool(copy.transact({}, {key: entry.value for key, entry in real.scan("").items()}))
+            return False
+
+        eventually(has_copied)
+        restart_with(pair, "coordinator-0", etcd=etcd)
+        eventually(lambda: "is a copy" in pair.log("coordinator-0"), PATIENCE / 4)
+        until_refused(pair, f"coordinator at {stranger}", "is a copy")
+        with pair.frozen("coordinator-1"), pytest.raises(UnavailableError, match=f"{stranger} is refused"):
+            Admin(pair.store, timeout=8).find("run")
+        commit(pair, 2)
+
+
+def test_a_standby_that_knows_the_same_etcd_by_another_url_takes_over(pair: Cluster) -> None:
+    argv = pair.local.process("coordinator-0").argv
+    restart_with(pair, "coordinator-0", etcd=argv[argv.index("--etcd") + 1].replace("127.0.0.1", "localhost"))
+    eventually(lambda: "shares its catalog" in pair.log("coordinator-0"))
+    pair.local.kill("coordinator-1")
+    commit(pair, 2)
 
 
 def test_a_standby_without_etcd_does_not_found_a_second_store_on_new_nodes(pair: Cluster) -> None:
