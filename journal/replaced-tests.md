@@ -218,3 +218,10 @@ Somebody who wrote none of it read the changes to the simulator's checks, the hi
 
 **Seed 3001 broke the rule for a first save, and the store was wrong.** A job reused a live launch's name and was refused. Before that, its agent had told it of that launch's last
 snapshot commit, and the process remembered that step as its own. Its next `Checkpointer` then took the run over without having restored anything. A rank now remembers such a commit only once it has been admitted.
+
+## A pin of four seconds in a network that stays cut
+
+In seed 7000589 a restore that had to succeed raised `PinExpiredError`. The host's first request went to a standby that had just been cut off, and took 8 s to find the leader. A quarter of the seeds shorten
+the pin from 600 s to 4 s and leave the timeouts of requests as they are, so the pin ran out, as the promises allow. The check of safety already accepted that. The check of progress now allows such a seed one
+more launch, within the same time limit and the same bound on reads, and counts it as an excuse. Ending a relayed request as soon as the leader answers directly would save those 8 s. It was not built,
+since a link that flaps could then end every request before its answer.

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from shardline.format.records import STORE_KEY, SaveId
 from shardline.format.segments import Segment
-from shardline.limits import BLOCK_BYTES
+from shardline.limits import BLOCK_BYTES, CONTROL_SECONDS
 from simulation.auditor import Auditor
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import Drive, Mount
@@ -151,6 +151,9 @@ class Progress:
         )
         reader = self._start(actions, True)
         await self._until_over("restore", reader, CALL_SECONDS)
+        if self._was_pin_too_short(reader):  # a new launch must then succeed, in what is left of the same time
+            seconds, before = reader.launch.started + CALL_SECONDS - self._cluster.loop.now, self._auditor.blocks_read
+            await self._until_over("restore", reader := self._start(actions, True), seconds)
         if reader.errors:
             self._fail("restore", reader.errors[0])
         self._check_reads(
@@ -169,6 +172,12 @@ class Progress:
 
                 await self._within("commit", CALL_SECONDS, why_not)
             writer.stop()
+
+    def _was_pin_too_short(self, reader: Job) -> bool:
+        """Some seeds cut the pin from 600 s to 4, which is less than a request takes to give up on a silent route."""
+        has_expired = bool(reader.errors) and all(each.startswith("PinExpiredError") for each in reader.errors)
+        is_short = self._cluster.shape.pin_seconds < 2 * CONTROL_SECONDS and bool(self._cluster.network.cuts)
+        return has_expired and self._cluster.excuses("pin shorter than a change of route", is_short)
 
     def _check_reads(self, before: float, model: Model, restores: int, times: float) -> None:
         """The agents may ask storage for the checkpoint that many times, and each for two blocks at its borders."""

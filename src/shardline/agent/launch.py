@@ -210,8 +210,10 @@ class HostLaunch:
         answered_at = 0.0
         while True:
             old, hold = self.view, self._hold_seconds()
-            silence = {each.member.rank: clock.now() - each.channel.last_heard for each in self.present()}
-            are_alive = any(seconds < SILENT_WORKER_SECONDS for seconds in silence.values())
+            silences = [(each.member, clock.now() - each.channel.last_heard) for each in self.present()]
+            are_alive = any(seconds < SILENT_WORKER_SECONDS for _, seconds in silences)
+            # A worker that is not admitted may be reusing the launch's name, and must not pass for a dead rank.
+            silence = {member.rank: seconds for member, seconds in silences if member.epoch}
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence, answered_at)
             try:

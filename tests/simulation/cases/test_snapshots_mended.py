@@ -271,3 +271,16 @@ def test_a_paused_leader_does_not_take_old_news_of_a_hung_job_for_a_sign_of_life
         assert await restart == 1
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_process_that_reuses_a_name_does_not_make_a_job_with_a_lost_host_look_alive() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(job := start(cluster, history, [Action("snapshot"), FOR_GOOD]), 1)
+        cluster.power_off("host0")
+        cluster.power_on("host0")
+        restart = asyncio.create_task(restored_step(cluster, history))
+        await asyncio.sleep(1)
+        Job(cluster, history, MODEL, Program([Action("restore")], 2, reuses=job.launch.name, uses_all_hosts=True))
+        assert await restart == 1
+
+    play(script, Shape(domains=3, hosts=2))
