@@ -9,7 +9,7 @@ a snapshot may cost the leader 0.3 s of CPU and add 1 s to the mirror's time. Ne
     python benchmarks/mirror.py --size 19.5GB --bare
     python benchmarks/snapshot_leader.py
 
-All figures here come from a virtual machine of 32 cores that other work kept at a load of 75 to 100. Times on the clock are
+Except in [the last section](#again-on-quiet-machines), all figures here come from a virtual machine of 32 cores that other work kept at a load of 75 to 100. Times on the clock are
 therefore several times too long, and vary much. CPU time and the ratio to raw TCP say more. The full size was not run.
 
 ## The mirror
@@ -91,3 +91,52 @@ The table counts the steps, of 299, in which any of 2,048 ranks changes its box.
 
 Never shrinking was the first idea, and does nothing for a value that grows. Now a new box is twice its value, up to 64 KiB more, and a quarter more for large values. It shrinks only when it is
 four times the value and 1 MiB besides. The format always allowed zeros after a value. The price is that those zeros are stored, and that a restore with `merge` reads them for every rank.
+
+## Again on quiet machines
+
+The load made the times above doubtful, so both benchmarks were run again on 31f75af. Each command ran once on each of three otherwise idle VMs (AMD EPYC, 8 cores, 32 GiB), in this order, and no run was repeated or left out.
+Such VMs can differ in speed by a factor of two. The hypervisor withheld up to 12% of the third one's CPU time in a run, and up to 9% of the others'.
+
+    python benchmarks/snapshot_leader.py
+    python benchmarks/mirror.py --size 2.7GB
+    python benchmarks/mirror.py --size 10GB --bare
+
+### The leader meets its limits, except when it must plan
+
+A cell with two figures gives the mean and the worst, of ten snapshots back to back or of three steps of 20 s.
+
+| Seconds | Run 1 | Run 2 | Run 3 | Limit |
+|---|--:|--:|--:|--:|
+| CPU for a snapshot, back to back | 0.14, 0.18 | 0.15, 0.17 | 0.13, 0.16 | 0.3 |
+| From the last copy until held, beyond a mirror of 10 s | 0.07, 0.08 | 0.08, 0.08 | 0.09, 0.11 | 1 |
+| The same, back to back and with no delay in the mirror | 0.30, 0.48 | 0.32, 0.43 | 0.30, 0.45 | 1 |
+| Whole CPU in a step of 20 s, with its snapshot | 1.34, 1.42 | 1.42, 1.59 | 1.59, 1.74 | |
+| Whole CPU in 20 s without a snapshot | 1.61 | 1.31 | 1.50 | |
+| CPU for a launch's first snapshot | **0.99** | **0.91** | **0.88** | 0.3 |
+| ... and the time until it is held | **1.80** | **1.74** | **1.70** | 1 |
+| CPU after one rank's layout has changed | **0.75** | **0.73** | **0.65** | 0.3 |
+| ... and the time until it is held | 0.89 | 0.88 | 0.76 | 1 |
+
+The earlier misses of ordinary snapshots did not recur, and all three runs passed. The benchmark does not judge the last four rows, and three of them are over the limits.
+
+### The first mirrors miss on a quiet machine too
+
+The real form needs ten times its size in memory and `--bare` three times, so 2.7 GB and 10 GB nearly fill a VM. The full 19.5 GB has still not been run, and neither has a real link between the two hosts.
+
+| Seconds | First mirror | Second | Later ones | Mean of all six | Raw TCP, median | Limit |
+|---|--:|--:|--:|--:|--:|--:|
+| Real agents and workers, 2.7 GB, run 1 | **7.32** | **4.77** | 0.59 to 0.61 | 2.41 | 0.7 | 1.38 |
+| ... run 2 | **6.71** | **3.60** | 0.65 to 0.69 | 2.17 | 0.6 | 1.38 |
+| ... run 3 | **7.65** | **4.40** | 0.64 to 0.80 | 2.47 | 1.0 | 1.50 |
+| `--bare`, 10 GB, run 1 | **16.43** | 2.12 | 2.16 to 2.35 | 4.60 | 2.2 | 5.13 |
+| ... run 2 | **13.76** | 2.43 | 2.11 to 2.30 | 4.16 | 3.1 | 5.13 |
+| ... run 3 | **13.89** | 2.78 | 2.19 to 2.63 | 4.36 | 2.7 | 5.13 |
+
+All six runs failed, and only on the mirrors that take new memory. So the load was not the cause of that miss. At 10 GB, the first mirror cost an agent 42 to 51 s of CPU, and a later one 6.3 to 7.7 s.
+Later mirrors are about as fast as raw TCP.
+
+Part of the cost seems to be the hypervisor's, since these VMs report their free pages to it. Filling 1 GiB of new shared memory from one thread took 1.4 to 2.1 s of CPU after a pause of 20 s or more.
+Just after another GiB had been freed, it took 0.7 to 0.9 s in 13 of 15 tries, and at most 1.6 s. Filling the same pages again took 0.03 to 0.04 s. Real hardware may therefore miss by less, but that was not measured.
+
+In the real form, the raw TCP before the second mirror took 3.2 to 5.1 s, with about nine times its usual CPU. The likely cause is that the workers, which are threads of the same process, were still preparing their next arenas.
+The limit uses the median, so that one figure hardly moves it.
