@@ -226,8 +226,12 @@ the pin from 600 s to 4 s and leave the timeouts of requests as they are, so the
 more launch, within the same time limit and the same bound on reads, and counts it as an excuse. Ending a relayed request as soon as the leader answers directly would save those 8 s. It was not built,
 since a link that flaps could then end every request before its answer.
 
-## A snapshot that was staged for some ranks and failed for another
+## Memory that waits for an operator
 
-In seed 7001365 one host could not reach the leader for a whole `save_deadline` of 3 s, so it gave its part up and its rank heard `failed`. The leader had heard of that part, and the other ranks heard `staged`.
-The check demanded that the restart resume from that step. But `failed` is final, so no store could satisfy both. The host could instead wait for the leader with no limit, and then one long outage
-would fill its arenas with old snapshots and skip all newer ones. The check now excuses exactly this case, and never for a held snapshot, which cannot fail in this way: a host that has mirrored its part knows that the snapshot is whole.
+In seed 7002490 a dead job's snapshot could not be committed, because an operator had kept a checkpoint of the same step. The check demanded its memory back within 45 s. But the agents keep a snapshot for ten minutes
+while the store refuses it, and that is right here, since `keep --undo` would let it commit. The check now excuses that one refusal, for no longer than those ten minutes.
+
+## A host no longer gives up a snapshot that it may have reported
+
+`test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before` had a host give up such a snapshot, which [it no longer does](snapshots.md#what-the-simulator-found). The same faults must now resume from that newer step.
+The rule that the test protected, that a snapshot which is given up releases no other, has a unit test of the old name.

@@ -109,6 +109,11 @@ had been silent, and had themselves waited for seconds when the leader read them
 went on without the held snapshot. Subtracting the leader's own stall would not cover a delay in the network. Instead each request now repeats the time of the leader's last answer, and silences count from then.
 Seed 7000840 lost a snapshot in a similar way. A process that reused the launch's name was being refused, and meanwhile its agent reported it as a sign of life of the lost rank. Agents now report only admitted workers.
 
+Seeds 7001365 and 7003648 had one cause. A host that could not reach the leader gave a snapshot up at its deadline, although the leader had heard of it and had released the one before it. Both were then lost.
+We first took the former seed for a fault of the check, since one rank had heard `failed`, and excused it. The second seed lost a held snapshot of a job on one host, so the excuse was taken back. A host now waits for the leader
+once it may have reported a snapshot, as it does for a save's upload. While the leader is silent it does not report new snapshots as packed, so those still fail at their deadline.
+Releasing the older snapshot only after every host has acknowledged the newer one was not built, since it would add a round trip to every snapshot.
+
 A storm alone is a weak test of the fifth promise, since with 60 faults in 30 s two hosts are often in trouble. So there are also drills, which stay within the promise.
 
 Wrong guesses and false alarms:

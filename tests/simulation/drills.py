@@ -338,7 +338,12 @@ class Drill:
                 idle_seconds = cluster.processes[f"agent@{host}"].now() - launch._last_worker_left
                 kept_seconds = max(member.save_deadline, SNAPSHOT_KEPT_SECONDS) + _ABANDON_SECONDS
                 may_return = len(ranks) < member.world_size and idle_seconds < kept_seconds
-                if not cluster.excuses("snapshot kept while a lost host may return", may_return):
+                failure = launch.view.commit_failure if launch.view else None
+                is_refused = failure is not None and f"has kept step {part.attempt.step} " in failure.outcome.reason
+                if not (
+                    cluster.excuses("snapshot kept while a lost host may return", may_return)
+                    or cluster.excuses("snapshot kept for an operator", is_refused and idle_seconds < kept_seconds)
+                ):
                     holders.append(host)
                     cluster.note(f"{host} still has {part.attempt} of {launch.id}", "drill")
         return holders

@@ -186,15 +186,10 @@ class SnapshotChecks:
         said = [text for time, _, text in cluster.trace if restore.began <= time <= restore.ended]
         has_tried = any("the store cannot commit it" in text for text in said)
         is_refused = any("An operator has kept step" in text for text in said)
-        given_up = f"Step {version.step} of {old.run!r}: failed. Step {version.step} passed its deadline. The store"
-        was_given_up = any(each.status == "failed" for each in version.calls) and any(
-            began <= time <= restore.ended and text.startswith(given_up) for time, _, text in cluster.trace
-        )
         troubled = [each for each in self._storage_trouble.values() if _between(each, restore.began, restore.ended)]
         return (
             cluster.excuses("every copy of a part lost or out of reach", len(lost & old.hosts) >= copies)
             or cluster.excuses("arena taken by a save", _may_be_taken(version, calls, len(lost & old.hosts), copies))
-            or cluster.excuses("given up by a host without a leader", call.status == "staged" and was_given_up)
             or cluster.excuses("snapshot would replace a kept step", has_tried and is_refused)
             or cluster.excuses("two domains failed during the rescue", has_tried and len(troubled) >= 2)
             or self._was_catalog_lost(old.started, restore.ended)

@@ -5,8 +5,8 @@ import pytest
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
-from shardline.coordinator.launch.snapshots import Mirroring
-from shardline.format.records import Attempt
+from shardline.coordinator.launch.snapshots import Mirroring, needless
+from shardline.format.records import Attempt, SaveOutcome
 from shardline.protocol.coordinator_api import HostSave, SnapshotOutcome, UploadGrant, UploadResult
 
 
@@ -40,3 +40,11 @@ def test_a_leader_does_not_mirror_a_snapshot_that_its_predecessor_has_passed(
     snapshots[1].outcome = second_outcome
     (mirroring := Mirroring(membership)).advance(snapshots, 0)
     assert mirroring.attempt == snapshots[step_mirrored - 1].attempt
+
+
+def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() -> None:
+    barriers = (SaveBarrier(Attempt(step, 0, 0, True), 1, Membership(), 0, 600) for step in (1, 2))
+    first, second = (LeaderSave(each, StateOnLeader.STAGED, each.attempt.step, outcome="staged") for each in barriers)
+    assert needless([first, second], committed_sequence=0) == [first]
+    second.refusal = SaveOutcome(second.attempt, "failed")
+    assert needless([first, second], committed_sequence=0) == [second]

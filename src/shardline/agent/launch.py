@@ -156,7 +156,7 @@ class HostLaunch:
         if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
             del self.saves.refusals[: excess + _REFUSALS_KEPT // 2]
             self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
-        self.saves.pack()
+        self.saves.pack(is_leader_silent := self.trouble is not None)
         self.act()
         host_status, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
@@ -172,7 +172,7 @@ class HostLaunch:
             self.workers[nonce].member.epoch = status_reply.epoch
         for nonce, failure in status_reply.refused.items():
             self.workers[nonce].refusal = failure
-        if status_reply.unknown_layouts or self._must_repeat_refusals:
+        if status_reply.unknown_layouts or self._must_repeat_refusals or is_leader_silent:
             self.report_status(urgently=True)
 
     def _note_trouble(self, error: Exception) -> None:
@@ -276,7 +276,11 @@ class HostLaunch:
 
     def _fail_stranded_saves(self) -> None:
         def reason(attempt: Attempt) -> str:
-            is_overdue = clock.now() > self.saves.own[attempt].deadline
+            part = self.saves.own[attempt]
+            # The leader may have released the snapshot before this one in its favour, so dropping it could lose both.
+            if attempt.is_snapshot and part.may_be_whole and not (part.status or part.is_unusable):
+                return ""
+            is_overdue = clock.now() > part.deadline
             return f"Step {attempt.step} passed its deadline. {self.trouble}" if is_overdue else ""
 
         if self.trouble:

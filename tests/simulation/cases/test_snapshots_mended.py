@@ -121,8 +121,8 @@ def test_a_leader_that_has_stood_still_does_not_take_the_old_job_s_hosts_for_los
     play(script, Shape(domains=3, hosts=2), seed)
 
 
-def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() -> None:
-    """The leader dies as it opens step 2, which the host then gives up at its deadline. The next leader resumes it."""
+def test_a_host_does_not_give_up_a_snapshot_that_a_dead_leader_has_opened() -> None:
+    """The leader dies as it opens step 2, and the host hears nothing until past its deadline."""
 
     async def script(cluster: Cluster, history: History) -> None:
         actions = [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD]
@@ -132,11 +132,12 @@ def test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before() 
         cluster.network.cuts.append(({"coordinator0"}, {"host0"}))
         await next_message(cluster, "PutRecordCopies", 5)
         cluster.power_off("coordinator0")
-        assert [each.split()[0] for each in await outcomes(job, 2)] == ["staged", "failed"]
+        await asyncio.sleep(10)
+        assert job.outcomes == ["staged"]
         cluster.network.cuts.clear()
         cluster.power_on("coordinator0")
         job.kill()
-        assert await restored_step(cluster, history) == 1
+        assert await restored_step(cluster, history) == 2
 
     play(script, Shape(domains=3))
 
@@ -284,3 +285,29 @@ def test_a_process_that_reuses_a_name_does_not_make_a_job_with_a_lost_host_look_
         assert await restart == 1
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_host_that_is_cut_off_keeps_a_snapshot_for_which_the_leader_has_released_the_one_before() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, save_deadline=3))
+        await outcomes(job, 1)
+        cluster.network.cuts.append(({"coordinator0"}, {"host0"}))  # the host is heard, but hears no answer
+        await asyncio.sleep(8)
+        job.kill()
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await restored_step(cluster, history) == 2
+
+    play(script, Shape(domains=3, hosts=1))
+
+
+def test_a_snapshot_that_is_taken_during_an_outage_fails_at_its_deadline() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, save_deadline=3))
+        await outcomes(job, 1)
+        cluster.kill("coordinator0")
+        assert (await outcomes(job, 2))[1].startswith("failed Step 2 passed its deadline")
+
+    play(script, Shape(domains=3, hosts=1))

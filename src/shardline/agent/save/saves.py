@@ -86,8 +86,11 @@ class HostSaves:
         self.refusals.append(outcome)
         self._report_status(True)
 
-    def pack(self) -> None:
+    def pack(self, is_leader_silent: bool) -> None:
+        """A new snapshot is packed only while the leader answers, so that it can still fail at its deadline."""
         for part in list(self.own.values()):
+            if is_leader_silent and part.attempt.is_snapshot and not part.may_be_whole:
+                continue
             if part.state is StateOnHost.STAGING and not part.is_unusable and self._has_everyone(part):
                 try:
                     self._layout = part.pack(self._layout)

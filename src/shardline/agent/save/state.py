@@ -89,6 +89,11 @@ class HostSaveState:
         return any(each.arena and each.arena.generation != each.staged.generation for each in self.stagings.values())
 
     @property
+    def may_be_whole(self) -> bool:
+        """Whether a leader may have heard of all of this part, from this agent or from one that it has replaced."""
+        return self.state is not StateOnHost.STAGING or self.may_have_reported
+
+    @property
     def is_unusable(self) -> bool:
         return self.failure is not None and self.failure.serial is None
 
