@@ -214,6 +214,18 @@ def test_a_late_rank_s_state_is_not_mixed_with_one_that_the_others_reached_after
     healthy.assert_restores("rolled-back", 2)
 
 
+def test_a_late_rank_is_not_stopped_for_being_one_rollback_behind_the_others(healthy: Cluster) -> None:
+    with healthy.launch("a-rollback-behind", 2, hosts=1, save_deadline=10) as job:
+        job.commit(1)
+        assert "rank 1" in outcome_of(job.begin(2, ranks=[0])).reason
+        assert job.ranks[1].steps() == [1]  # this answer comes behind the news of the abort
+        assert job.ranks[0].restore({}) == 1
+        assert outcome_of(job.begin(2, ranks=[1])).status == "failed"
+        assert outcome_of(job.begin(3, ranks=[1])).status == "failed"
+        assert job.ranks[1].restore({}) == 1
+        job.commit(2)
+
+
 def test_after_a_rollback_from_200_to_100_a_commit_of_120_is_the_latest(healthy: Cluster) -> None:
     with healthy.launch("rollback", 2) as job:
         job.commit(100)

@@ -311,3 +311,21 @@ def test_a_snapshot_that_is_taken_during_an_outage_fails_at_its_deadline() -> No
         assert (await outcomes(job, 2))[1].startswith("failed Step 2 passed its deadline")
 
     play(script, Shape(domains=3, hosts=1))
+
+
+def test_a_rank_whose_restore_is_held_up_is_not_taken_for_one_that_has_left_it_out() -> None:
+    """Rank 0 leaves a step out, and both roll back and save it again. Rank 1's agent is paused before its restore."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        first = Action("save", left_out_by=0, waits=False)
+        actions = [Action("save"), first, Action("restore", after_seconds=0.5), Action("save")]
+        job = Job(cluster, history, MODEL, Program(actions, 2, is_in_lockstep=False, uses_all_hosts=True))
+        await job.on_outcome.until(lambda: job.outcomes == ["committed"] * 2, 10)
+        await asyncio.sleep(0.4)
+        (agent := cluster.processes[f"agent@{job._ranks[1].process.machine}"]).pause()
+        await asyncio.sleep(5)
+        agent.resume()
+        assert await job.changed.until(lambda: job.is_over, 30) and not job.errors
+        assert len(history.commits) == 2, job.outcomes
+
+    play(script, Shape(domains=3, hosts=2))

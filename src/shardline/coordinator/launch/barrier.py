@@ -216,13 +216,13 @@ class SaveBarrier:
         """Fail a save whose ranks have made more or fewer restores than the rest, since it can never be complete.
 
         The ranks that are behind are failed first. Those that are ahead may only be quicker than the others, so they
-        are failed only if the others have saved this same step and still have not begun to restore.
+        are failed only if the others have saved this same step, are in touch, and still have not begun to restore.
         """
         step, own, members = self.attempt.step, self.attempt.restores, self._membership.members
         counts = {rank: max(member.restores_done, member.restores_begun) for rank, member in members.items()}
         others = {rank for rank, count in counts.items() if count > own} - self._staged
         if not others and any(each.has_unequal_restores and each.attempt.step == step for each in outcomes):
-            others = {rank for rank, count in counts.items() if count < own} - self._staged
+            others = {rank for rank in self._membership.heard_ranks(self.began) if counts[rank] < own} - self._staged
         if not others or not any(counts.get(rank) == own for rank in self._staged):
             self._unequal_until = None
             return None
