@@ -80,3 +80,12 @@ from 90, 78 and 33 ms on 4fb436b to 97, 85 and 39 ms. A node that dies or return
   Two others ran it while nodes were only restarting. The store forgot those nodes, and reported a checkpoint as lost. They now leave only the list of witnesses.
 - A test of the vote committed where it should have been refused. The first guess was that a node had been dropped from the list as it restarted. The log showed otherwise: `status` had called a node up at a new address that the
   catalog did not have yet, and the next leader used the old one. `status` now waits for the catalog, for the address and for the list.
+
+## A disk that was emptied during a sync
+
+Seeds 7009449 and 7009261 failed with `unwitnessed commit`. We suspected that the check had missed a copy that was durable before the disk was emptied, but a trace of the node's calls showed that the node was wrong.
+It had renamed the record copy into `notes/`, the disk was emptied 6 and 8 ms into the sync of that folder, and the sync succeeded on the folder that was gone. The node then acknowledged a copy that had never been
+durable on its disk, and the leader settled the commit with one witness too few.
+
+A node now reads the file back after the sync. If it is missing or different, the node writes it once more, as after any failed write, and refuses the copy if that fails too. Asking only whether the file exists
+would miss an old folder that was put back. A disk can still be emptied just after the read, but that is the loss of a true witness, which the quorum allows for. The check is unchanged.

@@ -11,6 +11,7 @@ from harness import PATIENCE
 
 from integration.nodes.test_node import fragment_of, held, put
 from shardline import InvalidInputError
+from shardline.errors import DiskError
 from shardline.format.records import RecordCopy
 from shardline.node.disk import Disk
 from shardline.node.filesystem import FileSystem
@@ -122,6 +123,40 @@ def test_a_folder_that_is_emptied_under_its_node_is_marked_again(tmp_path: Path)
     shutil.rmtree(folder / "saves")
     fill(folder, "README")
     start(folder)
+
+
+class ReplacedInSync(Unlocked):
+    """Somebody replaces the node's folder while notes/ is being synced. The sync still succeeds, on the old folder."""
+
+    def __init__(self, replacements: list[Path]) -> None:
+        self._replacements = replacements
+
+    def sync_folder(self, folder: Path) -> None:
+        super().sync_folder(folder)
+        if folder.name == "notes" and self._replacements:
+            shutil.rmtree(folder.parent)
+            shutil.copytree(self._replacements.pop(), folder.parent)
+
+
+@pytest.mark.parametrize("replacement", ["empty", "old"])
+def test_a_record_copy_that_is_lost_during_its_sync_is_written_again(tmp_path: Path, replacement: str) -> None:
+    replacements: list[Path] = []
+    disk = Disk(folder := tmp_path / "node", ReplacedInSync(replacements))
+    disk.keep(NOTE)
+    (tmp_path / "empty").mkdir()
+    shutil.copytree(folder, tmp_path / "old")
+    replacements.append(tmp_path / replacement)
+    disk.keep(RecordCopy("ours", "run.run", 2, b""))
+    assert not replacements
+    assert start(folder).record_versions() == {"run.run": 2}
+
+
+def test_a_record_copy_that_is_lost_during_every_sync_is_refused(tmp_path: Path) -> None:
+    (empty := tmp_path / "empty").mkdir()
+    disk = Disk(tmp_path / "node", ReplacedInSync([empty] * 9))
+    with pytest.raises(DiskError):
+        disk.keep(NOTE)
+    assert not disk.record_copies
 
 
 @pytest.mark.parametrize("other", ["another node's", "somebody else's"])
