@@ -76,3 +76,9 @@ silent, so the leader cannot begin without another witness. A leader that has be
 
 Two simpler rules fail by reasoning, and were not built. Dropping only after the leader has begun would stop the store whenever two nodes had heard of a harmless term. Always comparing would refuse a node for good
 once the catalog had retired a step that it lists. The store does not bring the commit back by itself, since a copy's disks can look the same. It waits and says why, and the operator recovers from the refused nodes.
+
+## A tie that `recover` settled only for itself
+
+In seed 7004101, one of two witnesses alone heard of a term, and the emptied catalog was recovered from the other, which then began a term of its own.
+`recover` broke the tie for the catalog and left the first node out, but one witness of two cannot outvote the other, so each new leader believed that node and asked for `recover` again.
+Now `recover` has a node that it leaves out drop the rejected terms' notes, but only if they committed nothing and list no checkpoint or kept step that the catalog lacks; otherwise the node keeps them, and the store stays stopped until the operator chooses a side.

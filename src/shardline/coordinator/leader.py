@@ -13,7 +13,7 @@ from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
 from shardline.coordinator.nodes.health import count_domains
-from shardline.coordinator.records import quorum, recovery
+from shardline.coordinator.records import lineage, quorum, recovery
 from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.garbage import GarbageCollector
 from shardline.coordinator.upkeep.repair import Repair
@@ -22,7 +22,7 @@ from shardline.limits import LEADER_CUT_OFF_SECONDS, SILENT_NODE_SECONDS
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.node_api import GetRecordCopies, RecordCopies
+from shardline.protocol.node_api import DropRecordCopies, GetRecordCopies, RecordCopies
 from shardline.rpc.client import Client
 from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
@@ -201,12 +201,26 @@ class Leader:
                 return operator_api.Recovered(plan.runs, False, plan.deletions, left_out)
             try:
                 await self._records.recover(plan, request.force)
+                await self._drop_rejected_terms(plan)
             finally:
                 self._ended.set()  # the next term checks the result against the nodes like any other
             log.warning("Recovered the catalog, with news of %d runs", len(plan.runs))
             for deletion in plan.deletions:
                 log.warning("An operator agreed to delete step %d of run %r", deletion.step, deletion.run)
             return operator_api.Recovered(plan.runs, True, plan.deletions, left_out)
+
+    async def _drop_rejected_terms(self, plan: recovery.RecoveryPlan) -> None:
+        """Have the nodes that were left out, but list nothing that the catalog lacks, drop their other history.
+
+        If they are half of the witnesses, the rest cannot outvote them, and every later leader would take the catalog
+        for lost again. A node ignores the request if one of these terms has committed.
+        """
+        for node in plan.left_out:
+            terms = lineage.outside(self._admission.lineage, {each.term for each in node.record_copies.values()})
+            if terms and node in plan.heard:
+                await self._leadership.confirm()  # otherwise the terms may be those of our successor
+                with contextlib.suppress(ShardlineError):  # the next `recover` tries again
+                    await self._client.call(node.address, DropRecordCopies(sorted(terms)), Done)
 
     async def _collect_record_copies(self) -> list[recovery.RecordHolder]:
         """Get the nodes' record copies. Refused nodes are asked too, since a foreign one may have a real one's name."""

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from copy import deepcopy
 from pathlib import Path
 
 import pytest
@@ -133,6 +134,51 @@ def test_nodes_that_alone_heard_of_a_term_keep_their_notes_if_they_alone_witness
         assert [*cluster.violations, *history.check()] == []
 
     cluster = Cluster(Loop(0), Shape(domains=6))
+    cluster.loop.run(script(cluster, History()))
+
+
+@pytest.mark.parametrize("has_only_copy", [False, True])
+def test_recover_settles_a_tie_between_two_witnesses_unless_that_would_erase_a_commit(has_only_copy: bool) -> None:
+    """One term reaches only node1. The catalog is emptied and recovered from node0, whose next term node1 misses."""
+
+    def empty_catalog(cluster: Cluster) -> None:
+        cluster.kill("coordinator0")
+        cluster.etcd.keys = {key: each for key, each in cluster.etcd.keys.items() if RECORDS_PREFIX.encode() not in key}
+        cluster.start("coordinator0")
+
+    async def script(cluster: Cluster, history: History) -> None:
+        cluster.start_servers()
+        assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
+        await asyncio.sleep(2)
+        old_disk = deepcopy(cluster.drives["node0"].root)
+        if has_only_copy:
+            assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
+        acknowledged = await call(cluster, ListCheckpoints(), Checkpoints)
+        cluster.kill("node0")
+        cluster.drives["node0"].root = old_disk
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        await finish(start(cluster, history, Action("restore")), 60)
+        cluster.kill("node1")
+        empty_catalog(cluster)
+        for node, left_out in (("node0", []), ("node1", [f"node1 at {cluster.address_of('node1')}"])):
+            cluster.start(node)
+            await asyncio.sleep(10)
+            assert (await call(cluster, Recover(force=False), Recovered)).left_out == left_out
+            await asyncio.sleep(10)
+        if has_only_copy:  # node1 keeps its record copies, so the operator can still recover from it
+            cluster.kill("node0")
+            empty_catalog(cluster)
+            await asyncio.sleep(10)
+            assert (await call(cluster, Recover(force=False), Recovered)).is_done
+            await asyncio.sleep(10)
+        listed = await call(cluster, ListCheckpoints(), Checkpoints)
+        assert [each.step for each in listed.checkpoints] == [each.step for each in acknowledged.checkpoints]
+        if not has_only_copy:
+            assert await finish(start(cluster, history, Action("restore"), Action("save")), 60) == ["committed"] * 2
+        assert [*cluster.violations, *history.check()] == []
+
+    cluster = Cluster(Loop(0), Shape(domains=2))
     cluster.loop.run(script(cluster, History()))
 
 
