@@ -108,6 +108,7 @@ The first long run found one that broke the fifth promise, in seed 7000258. A jo
 had been silent, and had themselves waited for seconds when the leader read them. So the silence seemed to have begun after the restore, the job counted as alive, and the restart
 went on without the held snapshot. Subtracting the leader's own stall would not cover a delay in the network. Instead each request now repeats the time of the leader's last answer, and silences count from then.
 Seed 7000840 lost a snapshot in a similar way. A process that reused the launch's name was being refused, and meanwhile its agent reported it as a sign of life of the lost rank. Agents now report only admitted workers.
+A review found the opposite mistake. After a pause of 10 s, the leader took a live job's old news for a hang, and committed its snapshot as a rescue for a reader's sake. The leader's last stall no longer counts as the workers' silence.
 
 A storm alone is a weak test of the fifth promise, since with 60 faults in 30 s two hosts are often in trouble. So there are also drills, which stay within the promise.
 

@@ -284,3 +284,23 @@ def test_a_process_that_reuses_a_name_does_not_make_a_job_with_a_lost_host_look_
         assert await restart == 1
 
     play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("seconds", [6, 10, 20])
+def test_a_paused_leader_does_not_take_old_news_of_a_live_job_for_a_hang(seconds: float) -> None:
+    """A reader's restore then had the live job's snapshot uploaded and committed as a rescue."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(start(cluster, history, [Action("snapshot"), FOR_GOOD]), 1)
+        reader = Job(cluster, history, MODEL, Program([Action("restore")], 2, read_only=True))
+        while not history.restores:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.4)
+        cluster.processes["coordinator0"].pause()
+        await asyncio.sleep(seconds)
+        cluster.processes["coordinator0"].resume()
+        assert await reader.changed.until(lambda: reader.is_over, 60) and not reader.errors
+        await asyncio.sleep(5)
+        assert not history.commits
+
+    play(script, Shape(domains=3, hosts=2))

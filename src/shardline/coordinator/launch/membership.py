@@ -40,6 +40,7 @@ class Membership:
         self._hold_seconds = 0.0
         self._last_look: float | None = None
         self._stalled_seconds = 0.0
+        self._last_stall_seconds, self._last_stall_ended = 0.0, -math.inf
 
     def add(self, member: LaunchMember, launch: Launch, host: str, now: float) -> str:
         """Take in a member, or news of one. Return the reason if it does not belong."""
@@ -98,6 +99,7 @@ class Membership:
         seconds, self._last_look = now - last, max(last, now)
         if seconds > _STALL_SECONDS:
             self._stalled_seconds += seconds
+            self._last_stall_seconds, self._last_stall_ended = seconds, now
             for agent in self._agents.values():
                 agent.heard_until = max(agent.heard_until, min(agent.heard_until + seconds, now))
         return self._stalled_seconds
@@ -114,8 +116,12 @@ class Membership:
         return {rank for rank, at in self._workers_heard.items() if at > since} - self.departed
 
     def are_workers_failing(self, world_size: int, now: float) -> bool:
-        """Whether some worker is gone or silent."""
-        return len(self.heard_ranks(now - SILENT_WORKER_SECONDS - 2 * self._hold_seconds - 1)) < world_size
+        """Whether some worker is gone or silent. After a stall of the leader, even a live job's news is old."""
+        self.stalled_seconds(now)
+        since = now - SILENT_WORKER_SECONDS - 2 * self._hold_seconds - 1
+        if self._last_stall_ended > since:
+            since -= self._last_stall_seconds
+        return len(self.heard_ranks(since)) < world_size
 
     def why_refused(self, launch: Launch) -> str:
         """Why the members that have not been admitted never will be, if that is known."""
