@@ -225,9 +225,11 @@ In seed 7000589 a restore that had to succeed raised `PinExpiredError`. The host
 the pin from 600 s to 4 s and leave the timeouts of requests as they are, so the pin ran out, as the promises allow. The check of safety already accepted that. The check of progress now allows such a seed one
 more launch, within the same time limit and the same bound on reads, and counts it as an excuse. Ending a relayed request as soon as the leader answers directly would save those 8 s. It was not built,
 since a link that flaps could then end every request before its answer.
+A second reader agrees that the old check was wrong, since the host was silent for 7.5 s, but found the new one too loose: the cut must now lie between one of the reader's hosts and a coordinator, and the first launch's reads are bounded too.
 
 ## A snapshot that was staged for some ranks and failed for another
 
 In seed 7001365 one host could not reach the leader for a whole `save_deadline` of 3 s, so it gave its part up and its rank heard `failed`. The leader had heard of that part, and the other ranks heard `staged`.
 The check demanded that the restart resume from that step. But `failed` is final, so no store could satisfy both. The host could instead wait for the leader with no limit, and then one long outage
 would fill its arenas with old snapshots and skip all newer ones. The check now excuses exactly this case, and never for a held snapshot, which cannot fail in this way: a host that has mirrored its part knows that the snapshot is whole.
+A second reader agrees that the old check was wrong, but the new one took the agent's log for proof, so it now also demands a fault that was really made, on that host's way to the store or in what a leader needs.

@@ -149,19 +149,16 @@ class Progress:
             [Action("restore"), *[Action("restore older")] * self._random.randrange(2)],
             self._auditor.blocks_read,
         )
+        times = READS_MAX if self._cluster.phase == "all healed" else _READS_MAX_IN_TROUBLE
         reader = self._start(actions, True)
         await self._until_over("restore", reader, CALL_SECONDS)
         if self._was_pin_too_short(reader):  # a new launch must then succeed, in what is left of the same time
+            self._check_reads(before, self._model, len(actions), times)
             seconds, before = reader.launch.started + CALL_SECONDS - self._cluster.loop.now, self._auditor.blocks_read
             await self._until_over("restore", reader := self._start(actions, True), seconds)
         if reader.errors:
             self._fail("restore", reader.errors[0])
-        self._check_reads(
-            before,
-            self._model,
-            len(actions),
-            READS_MAX if self._cluster.phase == "all healed" else _READS_MAX_IN_TROUBLE,
-        )
+        self._check_reads(before, self._model, len(actions), times)
         if saves:
             writer = self._start([Action("restore"), *(Action("save") for _ in range(saves + 100))], False)
             for count in range(1, saves + 1):
@@ -176,8 +173,11 @@ class Progress:
     def _was_pin_too_short(self, reader: Job) -> bool:
         """Some seeds cut the pin from 600 s to 4, which is less than a request takes to give up on a silent route."""
         has_expired = bool(reader.errors) and all(each.startswith("PinExpiredError") for each in reader.errors)
-        is_short = self._cluster.shape.pin_seconds < 2 * CONTROL_SECONDS and bool(self._cluster.network.cuts)
-        return has_expired and self._cluster.excuses("pin shorter than a change of route", is_short)
+        cluster = self._cluster
+        sides = (each for cut in cluster.network.cuts for each in (cut, cut[::-1]))
+        is_cut = any(these & reader.launch.hosts and those & set(cluster.coordinators) for these, those in sides)
+        is_short = cluster.shape.pin_seconds < 2 * CONTROL_SECONDS
+        return has_expired and cluster.excuses("pin shorter than a change of route", is_short and is_cut)
 
     def _check_reads(self, before: float, model: Model, restores: int, times: float) -> None:
         """The agents may ask storage for the checkpoint that many times, and each for two blocks at its borders."""

@@ -13,6 +13,7 @@ from shardline.format.records import Attempt, Run, Store
 from shardline.protocol.coordinator_api import HostStatus, Relay
 from shardline.protocol.messages import Message
 from simulation.cluster import Cluster
+from simulation.etcd import MEMBERS
 from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
 from simulation.loop import Process
 
@@ -69,6 +70,8 @@ class SnapshotChecks:
         self._unreachable = defaultdict[str, list[float]](list)
         self._storage_trouble = defaultdict[str, list[float]](list)
         """For each host and each failure domain, the times of the samples that found a fault there."""
+        self._leader_trouble: list[float] = []
+        """The same for the coordinators and the catalog."""
         self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
         cluster.taps += [self._check_memory, self._note_copies]
@@ -188,7 +191,8 @@ class SnapshotChecks:
         is_refused = any("An operator has kept step" in text for text in said)
         given_up = f"Step {version.step} of {old.run!r}: failed. Step {version.step} passed its deadline. The store"
         was_given_up = any(each.status == "failed" for each in version.calls) and any(
-            began <= time <= restore.ended and text.startswith(given_up) for time, _, text in cluster.trace
+            began <= time <= restore.ended and text.startswith(given_up) and self._may_lack_a_leader(who, began, time)
+            for time, who, text in cluster.trace
         )
         troubled = [each for each in self._storage_trouble.values() if _between(each, restore.began, restore.ended)]
         return (
@@ -199,6 +203,13 @@ class SnapshotChecks:
             or cluster.excuses("two domains failed during the rescue", has_tried and len(troubled) >= 2)
             or self._was_catalog_lost(old.started, restore.ended)
         )
+
+    def _may_lack_a_leader(self, agent: str, since: float, until: float) -> bool:
+        """Whether a fault was made on the agent's way to the store, or in what a leader needs in order to serve."""
+        since -= _PROMISED_SILENCE_SECONDS
+        domains = sum(bool(_between(each, since, until)) for each in self._storage_trouble.values())
+        faults = [*self._unreachable.get(agent.removeprefix("agent@"), ()), *self._leader_trouble]
+        return bool(_between(faults, since, until)) or domains >= 2 or since <= self.catalog_lost_at <= until
 
     def _first_needed(self, old: Launch, restore: Restore) -> float:
         """Only a restore or an agent that must stop may give up a silent host. An earlier outage is no excuse."""
@@ -221,6 +232,10 @@ class SnapshotChecks:
             self._unreachable[host].append(cluster.loop.now)
         store, ailments = self._store(), ("is_hung", "is_full", "is_read_only", "fails_syncs", "capacity")
         faulty |= network.garbling | {machine for cut in network.cuts for side in cut for machine in side}
+        is_slow = cluster.etcd.write_seconds > 1 or bool(cluster.etcd.down)
+        is_down = not all(map(cluster.is_alive, cluster.coordinators))
+        if is_slow or is_down or not faulty.isdisjoint([*cluster.coordinators, *MEMBERS]):
+            self._leader_trouble.append(cluster.loop.now)
         for name, machine in cluster.nodes.items():
             drive, is_away = cluster.drives[name], name in (*store.draining, *store.drained, *cluster.foreign_drives)
             is_sick = drive.sync_seconds > 1 or any(getattr(drive, each) for each in ailments)

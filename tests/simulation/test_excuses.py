@@ -1,22 +1,29 @@
 """An excuse must end with its cause, or it hides every later violation of its kind."""
 
 import asyncio
+from dataclasses import replace
+from types import SimpleNamespace
+from typing import cast
 
 import pytest
 
 from shardline.errors import CatalogLostError, ShardlineError
+from shardline.format.records import Store
 from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
 from shardline.rpc.client import Client
 from simulation.auditor import Auditor
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder
 from simulation.etcd import MEMBERS
-from simulation.history import History
+from simulation.history import History, Restore
 from simulation.loop import Loop
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
+from simulation.progress import Progress
 from simulation.scenario import play
+from simulation.snapshot_checks import SnapshotChecks
 
 MODEL = Model("main")
 
@@ -81,3 +88,48 @@ def test_a_leader_that_has_found_its_catalog_sound_tells_no_waiting_caller_that_
         assert CatalogLostError in errors and len(errors) < 350
 
     play(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize(
+    ("cut", "is_excused"),
+    [(("host0", "coordinator1"), True), (("host1", "coordinator1"), False), (("host0", "server0"), False)],
+)
+def test_only_a_cut_between_the_reader_and_a_coordinator_excuses_an_expired_pin(
+    cut: tuple[str, str], is_excused: bool
+) -> None:
+    cluster = Cluster(Loop(0), Shape(domains=3, hosts=2, coordinators=2, pin_seconds=4))
+    cluster.network.cuts.append(({cut[0]}, {cut[1]}))
+    reader = SimpleNamespace(errors=["PinExpiredError()"], launch=SimpleNamespace(hosts={"host0"}))
+    progress = SimpleNamespace(_cluster=cluster)
+    assert Progress._was_pin_too_short(cast(Progress, progress), cast(Job, reader)) == is_excused
+
+
+def test_a_host_that_gives_up_a_snapshot_while_nothing_is_wrong_is_not_excused() -> None:
+    """The host's own word that it could not reach the store must not be enough."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await asyncio.sleep(15)
+        await outcomes(job := start(cluster, history, [Action("snapshot"), FOR_GOOD]), 1)
+        checks, version = (
+            SnapshotChecks(cluster, history, lambda: cast(Store, store)),
+            history.versions[max(history.versions)],
+        )
+        staged, failed = replace(version.calls[0], status="staged"), replace(version.calls[1], status="failed")
+        version = replace(version, calls=[staged, failed])
+
+        def is_excused() -> bool:
+            cluster.note(
+                "Step 1 of 'main': failed. Step 1 passed its deadline. The store is unavailable.", "agent@host1"
+            )
+            restore = Restore(job.launch, 0, None, cluster.loop.now, cluster.loop.now)
+            return checks._is_excused(restore, version, staged, [])
+
+        assert not is_excused()
+        for host in "host0", "host1":
+            cluster.network.dark.add(host)
+            await asyncio.sleep(1)
+            cluster.network.dark.remove(host)
+            assert is_excused() == (host == "host1")
+
+    store = SimpleNamespace(draining=(), drained=())
+    play(script, Shape(domains=3, hosts=2))
