@@ -225,6 +225,7 @@ In seed 7000589 a restore that had to succeed raised `PinExpiredError`. The host
 the pin from 600 s to 4 s and leave the timeouts of requests as they are, so the pin ran out, as the promises allow. The check of safety already accepted that. The check of progress now allows such a seed one
 more launch, within the same time limit and the same bound on reads, and counts it as an excuse. Ending a relayed request as soon as the leader answers directly would save those 8 s. It was not built,
 since a link that flaps could then end every request before its answer.
+A second reader agrees that the old check was wrong, since the host was silent for 7.5 s, but found the new one too loose: the cut must now lie between one of the reader's hosts and a coordinator, and the first launch's reads are bounded too.
 
 ## Memory that waits for an operator
 

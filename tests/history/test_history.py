@@ -473,7 +473,7 @@ def test_a_bug_that_takes_long_to_catch_can_still_be_planted(tmp_path: Path, bug
 
 def test_the_limits_can_still_be_lowered(tmp_path: Path) -> None:
     copy_with(LOW_LIMITS, tmp_path)
-    script = "from shardline.plan import overlaps; print(overlaps.PIECES_AT_ONCE)"
+    script = "from shardline.plan.restore import overlaps; print(overlaps.PIECES_AT_ONCE)"
     assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True) == "4\n"
 
 

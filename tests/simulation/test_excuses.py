@@ -1,6 +1,8 @@
 """An excuse must end with its cause, or it hides every later violation of its kind."""
 
 import asyncio
+from types import SimpleNamespace
+from typing import cast
 
 import pytest
 
@@ -16,6 +18,7 @@ from simulation.history import History
 from simulation.loop import Loop
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
+from simulation.progress import Progress
 from simulation.scenario import play
 
 MODEL = Model("main")
@@ -81,3 +84,17 @@ def test_a_leader_that_has_found_its_catalog_sound_tells_no_waiting_caller_that_
         assert CatalogLostError in errors and len(errors) < 350
 
     play(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize(
+    ("cut", "is_excused"),
+    [(("host0", "coordinator1"), True), (("host1", "coordinator1"), False), (("host0", "server0"), False)],
+)
+def test_only_a_cut_between_the_reader_and_a_coordinator_excuses_an_expired_pin(
+    cut: tuple[str, str], is_excused: bool
+) -> None:
+    cluster = Cluster(Loop(0), Shape(domains=3, hosts=2, coordinators=2, pin_seconds=4))
+    cluster.network.cuts.append(({cut[0]}, {cut[1]}))
+    reader = SimpleNamespace(errors=["PinExpiredError()"], launch=SimpleNamespace(hosts={"host0"}))
+    progress = SimpleNamespace(_cluster=cluster)
+    assert Progress._was_pin_too_short(cast(Progress, progress), cast(Job, reader)) == is_excused

@@ -17,7 +17,7 @@ from recorded_training import FATAL_STEP
 from shardline.local.ports import Ports
 
 ROOT = Path(__file__).parents[3]
-RECORDED = ROOT / "tests" / "recorded_training.py"
+RECORDED = ROOT / "tests" / "support" / "recorded_training.py"
 
 
 @contextlib.contextmanager
