@@ -10,6 +10,29 @@ that. There are also two simpler rivals to the mirror. `python benchmarks/lost_t
 
 | | Redone, mean in seconds: workers / a host / many hosts | Lost a day | Memory over the state | TB a day: disk / network |
 |---|---|--:|--:|---|
+| DCP every 20 minutes | 641 / 660 / 650 | 1,347 | 1 | 541 / 541 |
+| DCP every 260 s, its best | 168 / 172 / 170 | 603 | 1 | 2,497 / 2,497 |
+| Saves every 20 minutes | 641 / 660 / 650 | 1,291 | 1 | 541 / 541 |
+| Saves every 4 minutes | 110 / 162 / 160 | 247 | 1 | 2,707 / 2,707 |
+| No mirror, and a commit every 4 minutes | 12 / 174 / 146 | 137 | 3 | 2,722 / 2,722 |
+| The mirror, and a commit every 20 minutes | 11 / 20 / 534 | 80 | 5 | 556 / 22,178 |
+
+The mirror stays the default. It loses the least time, with a fifth of the disk writes of either rival. It pays with memory, and with eight times their bytes on the network.
+The benchmark's trainers do not use the network, so it does not show what those bytes would cost a job whose collectives share the link.
+
+None of the 180 restores had a wrong byte. A mean of ten failures is rough: we would expect about 650 s where the last row has 534, which would add 2 s to its day.
+
+## Where the figures come from
+
+They are from one whole run of c2004cb with the default options, on a 32-core virtual machine that ran nothing else. It took 828 s, none of its 48 jobs broke down, and it met every limit
+that the benchmark checks. It was the only run of that commit, and the results file is as the benchmark wrote it.
+
+### The earlier runs
+
+The figures that we published before were joined from two runs, and gave ratios of 15 and 6.6:
+
+| | Redone, mean in seconds: workers / a host / many hosts | Lost a day | Memory over the state | TB a day: disk / network |
+|---|---|--:|--:|---|
 | DCP every 20 minutes | 641 / 660 / 650 | 1,343 | 1 | 541 / 541 |
 | DCP every 260 s, its best | 168 / 172 / 170 | 580 | 1 | 2,497 / 2,497 |
 | Saves every 20 minutes | 641 / 660 / 650 | 1,292 | 1 | 541 / 541 |
@@ -17,14 +40,12 @@ that. There are also two simpler rivals to the mirror. `python benchmarks/lost_t
 | No mirror, and a commit every 4 minutes | 12 / 172 / 146 | 132 | 3 | 2,722 / 2,722 |
 | The mirror, and a commit every 20 minutes | 11 / 16 / 534 | 88 | 5 | 556 / 22,178 |
 
-The mirror stays the default. It loses the least time, with a fifth of the disk writes of either rival. It pays with memory, and with eight times their bytes on the network.
-The benchmark's trainers do not use the network, so it does not show what those bytes would cost a job whose collectives share the link.
+The ratio to DCP at its best rose from 6.6 to 7.5 for three reasons. The mirror's 4 s of waits are gone, since the rescue is shorter (see below). A mirrored snapshot cost 10.1 ms in place of 11.4, and DCP's
+call cost 798 ms in place of 729. The last two may be only the machine's noise: a snapshot with no mirror went the other way, from 9.6 to 10.6 ms. Against DCP's earlier 580 s, the ratio would be 7.2.
+One figure of the mirror got worse. A lost host cost 20 s of redone work in place of 16, and 1.39 steps at worst in place of 1.31. The seed is the same, so the failures came at the same
+moments as before, and the agreement of the other rows says nothing about other moments.
 
-None of the 180 restores had a wrong byte. A mean of ten failures is rough: we would expect about 20 and 650 s where the last row has 16 and 534, which would add 4 s to its day.
-
-## Where the figures come from
-
-Both runs were on a 32-core virtual machine that ran nothing else. Commits are named by their subjects, since a rebase changes their hashes.
+Both earlier runs were on a machine of the same kind. Their commits are named by their subjects, since a rebase changed their hashes.
 
 - The failures, the links and DCP's stalls are from "Go on measuring when one job breaks down, and count it as a miss", with the cheaper overlapped call merged in. That run took 787 s.
 - Shardline's three stalls are from "Measure the stalls on tensors that a module owns". That second run was stopped at 880 s while its jobs were still running, so it gave no failures. Its host was
@@ -33,21 +54,22 @@ Both runs were on a 32-core virtual machine that ran nothing else. Commits are n
 ## How it is scaled
 
 The jobs run five times faster than the real one, with 100 MB on 3 hosts and 6 nodes. They take turns between 3 ranks that split the rows and 6 that split the columns. On the capped links a commit measured
-37.5 to 38.0 s and a mirror 10.3 s, in the real job's time. A lost host's agent is frozen, since a killed one would close its connections. All workers are killed at the moment of the failure.
+37.5 to 37.9 s and a mirror 10.3 s, in the real job's time. A lost host's agent is frozen, since a killed one would close its connections. All workers are killed at the moment of the failure.
 The hosts' links are capped only for the traffic between hosts.
 
 The store's timers do not scale. In a trial at a speed-up of 10, the 10 s until a host is given up outlasted the restart by 40 to 50 s. At 5 they fit, with one exception.
 
-**A host that is lost during its mirror makes the rescue long.** The leader first tries the newest snapshot, which only that host has. It gives that up after 10 s, and then commits the one before. In the
-benchmark such a rescue took up to 93 s, and those waits are the 4 s in the mirror's day. We ran the same failure at a speed-up of 1, on a loaded machine, and the rescue took 58 s, within the restart's 60.
+**A host that is lost during its mirror makes the rescue long.** The leader first tries the newest snapshot, which only that host has. It used to give that up after 10 s, and then commit the one before. In the
+earlier run such a rescue took up to 93 s, and those waits added 4 s to the mirror's day. We ran the same failure at a speed-up of 1, on a loaded machine, and the rescue took 58 s, within the restart's 60.
 That was too little slack, so the leader now [begins the older upload after 2 s](snapshots.md#a-host-that-was-lost-during-its-mirror-slowed-the-rescue).
+On c2004cb the longest rescue took 60.3 s, in which those 2 s count as 10, and the longest wait of a mirrored job beyond its restart was 0.6 s.
 
 ## Being fair to DCP
 
-- It gets a background process, plan caching and shared memory that is used again. We measure both its blocking stager (741 ms a call, 474 of them in the call) and its background stager (729 and 232), and take the cheaper.
+- It gets a background process, plan caching and shared memory that is used again. We measure both its blocking stager (827 ms a call, 519 of them in the call) and its background stager (798 and 233), and take the cheaper.
 - Its store is a local folder, and as many bytes cross the same capped links, perfectly spread. It is charged 1.5 times its bytes, as we are for parity. With no redundancy it would lose about 25 s a day less.
   Its commits took 40 to 42 s and not 37, probably because its planning does not scale. That costs it up to 10 s a day.
-- The trainer is bound by Python, so it feels all of DCP's background thread. If only the time in the call counted for both, arithmetic gives DCP about 360 s at its best and the mirror 69 s, which is 5.2 times fewer.
+- The trainer is bound by Python, so it feels all of DCP's background thread. If only the time in the call counted for both, arithmetic gives DCP about 360 s at its best and the mirror 66 s, which is 5.4 times fewer.
 
 ## The wrong guess
 
@@ -60,5 +82,5 @@ But it was made after a miss and helps only Shardline, so the ratios hold only f
 
 ## The cost of a call on 16 ranks
 
-`python benchmarks/snapshot_cost.py` gave 13.7 and 13.6 ms in two runs, of which 7 ms are in the call, and no full collection. That misses the limit of 10 ms. At 13.6 ms the mirror's day would be 98 s,
-and the ratios 13.8 and 5.9.
+`python benchmarks/snapshot_cost.py` gave 13.7 and 13.6 ms in two runs, of which 7 ms are in the call, and no full collection. That misses the limit of 10 ms. At 13.6 ms the mirror's day would be 95 s,
+and the ratios 14.1 and 6.3.
