@@ -64,3 +64,4 @@ The simulator's first careless jobs were never stopped. Its own observer read `s
 The history checker found a sound program that was stopped (`--seed 7000003`). Its two ranks rolled back, but one rank's host was held up, so the leader had not heard of that rank's restore. After a second it failed the other
 rank's save for "different numbers of restores". That rank went on to its next rollback, and the slow rank's save then raised. The leader now draws that conclusion only about ranks that it has heard from since the save began.
 And a rank that came too late for an attempt is not stopped on that attempt's evidence alone, since the others may simply be a rollback ahead.
+That was only half of it. Three more cases, in the run with failure domains, had a healthy host. If another rank had already had the restore pinned, the agent had nothing to ask, and never told the leader that its rank was restoring. It now does.

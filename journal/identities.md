@@ -82,3 +82,8 @@ once the catalog had retired a step that it lists. The store does not bring the 
 In seed 7004101, one of two witnesses alone heard of a term, and the emptied catalog was recovered from the other, which then began a term of its own.
 `recover` broke the tie for the catalog and left the first node out, but one witness of two cannot outvote the other, so each new leader believed that node and asked for `recover` again.
 Now `recover` has a node that it leaves out drop the rejected terms' notes, but only if they committed nothing and list no checkpoint or kept step that the catalog lacks; otherwise the node keeps them, and the store stays stopped until the operator chooses a side.
+
+## `recover` on a catalog that is intact
+
+In seed 8003736 most nodes were down, and one node of a clone looked like the continuation of an intact catalog. An operator ran `recover`, was shown that it would delete a step, and agreed. Without `--force`, `recover` now offers no deletion
+until the leader has found the catalog to be blank or behind.

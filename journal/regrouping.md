@@ -86,3 +86,5 @@ That reviewer explained a commit, a rescue and the sources of a restored byte co
 - The comment "This is the commit point" was on a call that writes twice.
 - The renaming program had made some names worse. It called one variable `status_reply` although it held a request, because the old name `told` had meant both. That was our wrong guess: that one old word has one meaning.
 - The glossary lacked *job*, without which the rule of fencing cannot be followed.
+
+A second reviewer then began afresh, also explained all three correctly, and found where a new line of `status` would go. That review's ten stumbles were missing exceptions, such as that a job on one host is held without a mirror. They were mended too.

@@ -236,3 +236,7 @@ while the store refuses it, and that is right here, since `keep --undo` would le
 
 `test_a_snapshot_that_a_host_has_given_up_does_not_displace_the_one_before` had a host give up such a snapshot, which [it no longer does](snapshots.md#what-the-simulator-found). The same faults must now resume from that newer step.
 The rule that the test protected, that a snapshot which is given up releases no other, has a unit test of the old name.
+
+## Snapshots "with no fault", while an agent was still stopping
+
+In seeds 208, 8007715 and 8009266 the storm had sent an agent SIGTERM, and it was still committing when the drill without faults began. It skipped the drill's snapshots, as it must. The drill now waits until such agents have exited, and fails if that takes more than 45 s.

@@ -120,6 +120,10 @@ class Drill:
             if isinstance(message, PutFragment) and message.fragment.save.run == self._model.run:
                 puts.append(message)
 
+        try:  # an agent that the storm has told to stop is a fault that is still in force
+            await self._until("agents' exit", CALL_SECONDS, lambda: not any(p.is_alive for p in cluster.told_to_stop))
+        except _FailedError:
+            return
         for commit_every in (1200, 0.01):
             job = self._start(Plot("", step_seconds=0.1, commit_every=commit_every, mirror=mirror), steps=12)
             await job.on_outcome.until(lambda job=job: bool(job.outcomes), CALL_SECONDS)  # type: ignore[misc]

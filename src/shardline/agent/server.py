@@ -246,6 +246,8 @@ class Conversation:
                     await calls.join(launch, self._worker, call, ask.timeout)
                 case api.Resolve():
                     self._worker.member.restores_begun = ask.number + 1
+                    # Even if the pin is known already, or the leader would take a slow restore for a missing one.
+                    launch.report_status(urgently=False)
                     await calls.resolve(launch, self._worker, call, ask)
                 case api.Read():
                     member, self._worker.last_read = self._worker.member, ask.number

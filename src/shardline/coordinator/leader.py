@@ -197,6 +197,9 @@ class Leader:
                 return operator_api.Recovered([])
             plan = self._records.plan_recovery(await self._collect_record_copies(), request.force)
             left_out = [f"{node.name} at {node.address}" for node in plan.left_out]
+            if plan.deletions and not (request.force or self._is_lost or self._records.is_blank):
+                # While most nodes are down, one node of a clone can look like the continuation of an intact catalog.
+                raise UnavailableError("the leader is waiting for more storage nodes, to learn if the catalog is lost")
             if request.is_dry_run or not set(plan.deletions) <= set(request.consent):
                 return operator_api.Recovered(plan.runs, False, plan.deletions, left_out)
             try:

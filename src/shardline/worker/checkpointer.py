@@ -191,6 +191,7 @@ class Checkpointer:
         """Copy the state as `save` does, but leave it in the hosts' memory. This is cheap enough for every step.
 
         The outcome is "held" once a second host has each host's part too, and otherwise "staged". Neither means saved.
+        A job on one host is held without a mirror, and so its snapshots do not survive the loss of that host.
         The store commits the newest snapshot every `commit_every` seconds, at `close`, and when the job fails.
         """
         self._called_at = time.monotonic()

@@ -64,6 +64,27 @@ def test_one_node_of_a_copy_does_not_stop_a_store_whose_few_witnesses_have_lost_
     play(script, Shape(domains=6))
 
 
+def test_recover_offers_no_deletion_from_an_intact_catalog_on_the_word_of_one_node_of_a_copy() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        copy = Drive()
+        copy.root = rehearsed(cluster.drives["node0"].root, cluster.random) or copy.root
+        for each in ("coordinator0", "node0", "node1", "node2"):
+            cluster.kill(each)
+        cluster.start("coordinator0")
+        cluster.start_node(COPY, "node0", "stray:7100", copy, cluster.store)
+        await asyncio.sleep(5)
+        cluster.start("node1")
+        await asyncio.sleep(2)
+        with pytest.raises(UnavailableError, match="to learn if the catalog is lost"):
+            await call(cluster, Recover(force=False, is_dry_run=True), Recovered)
+        cluster.kill(COPY)
+        cluster.start_servers()
+        assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
+
+    play(script, Shape(domains=3))
+
+
 def test_a_few_witnesses_still_show_a_rollback_to_many_nodes_that_were_away() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await keep(cluster, history, 1)

@@ -349,3 +349,25 @@ def test_a_paused_leader_does_not_take_old_news_of_a_live_job_for_a_hang(seconds
         assert not history.commits
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_rank_that_finds_its_restore_already_pinned_is_not_taken_for_one_that_has_left_it_out() -> None:
+    """Its agent had nothing to ask, and so never told the leader that the rank was restoring."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("save"), Action("save", left_out_by=0, waits=False), Action("restore", after_seconds=0.5)]
+        program = Program([*actions, Action("save")], 2, is_in_lockstep=False, uses_all_hosts=True)
+        job = Job(cluster, history, MODEL, program)
+        await job.on_outcome.until(lambda: job.outcomes == ["committed"] * 2, 10)
+        await asyncio.sleep(0.4)
+        (worker := job._ranks[1].process).pause()
+        cluster.network.cuts.append(({worker.machine}, set(cluster.nodes.values())))
+        await asyncio.sleep(0.3)
+        worker.resume()
+        await asyncio.sleep(6)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await job.changed.until(lambda: job.is_over, 60) and not job.errors
+        assert len(history.commits) == 2, job.outcomes
+
+    play(script, Shape(domains=3, hosts=2, is_warm=False))

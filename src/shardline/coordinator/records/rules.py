@@ -1,4 +1,4 @@
-"""Every change that a run's record can undergo. `Records.update` runs each as one catalog transaction.
+"""Every change that a run's record can undergo. `Records.update` applies each in one catalog transaction.
 
     save:  open -> committed -> retired
                 -> aborted

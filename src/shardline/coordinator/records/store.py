@@ -316,7 +316,7 @@ class Records:
             raise
 
     async def _write_and_witness(self, record_copy: RecordCopy, is_commit: bool) -> None:
-        await self._write(record_copy)  # for a save, this is the commit point
+        await self._write(record_copy)  # if `is_commit`, this is the commit point
         self._registry.replicate(record_copy)
         # A commit waits for its witnesses however long that takes. Restores must work with fewer nodes.
         if is_commit:
