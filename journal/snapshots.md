@@ -115,6 +115,9 @@ We first took the former seed for a fault of the check, since one rank had heard
 once it may have reported a snapshot, as it does for a save's upload. While the leader is silent it does not report new snapshots as packed, so those still fail at their deadline.
 Releasing the older snapshot only after every host has acknowledged the newer one was not built, since it would add a round trip to every snapshot.
 
+In seed 8000284 a save found no free arena and took that of the snapshot for which a `flush` was waiting, so the flush failed although that save was about to commit a later step.
+A flush now waits for such a save too. It still fails if the leader hears of the lost arena before any rank has staged the save, and a save still takes an uncommitted snapshot's arena before that of a committed one whose mirror is unfinished.
+
 A storm alone is a weak test of the fifth promise, since with 60 faults in 30 s two hosts are often in trouble. So there are also drills, which stay within the promise.
 
 Wrong guesses and false alarms:

@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from shardline.admin.client import until_committed
+from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
-from simulation.cluster import Cluster, Shape
+from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.faults import next_message, rot_snapshot
 from simulation.history import History
 from simulation.programs import Action, Job, Program
@@ -371,3 +373,22 @@ def test_a_rank_that_finds_its_restore_already_pinned_is_not_taken_for_one_that_
         assert len(history.commits) == 2, job.outcomes
 
     play(script, Shape(domains=3, hosts=2, is_warm=False))
+
+
+def test_a_flush_waits_for_the_save_that_has_taken_its_snapshot_s_arena() -> None:
+    """No mirror ends, so three snapshots fill the arenas. The save takes that of the third during its slow upload."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
+        snapshots = [Action("snapshot", after_seconds=0.1, waits=False) for _ in range(3)]
+        job = start(cluster, history, [*snapshots, Action("save", after_seconds=0.5), FOR_GOOD])
+        await job.changed.until(lambda: job.action == 3, 10)
+        await asyncio.sleep(0.2)
+
+        async def flush() -> int | None:
+            return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
+
+        assert await cluster.new_process("flush", "laptop").spawn(flush()) == 4
+
+    play(script, Shape(domains=3, hosts=2))

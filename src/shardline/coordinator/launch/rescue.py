@@ -133,7 +133,10 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -
         return Flushed(True, target, run.checkpoints[-1].step if run.checkpoints else None)
     owner = launches.get(target[0])
     why = owner.commit_failure.outcome.reason if owner and owner.commit_failure else ""
-    wanted = [each for each in owner.uncommitted_snapshots() if each.sequence >= target[1]] if owner else []
+    # A later save will do too, and it may have taken the snapshot's arena. It has no sequence until it is staged.
+    later = [each for each in owner.live.values() if not each.is_snapshot] if owner else []
+    candidates = [*owner.uncommitted_snapshots(), *later] if owner else []
+    wanted = [each for each in candidates if each.sequence >= target[1] or each.state is StateOnLeader.COLLECTING]
     if owner is None or all(is_lost(each, now) for each in wanted):
         cause = rules.why_fenced(run, record) or why or "The job has rolled it back, or its hosts do not answer."
         raise NotSavedError(f"The newest snapshot of run {run.name!r} cannot be committed. {cause}")
