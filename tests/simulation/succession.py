@@ -63,7 +63,9 @@ class Succession:
             return True
         last = max(number for number, (latest, _) in enumerate(changes) if latest == serial)
         since = [cause for _, cause in changes[last + 1 :]]
-        return since.count("commit") < 3 and all(cause in ("commit", launch) for cause in since)
+        rewinders = [cause for cause in since if cause != "commit"]
+        is_own = all(isinstance(each, Launch) and each.job is launch.job for each in rewinders)
+        return since.count("commit") < 3 and is_own
 
 
 def wrongly_abandoned(before: Run, run: Run) -> list[int]:
