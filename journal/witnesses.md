@@ -89,3 +89,8 @@ durable on its disk, and the leader settled the commit with one witness too few.
 
 A node now reads the file back after the sync. If it is missing or different, the node writes it once more, as after any failed write, and refuses the copy if that fails too. Asking only whether the file exists
 would miss an old folder that was put back. A disk can still be emptied just after the read, but that is the loss of a true witness, which the quorum allows for. The check is unchanged.
+
+## A forced recovery forgot the failure domains
+
+Seed 8007032 failed with `unsafe quorum`, because `recover --force` wrote a store record with no quorum and no domains, so the rule for records of an older release took seven nodes on three servers for seven
+domains, of which a commit needed two. The leader usually replaces that quorum at once, but here most disks were read-only and it could not, so the recovery now builds its quorum with `quorum_of` from the nodes' real domains.

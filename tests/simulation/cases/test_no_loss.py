@@ -10,6 +10,7 @@ import pytest
 from shardline.coordinator.records.store import RECORDS_PREFIX
 from shardline.coordinator.upkeep import garbage
 from shardline.errors import CatalogLostError, UnavailableError
+from shardline.format.records import Quorum
 from shardline.limits import RESERVED_BYTES
 from shardline.node.filesystem import Usage
 from shardline.plan import save as save_plan
@@ -341,3 +342,31 @@ def test_a_full_disk_loses_its_surplus_at_once_and_the_others_wait() -> None:
         assert {len(each) for each in expected.values()} == {1, 2} and set(await ls(cluster)) == {2}
 
     play(script, Shape(domains=8, spares=2))
+
+
+def test_a_forced_recovery_counts_the_witnesses_that_are_left_by_their_failure_domains() -> None:
+    """Most disks take no records, so the leader cannot replace the quorum that the recovery has made."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        auditor = Auditor(cluster, history)
+        cluster.start_servers()
+        await finish(start(cluster, history, Action("save")))
+        for name in ("coordinator0", "node0", "node7"):  # two domains are silent, so the next leader waits
+            cluster.kill(name)
+        for node in cluster.nodes_on("server0", "server2"):
+            cluster.drives[node].is_read_only = True
+        cluster.start("coordinator0")
+        await asyncio.sleep(2)
+        auditor.witnesses.recoveries[True] += 1
+        assert (await call(cluster, Recover(force=True), Recovered)).is_done
+        auditor.witnesses.recoveries[True] -= 1
+        left = {name: domain for name, domain in cluster.nodes.items() if cluster.is_alive(name)}
+        assert auditor.store.quorums == [Quorum(left, needed=2, silent_max=1)]
+        for drive in cluster.drives.values():
+            drive.is_read_only = False
+        await asyncio.sleep(5)
+        assert await finish(start(cluster, history, Action("restore"), Action("save")), 60) == ["committed"] * 2
+        assert [*cluster.violations, *history.check()] == []
+
+    cluster = Cluster(Loop(0), Shape(domains=3, disks=3))
+    cluster.loop.run(script(cluster, History()))

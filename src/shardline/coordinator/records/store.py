@@ -265,10 +265,12 @@ class Records:
         if force:
             drained = self.store.drained
             nodes = {node.name: node.address for node in plan.believed if node.name not in drained}
-            vouching = {node.name: node.address for node in plan.believed if STORE_KEY in node.record_copies}
-            store = Store({name: nodes[name] for name in nodes if name in vouching} or dict(nodes), [], drained)
+            vouching = {node.name for node in plan.believed if STORE_KEY in node.record_copies}
+            domains = self.store.domains | {node.name: node.domain for node in self._nodes if node.node_report}
+            names = [name for name in nodes if name in vouching] or nodes
+            witnesses = [NodeState(name, nodes[name], domain=domains.get(name, name)) for name in names]
             # The others are witnesses no longer. They stay nodes, or what they hold would be reported as lost.
-            store.nodes = self.store.nodes | nodes
+            store = Store(self.store.nodes | nodes, [], drained, domains, quorum.quorum_of(witnesses))
             self.store = self._newest_store = store
             await self.begin_term()
 
