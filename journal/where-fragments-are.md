@@ -59,6 +59,11 @@ Both now ask whether the note that was sent declares the save dead.
 - **That requests pile up behind a paused leader.** Two tests of dropping them passed without the fix. A retry needs a new connection, which a paused leader does not greet, so only the first request waits there. The long queue
   had been the lock under which holders were looked up for one host after another. They are now looked up once for all hosts, and the leader drops a request whose client has hung up, before and after working on it.
 
+## A margin that stayed too low
+
+In seed 8007556, `ls` said for good that a whole checkpoint could lose one domain instead of two, because the leader noted the nodes' version before it read the manifest, and looked at which nodes were up only afterwards.
+A node that was down at that look, and back before anybody asked for the version again, left the low count looking current, so the leader now keeps a count only if the version is the same at both moments.
+
 ## What still grows
 
 A run's record lists its checkpoints, and goes to every node at each change, so a save costs a little more for each checkpoint of its own run. A survey names each run's note. The leader's idle rounds

@@ -98,14 +98,17 @@ class Tolerances:
         await asyncio.sleep(0)
         versions, is_listed = (registry.version_of(save), registry.nodes_version()), registry.is_listed(save)
         try:
-            tolerates = await ask(
-                (await self._manifest_store.fragment_map(save)).among(registry.up()), FragmentMap.tolerance
-            )
+            fragment_map = await self._manifest_store.fragment_map(save)
+            # A node may have gone down while the manifest was read. If it came back before anybody asked for the
+            # version again, a count that was made without it would pass for current, and would never be corrected.
+            are_nodes_the_same = registry.nodes_version() == versions[1]
+            tolerates = await ask(fragment_map.among(registry.up()), FragmentMap.tolerance)
         except ShardlineError:  # the manifest cannot be read, which may be over at the next try
             return -1 if is_listed and registry.is_listed(save) and not registry.is_dead(save) else None
         if registry.is_dead(save) or not self._can_count(save) or (tolerates < 0 and not registry.is_listed(save)):
             return None
-        self._counts[save] = _Count(versions, tolerates)
+        if are_nodes_the_same:
+            self._counts[save] = _Count(versions, tolerates)
         return tolerates
 
 
