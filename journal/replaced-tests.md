@@ -240,9 +240,10 @@ The rule that the test protected, that a snapshot which is given up releases no 
 ## Snapshots "with no fault", while an agent was still stopping
 
 In seeds 208, 8007715 and 8009266 the storm had sent an agent SIGTERM, and it was still committing when the drill without faults began. It skipped the drill's snapshots, as it must. The drill now waits until such agents have exited, and fails if that takes more than 45 s.
+
 ## A job's own rewind, made with another object
 
 In seed 8007210 a job restored step 7 and asked for a rewind to step 6, which the store made although the call never returned. The job then saved step 8 with another Checkpointer, and the check called that stale.
 But the promise speaks of "somebody else's rewind", and says that such a Checkpointer counts as the same job. The check already pooled the restores of a whole job, and accepted the same calls on one Checkpointer, yet it compared rewinds by launch.
 It now compares them by job, so it accepts this one case more, and an operator's or another job's rewind counts as before. Having the store refuse the save was not built, since the rule would then depend on how many objects a program uses.
-`cases/test_first_save.py` has both cases, and shows that the check still catches a store that overlooks another job's rewind.
+`cases/test_first_save.py` has both cases, and shows that the check still catches a store that overlooks another job's rewind. A second reader agrees.
