@@ -61,3 +61,8 @@ That was 1.19 times until a batch was kept to about one lot.
 - A longer pause costs its own length: with 20 s, the restore took 22.5 s and read 1.02 times. After 30 s, what the host has missed is read again.
 - A host that reaches the leader but no peer reads the whole checkpoint. The others now wait for it for up to 30 s at each lot, where they waited once. So they do for a dead host while there is no leader.
 - A new leader does not know the lots. An agent that is restarted after a change of leader fetches what it lacks from storage, alone.
+
+## Connections from before a reboot
+
+In seed 8003688 the pause was not the cause: two owners had idle connections to three machines that had since lost power, each connection broke at its first use, and so all readers went around those owners for good and storage was asked for 191 blocks, where 181 are allowed.
+A read now asks a node whose connection broke once more, after the nodes that it has not asked; since this also changes that seed's earlier history, the evidence is the scripted case in `test_power_cuts.py`, which failed on all three of its seeds before.

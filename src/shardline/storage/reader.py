@@ -123,6 +123,7 @@ class _Fetch:
         self._room = carve(buffer, segment.width, segment.records_size(blocks))
         self._pending: dict[int, asyncio.Task[None]] = {}
         self._laggards: set[str] = set()
+        self._asked_again: set[tuple[int, str]] = set()
 
     def first(self, count: int) -> dict[int, memoryview]:
         return dict(list(self.records.items())[:count])
@@ -197,7 +198,13 @@ class _Fetch:
             self._reply_seconds.append(clock.now() - self._last_heard[index])
             self.records[index] = room
         except ShardlineError as error:
-            self.errors.append(error)
+            # A pooled connection to a machine that has rebooted breaks at its next use, although the node is well. The
+            # client then drops the others, so the node gets one more try, after those that have not been asked yet.
+            if isinstance(error.__cause__, ConnectionError) and (index, node) not in self._asked_again:
+                self._asked_again.add((index, node))
+                self._untried.append((index, node))
+            else:
+                self.errors.append(error)
         finally:
             self._replying.discard(index)
             del self._pending[index]

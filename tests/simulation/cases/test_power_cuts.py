@@ -5,13 +5,14 @@ from collections.abc import Sequence
 
 import pytest
 
-from shardline.protocol.messages import Message
+from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import GetRecords, PutFragment, Rebuild
 from shardline.protocol.peer_api import GetBlocks
 from simulation.cluster import Cluster, Shape
 from simulation.disk import Folder
 from simulation.faults import next_message
 from simulation.history import History
+from simulation.loop import Process
 from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 
@@ -58,6 +59,35 @@ def test_a_save_goes_on_when_its_nodes_are_back(seed: int) -> None:
         assert await job.changed.until(lambda: job.is_over, SECONDS_MAX) and job.outcomes == ["committed"]
 
     play(script, Shape(domains=6), seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_connections_from_before_a_reboot_do_not_make_readers_go_around_an_owner(seed: int) -> None:
+    """The agents still have idle connections to the nodes, and learn only by using them that they are broken."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        async def restore() -> None:
+            program = Program([Action("restore")], 4, read_only=True, axes=(0, 1), uses_all_hosts=True)
+            job = Job(cluster, history, MODEL, program)
+            assert await job.changed.until(lambda: job.is_over, 60) and not job.errors
+
+        await save(cluster, history)
+        await restore()
+        for machine in cluster.nodes.values():
+            cluster.power_off(machine)
+            cluster.power_on(machine)
+        await asyncio.sleep(SECONDS_MAX)
+        failures = list[Failure]()
+
+        def note_failure(sender: Process, _: str, message: Message) -> None:
+            if sender.machine in cluster.hosts and isinstance(message, Failure):
+                failures.append(message)
+
+        cluster.taps.append(note_failure)
+        await restore()
+        assert not failures
+
+    play(script, Shape(domains=6, hosts=4, is_warm=False), seed)
 
 
 def test_readers_do_not_wait_for_a_home_that_has_lost_power() -> None:
