@@ -89,3 +89,12 @@ durable on its disk, and the leader settled the commit with one witness too few.
 
 A node now reads the file back after the sync. If it is missing or different, the node writes it once more, as after any failed write, and refuses the copy if that fails too. Asking only whether the file exists
 would miss an old folder that was put back. A disk can still be emptied just after the read, but that is the loss of a true witness, which the quorum allows for. The check is unchanged.
+
+## Not fixed: every disk fills in the middle of a commit
+
+Seed 8000385 still fails, and its check is right. The disks filled after the leader had checked the save's fragments and found enough witnesses at hand, but before the commit's record copy reached them.
+The commit is then in the catalog, and `Records.update` holds the run's lock while it waits for witnesses without a limit, so a reader cannot join. A new leader waits too, in `witness_inherited_commits`.
+A script that fills the disks when the unsettled copy is sent showed both: no restore in 60 s, and a restore within 10 s once there was room.
+
+We built neither of the two short ways out. If readers were given the unwitnessed step, a lost catalog could take back a step that a job has restored. If the leader withdrew the commit, a node that had stored it
+could bring it back in a recovery, after others had deleted its fragments. A sound fix lets readers join and pin the last settled checkpoint while the commit waits, also under a new leader.
