@@ -66,3 +66,6 @@ That was 1.19 times until a batch was kept to about one lot.
 
 In seed 8003688 the pause was not the cause: two owners had idle connections to three machines that had since lost power, each connection broke at its first use, and so all readers went around those owners for good and storage was asked for 191 blocks, where 181 are allowed.
 A read now asks a node whose connection broke once more, after the nodes that it has not asked; since this also changes that seed's earlier history, the evidence is the scripted case in `test_power_cuts.py`, which failed on all three of its seeds before.
+
+**Open.** With this change seed 108 takes another course and fails, where it passed before. A `recover` at 23.8 s, just after a node of a cloned store had announced itself as node1, lost step 2, and the checks
+`retention`, `deaf leader` and `false catalog loss` fired. The change does not touch recovery, so we suspect an older defect, but we have not found the cause.
