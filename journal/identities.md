@@ -85,5 +85,5 @@ Now `recover` has a node that it leaves out drop the rejected terms' notes, but 
 
 ## `recover` on a catalog that is intact
 
-In seed 8003736 most nodes were down, and one node of a clone looked like the continuation of an intact catalog. An operator ran `recover`, was shown that it would delete a step, and agreed. Without `--force`, `recover` now offers no deletion
-until the leader has found the catalog to be blank or behind.
+In seed 8003736 most nodes were down, and one node of a clone looked like the continuation of an intact catalog. An operator ran `recover`, was shown that it would delete a step, and agreed. Without `--force`, `recover` now changes nothing
+until the leader has found the catalog to be blank or behind. We first refused only plans that list a deletion. Seed 108 then lost a step through a plan that listed none, since it took the clone's record for a later one of the same store.

@@ -94,3 +94,11 @@ would miss an old folder that was put back. A disk can still be emptied just aft
 
 Seed 8007032 failed with `unsafe quorum`, because `recover --force` wrote a store record with no quorum and no domains, so the rule for records of an older release took seven nodes on three servers for seven
 domains, of which a commit needed two. The leader usually replaces that quorum at once, but here most disks were read-only and it could not, so the recovery now builds its quorum with `quorum_of` from the nodes' real domains.
+## Not fixed: every disk fills in the middle of a commit
+
+Seed 8000385 still fails, and its check is right. The disks filled after the leader had checked the save's fragments and found enough witnesses at hand, but before the commit's record copy reached them.
+The commit is then in the catalog, and `Records.update` holds the run's lock while it waits for witnesses without a limit, so a reader cannot join. A new leader waits too, in `witness_inherited_commits`.
+A script that fills the disks when the unsettled copy is sent showed both: no restore in 60 s, and a restore within 10 s once there was room.
+
+We built neither of the two short ways out. If readers were given the unwitnessed step, a lost catalog could take back a step that a job has restored. If the leader withdrew the commit, a node that had stored it
+could bring it back in a recovery, after others had deleted its fragments. A sound fix lets readers join and pin the last settled checkpoint while the commit waits, also under a new leader.
