@@ -69,6 +69,9 @@ def plan(catalog: CopiesByKey, holders: Sequence[RecordHolder], is_catalog_forei
         record_copy.key: record_copy
         for record_copy in sorted([*held, *usable], key=lambda record_copy: record_copy.version)
     }
+    if source and catalog and STORE_KEY not in newest:
+        # A node that has a run's record of a term, but not yet the store's, does not fit even itself. Wait for others.
+        return RecoveryPlan(None, [], [], [], list(holders), [])
     if source:
         newest |= {key: _blank_run(key, newest[STORE_KEY]) for key in catalog if key not in newest}
     changes = sorted(
