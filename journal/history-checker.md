@@ -476,3 +476,27 @@ and shared them with the test suite for the first seven.
 | Simulator | 600,742 | 114,009 | 1, of [a check that was wrong](replaced-tests.md#the-probe-that-found-an-empty-run) |
 
 All three soaks were level after 1,000 saves.
+
+## The long checks after snapshots
+
+**`make faults` has not passed as a whole on this code.** It ran once, on c2004cb with `FIRST=7000000`. The three soaks and one run of the history checker passed. The simulator and two runs of the history checker failed.
+After each round of fixes its parts ran again on separate machines, so that a round took minutes.
+
+| Commit | Check | Result |
+|---|---|---|
+| c2004cb | History checker, 3,074 faults | 4 sound programs were stopped for [unequal restores](handling-failures.md#a-slow-restore-was-taken-for-a-missing-one), which is fixed. 2 rewinds timed out while the test suite shared the machine. |
+| 0e96f7c | Seeds from 7000000, 10,000 of them | 5 fail. Each was diagnosed and mended. |
+| Before 57b6b80 | Seeds from 8000000, 10,000 of them | 9 fail. All but [8000385](witnesses.md#not-fixed-every-disk-fills-in-the-middle-of-a-commit) are mended. |
+| 57b6b80 | Two runs of the history checker at once, at a load of 150 to 180 on 32 cores | 323 violations, all of them timeouts, missed floors, or two stores that never got going. Running them together was our mistake. |
+| 8a469d1 | Seeds from 9000000, 10,000 of them | 3 fail. 9001404, a crash in `recover`, is fixed in 0a29a57. |
+| 0a29a57 | History checker, 18 stores on a machine each, 3,077 faults | 3 violations. No restore was wrong, and no commit or held snapshot was lost. |
+
+These are still open. None of them loses data.
+
+- **Seed 8000385.** If every disk fills in the middle of a commit, restores of that run wait until there is room.
+- **Seed 9000334.** A job skipped one snapshot that it need not have, just after a snapshot's outcome. The cause is not known.
+- **Seed 9003126.** After a lost catalog was recovered without one node, that node is refused as a clone's, so the checkpoints stay without a margin until an operator empties it.
+- **A rewind with all nodes down** (`--seed 9000001 --catalogs sqlite --faults 167`) exited as refused, and said that the catalog has the change but too few nodes do. That outcome is unknown, so the exit code should say so.
+- **Two of the 18 stores made no `flush` that counted,** and so missed that floor. The floor was not lowered.
+
+Each 10,000 new seeds still found something, so more defects of this rarity are likely.
