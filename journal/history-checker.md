@@ -497,6 +497,6 @@ These are still open. None of them loses data.
 - **Seed 9000334.** A job skipped one snapshot that it need not have, just after a snapshot's outcome. The cause is not known.
 - **Seed 9003126.** After a lost catalog was recovered without one node, that node is refused as a clone's, so the checkpoints stay without a margin until an operator empties it.
 - **A rewind with all nodes down** (`--seed 9000001 --catalogs sqlite --faults 167`) exited as refused, and said that the catalog has the change but too few nodes do. That outcome is unknown, so the exit code should say so.
-- **Two of the 18 stores made no `flush` that counted,** and so missed that floor. The floor was not lowered.
+- **Two of the 18 stores made no `flush` that counted,** and so missed that floor. The floor was not lowered. Such a store now [runs on](replaced-tests.md#a-run-of-the-history-checker-that-has-not-met-every-case-yet), which has not been tried at that length.
 
 Each 10,000 new seeds still found something, so more defects of this rarity are likely.

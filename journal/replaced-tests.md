@@ -247,3 +247,9 @@ In seed 8007210 a job restored step 7 and asked for a rewind to step 6, which th
 But the promise speaks of "somebody else's rewind", and says that such a Checkpointer counts as the same job. The check already pooled the restores of a whole job, and accepted the same calls on one Checkpointer, yet it compared rewinds by launch.
 It now compares them by job, so it accepts this one case more, and an operator's or another job's rewind counts as before. Having the store refuse the save was not built, since the rule would then depend on how many objects a program uses.
 `cases/test_first_save.py` has both cases, and shows that the check still catches a store that overlooks another job's rewind. A second reader agrees.
+
+## A run of the history checker that has not met every case yet
+
+A run of 81 faults broke no promise, but failed since it had met no rescue by a partner. Two runs of 171 faults had likewise met no flush. A fixed number of faults leaves that to chance.
+A store that lacks one of the snapshots' cases now goes on, for at most half as many faults again. The floors are the same, those that count per fault grow with the longer run, and every added fault is judged too.
+A second reader agrees with this change and with the two about an operator's kept step and a stopping agent. That reader noted that floors which only several stores must meet together can still be missed by chance, and that the drill does not see the memory of a refused snapshot come back.

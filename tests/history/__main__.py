@@ -77,7 +77,8 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
     faults = Faults(roles, conductor, supervisor, walls, disks)
     with supervisor.running():
         is_working, bursts = conductor.start(), itertools.count()
-        while is_working and faults.count < count:
+        # Whether a run meets each kind of rescue is left to chance. One that has not goes on for a while.
+        while is_working and (faults.count < count or (faults.count < 1.5 * count and _lacks_a_case(conductor))):
             is_working = faults.burst(f"{seed} {next(bursts)}", kinds.split(","))
             if stop_at and any(each.promise == stop_at for each in check(conductor.history[:])):
                 return
@@ -93,6 +94,11 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
     if supervisor.exits:  # as etcd does on a full disk
         print(f"In {folder.name}, these ended by themselves and were started again: {supervisor.exits}")
     shutil.rmtree(disks, ignore_errors=True)
+
+
+def _lacks_a_case(conductor: Conductor) -> bool:
+    counts = figures(conductor.history[:])
+    return any(counts[name] < least for name, least in check_snapshots.floors(counts).items())
 
 
 @app.command()
