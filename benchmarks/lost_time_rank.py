@@ -3,10 +3,12 @@
 Its state is a function of the step and the global position, so that a rank of any layout can check every byte.
 """
 
+import contextlib
 import itertools
 import json
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
@@ -14,8 +16,6 @@ from shardline import Checkpointer, Shard
 from shardline.bench import content
 from shardline.bench.workload import WeightPiece
 from shardline.worker.pinned import Pinned
-from shardline.worker.restore import RestoreTarget
-from shardline.worker.state import State
 
 TENSORS, SHAPE = 24, (1020, 1020)
 STATE_BYTES = TENSORS * SHAPE[0] * SHAPE[1] * 4
@@ -59,9 +59,12 @@ class _TimedCheckpointer(Checkpointer):
 
     moments = 0.0, 0.0
 
-    def _fill(self, pinned: Pinned, state: State) -> RestoreTarget:
-        self.moments = time.monotonic(), pinned.checkpoint.committed_at
-        return super()._fill(pinned, state)
+    @contextlib.contextmanager
+    def pin(self, step: int | None = None, *, rewind: bool = False) -> Iterator[Pinned | None]:
+        with super().pin(step, rewind=rewind) as pinned:
+            if pinned:
+                self.moments = time.monotonic(), pinned.committed_at
+            yield pinned
 
 
 class Shardline:

@@ -20,7 +20,23 @@ from shardline.errors import (
 
 if TYPE_CHECKING:
     from shardline.admin.client import Admin
-    from shardline.worker import Checkpointer, Commit, Outcome, PerRank, Save, Shard
+    from shardline.worker import (
+        Checkpointer,
+        Commit,
+        Description,
+        DeviceArray,
+        Outcome,
+        PerRank,
+        Pinned,
+        RestoreOptions,
+        RestoreReport,
+        Save,
+        SavedTensor,
+        Shard,
+        State,
+        Typed,
+        check_restore_options,
+    )
 else:
 
     def __getattr__(name: str) -> object:
@@ -39,6 +55,8 @@ __all__ = [
     "Checkpointer",
     "Commit",
     "DataLossError",
+    "Description",
+    "DeviceArray",
     "InternalError",
     "InvalidInputError",
     "LaunchError",
@@ -47,10 +65,17 @@ __all__ = [
     "Outcome",
     "PerRank",
     "PinExpiredError",
+    "Pinned",
+    "RestoreOptions",
+    "RestoreReport",
     "Save",
+    "SavedTensor",
     "Shard",
     "ShardlineError",
     "StagingError",
+    "State",
+    "Typed",
     "UnavailableError",
     "VersionError",
+    "check_restore_options",
 ]

@@ -86,8 +86,16 @@ async def list_steps(context: AgentContext, run: str, call: Call) -> None:
     call.answer(await _persist(call, lambda: context.leader.call(ListSteps(run), Steps)))
 
 
-async def list_contents(context: AgentContext, save: SaveId, prefix: str, call: Call) -> None:
-    call.answer(Contents(await _persist(call, lambda: list_tensors(context.leader, save, prefix))))
+async def list_contents(context: AgentContext, launch: HostLaunch, serial: int, call: Call) -> None:
+    """All workers of a launch ask this together, so the leader is asked only once for each host."""
+
+    async def ask_once() -> Contents:
+        async with launch.listing:
+            if serial not in launch.contents:
+                launch.contents = {serial: Contents(await list_tensors(context.leader, SaveId(launch.id.run, serial)))}
+            return launch.contents[serial]
+
+    call.answer(await _persist(call, ask_once))
 
 
 async def _persist(call: Call, attempt: Callable[[], Awaitable[T]]) -> T:

@@ -11,7 +11,7 @@ from shardline.errors import InternalError, ShardlineError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import RETRY_SECONDS, SILENT_WORKER_SECONDS
-from shardline.protocol.agent_api import Decided, Fenced, LaunchNews, Resolve
+from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve
 from shardline.protocol.coordinator_api import (
     HostStatus,
     HostStatusReply,
@@ -66,6 +66,9 @@ class HostLaunch:
         self.absent = ""
         self.run_has_checkpoints = False
         self.changed = Notifier()
+        self.contents: dict[int, Contents] = {}
+        """What the checkpoint that was last listed holds, under its serial. `listing` is held while that is fetched."""
+        self.listing = asyncio.Lock()
         self._context = context
         self._agent_id = clock.new_id()
         self.saves = HostSaves(launch, context, self._admitted, self.report_status)

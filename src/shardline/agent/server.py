@@ -257,7 +257,7 @@ class Conversation:
                 case api.AskSteps():
                     await calls.list_steps(self._context, launch.id.run, call)
                 case api.AskContents():
-                    await calls.list_contents(self._context, SaveId(launch.id.run, ask.serial), ask.prefix, call)
+                    await calls.list_contents(self._context, launch, ask.serial, call)
                 case api.EvictWarmCache():
                     self._context.warm_cache.forget_ended_launches()
                     call.answer(Done())

@@ -46,10 +46,6 @@ class ManifestHeader(msgspec.Struct, array_like=True):
     def pages_of_names(self, names: Iterable[str]) -> list[int]:
         return sorted({bisect_right(self.first_names, name) - 1 for name in names} - {-1})
 
-    def pages_of_prefix(self, prefix: str) -> list[int]:
-        first = max(bisect_right(self.first_names, prefix) - 1, 0)
-        return list(range(first, bisect_right(self.first_names, prefix, key=lambda name: name[: len(prefix)])))
-
     def read_chunk_pages(self, pages: Sequence[bytes]) -> Listings:
         none, corners = np.zeros(0, np.int64), np.zeros((0, self.dimensions), np.int64)
         empty = Listings(none, corners, corners, none, none, none)

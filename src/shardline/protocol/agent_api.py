@@ -100,7 +100,6 @@ class AskSteps(Ask):
 
 class AskContents(Ask):
     serial: int
-    prefix: str
 
 
 class EvictWarmCache(Ask):

@@ -53,6 +53,7 @@ async def get_listings(leader: LeaderClient, save: SaveId, keys: Ints) -> list[b
     return list(dict.fromkeys(pages))  # one page can come in two replies
 
 
-async def list_tensors(leader: LeaderClient, save: SaveId, prefix: str = "") -> list[Tensor]:
-    pages = await get_pages(leader, save, (await get_manifest_header(leader, save)).pages_of_prefix(prefix))
-    return [tensor for tensor in read_tensor_pages(pages).tensors if tensor.name.startswith(prefix)]
+async def list_tensors(leader: LeaderClient, save: SaveId) -> list[Tensor]:
+    header = await get_manifest_header(leader, save)
+    pages = await get_pages(leader, save, list(range(len(header.first_names))))
+    return read_tensor_pages(pages).tensors

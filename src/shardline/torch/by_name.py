@@ -127,9 +127,11 @@ class NamedTarget:
         tensors: Mapping[str, torch.Tensor],
         saved: Sequence[Tensor],
         read_values: ReadValues,
+        new_name: Callable[[str], str],
     ) -> None:
         """`optimizer` is None if the program gave only its `state_dict()`."""
         self._name, self._state, self._numbers = name, state, numbers_of(state)
+        self._new_name = new_name
         parameters: list[Any] = parameters_of(optimizer) if optimizer else [None] * len(self._numbers)
         remaining = iter(parameters)
         self._groups = name_groups(
@@ -148,7 +150,7 @@ class NamedTarget:
     def state_dict(self) -> dict[str, Any]:
         """Return what the optimizer can load. Raise if one of its parameters or groups has no counterpart."""
         stored = dict(self.stored)
-        saved = [_parse(key, options["params"]) for key, options in stored["param_groups"].items()]
+        saved = [self._parse(key, options["params"]) for key, options in stored["param_groups"].items()]
         sources = [self._sources_of(group, saved) for group in self._groups]
         (entries,) = stored.pop(_OTHER_STATE, ({},))
         taken = set()
@@ -162,6 +164,12 @@ class NamedTarget:
         ]
         return stored | {"state": entries, "param_groups": groups}
 
+    def _parse(self, key: str, names_as_json: str) -> Group:
+        """A parameter counts as renamed only if its state is, or it would be matched and get no moments."""
+        prefix, saved = f"{self._name}.state.", json.loads(names_as_json)
+        names = [[self._new_name(prefix + name).removeprefix(prefix) for name in each] for each in saved]
+        return Group(key, names, names_as_json)
+
     def _find_saved_names(self, keys: list[str], saved: Sequence[Tensor], read_values: ReadValues) -> list[str]:
         """Return the name under which each parameter's state was stored, if it had any.
 
@@ -173,7 +181,7 @@ class NamedTarget:
             lists = [names for group in self._groups for names in group.names]
             return [next((name for name in names if name in with_state), names[0]) for names in lists]
         values = read_values([f"{self._name}.param_groups.{key}.params" for key in keys])
-        groups = [_parse(key, values[f"{self._name}.param_groups.{key}.params"]) for key in keys]
+        groups = [self._parse(key, values[f"{self._name}.param_groups.{key}.params"]) for key in keys]
         return [name for group in self._groups for _, name in self._sources_of(group, groups)]
 
     def _sources_of(self, group: Group, saved: list[Group]) -> list[tuple[Group, str]]:
@@ -236,10 +244,6 @@ class NamedTarget:
             if isinstance(value, torch.Tensor) and isinstance(present.get(option), torch.Tensor):
                 options[option] = value.to(present[option].device)
         return {**present, **copy.deepcopy(options)}
-
-
-def _parse(key: str, names_as_json: str) -> Group:
-    return Group(key, json.loads(names_as_json), names_as_json)
 
 
 def _is_found(group: Group, keys: Container[str], with_state: Container[str]) -> bool:

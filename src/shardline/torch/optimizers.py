@@ -87,7 +87,7 @@ def blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor 
         return None
     dtype = dtype_named(saved.dtype, saved.name)
     if parameter is not None and saved.shape == parameter.shape and not saved.name.endswith(".step"):
-        return torch.empty_like(parameter, dtype=dtype)
+        return torch.zeros_like(parameter, dtype=dtype)  # A resized restore leaves new padding as it is.
     return torch.empty(saved.shape, dtype=dtype, device="cpu")
 
 

@@ -5,7 +5,7 @@ is one value here, and an optimizer beside its model, which `by_name` describes.
 """
 
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import replace
 from itertools import chain
 from typing import Any
@@ -31,13 +31,11 @@ from shardline.torch.optimizers import (
     refuse_reordered_groups,
     shape_by_position,
 )
-from shardline.torch.tensors import Sharder
+from shardline.torch.tensors import Sharder, data_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker import PerRank, Shard
+from shardline.worker.pinned import Contents
 from shardline.worker.state import State, gains_keys, require_saved_keys
-
-Contents = Callable[[str], list[Tensor]]
-"""What a checkpoint has under a prefix."""
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank
 _PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
@@ -72,7 +70,7 @@ class Tree:
         elif isinstance(value, np.ndarray):
             self._add(name, value)
         elif _is_array(value):
-            self.shards[name] = [value] if isinstance(value, Shard) else list(value)
+            self.shards[name] = [_viewed(name, each) for each in ([value] if isinstance(value, Shard) else value)]
             self._add(name, self.shards[name])
         elif isinstance(value, PerRank):
             self._add(name, self._per_rank(name, value))
@@ -140,8 +138,8 @@ class Template(Tree):
 
     def __init__(self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues) -> None:
         self._state = state
-        self._ask_contents = contents
-        self._listings: dict[str, list[Tensor]] = {}
+        self._contents, self._new_name = contents.under, contents.new_name
+        self._missing: Container[str] = ()
         self._read_values = read_values
         self._state_dicts: dict[str, Any] = {}
         self._branches: dict[str, Any] = {}
@@ -157,7 +155,9 @@ class Template(Tree):
         self.passed_over = sorted(unasked | (self._saved_of_short_branches - self.flat.keys()))
         """What objects, lists and empty dicts do not ask for now. Other ranks may, as the stages of a pipeline do."""
 
-    def settle(self) -> None:
+    def settle(self, missing: Iterable[str] = ()) -> None:
+        """The entries that were `missing` from the checkpoint keep their values."""
+        self._missing = set(missing)
         refuse_different_values(self._branches, self._values, self.flat)
         for name, branch in self._branches.items():
             refuse_reordered_groups(name, branch, self.flat)
@@ -165,18 +165,21 @@ class Template(Tree):
             refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
         self._settle_branch("", self._state)
 
-    def _contents(self, prefix: str) -> list[Tensor]:
-        """Ask the store only for what no earlier answer covers."""
-        for known, listing in self._listings.items():
-            if prefix.startswith(known):
-                return [each for each in listing if each.name.startswith(prefix)]
-        self._listings[prefix] = listing = self._ask_contents(prefix)
-        return listing
+    def _resized_like(self, parameter: str, tensors: Mapping[str, torch.Tensor], saved: Tensor) -> Tensor:
+        """A moment that was saved with its parameter's shape takes the shape that the parameter has now."""
+        if parameter not in tensors or not saved.is_array or (shape := tuple(tensors[parameter].shape)) == saved.shape:
+            return saved
+        was_alike = any((each.name, each.shape) == (parameter, saved.shape) for each in self._contents(parameter))
+        return Tensor(saved.name, saved.dtype, shape) if was_alike else saved
 
     def _visit_optimizers(self, tensors: dict[str, torch.Tensor]) -> None:
         for name, (optimizer, state) in list(self._numbered.items()):
             if saved_group_keys(name, saved := self._contents(f"{name}.")):
-                self._named[name] = NamedTarget(name, state, optimizer, tensors, saved, self._read_values)
+                owners = (each.name.removeprefix(f"{name}.state.").rpartition(".")[0] for each in saved)
+                saved = [self._resized_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
+                self._named[name] = NamedTarget(
+                    name, state, optimizer, tensors, saved, self._read_values, self._new_name
+                )
                 self._enter(name, self._named[name].stored)
                 continue
             shape_by_position(name, state, optimizer, saved)
@@ -251,7 +254,7 @@ class Template(Tree):
 
     def _settle(self, name: str, value: Any) -> Any:
         """Return what belongs where `value` is."""
-        if isinstance(value, torch.Tensor) or _is_array(value):
+        if isinstance(value, torch.Tensor) or _is_array(value) or name in self._missing:
             pass
         elif isinstance(value, PerRank) and is_stateful(value.value):
             value.value.load_state_dict(from_plain(name, self.flat[name].value))
@@ -304,6 +307,11 @@ def _unshared(value: Any) -> Any:
     if type(value) is list:
         return [_unshared(item) for item in value]
     return value.clone() if isinstance(value, torch.Tensor) else value
+
+
+def _viewed(name: str, shard: Shard) -> Shard:
+    """A program may give a Shard whose data is a tensor."""
+    return replace(shard, data=data_of(name, shard.data)) if isinstance(shard.data, torch.Tensor) else shard
 
 
 def _is_array(value: object) -> bool:

@@ -1,7 +1,26 @@
 """The library that trainers call. It describes and copies bytes, and talks only to its host's agent."""
 
 from shardline.worker.checkpointer import Checkpointer
+from shardline.worker.devices import DeviceArray, Typed
+from shardline.worker.fitting import RestoreOptions, RestoreReport, check_restore_options
 from shardline.worker.outcome import Commit, Outcome, Save
-from shardline.worker.state import PerRank, Shard
+from shardline.worker.pinned import Description, Pinned, SavedTensor
+from shardline.worker.state import PerRank, Shard, State
 
-__all__ = ["Checkpointer", "Commit", "Outcome", "PerRank", "Save", "Shard"]
+__all__ = [
+    "Checkpointer",
+    "Commit",
+    "Description",
+    "DeviceArray",
+    "Outcome",
+    "PerRank",
+    "Pinned",
+    "RestoreOptions",
+    "RestoreReport",
+    "Save",
+    "SavedTensor",
+    "Shard",
+    "State",
+    "Typed",
+    "check_restore_options",
+]

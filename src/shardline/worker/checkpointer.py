@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Self
+from typing import NamedTuple, Self, Unpack
 
 from shardline.errors import (
     InvalidInputError,
@@ -22,8 +22,9 @@ from shardline.errors import (
     StagingError,
     UnavailableError,
 )
-from shardline.format.records import SaveOutcome, check_run_name
+from shardline.format.records import Pin, SaveOutcome, check_run_name
 from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
+from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, Steps
 from shardline.protocol.messages import Done
@@ -34,11 +35,11 @@ from shardline.worker.agent_client import AgentClient
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress
+from shardline.worker.fitting import RestoreOptions, RestoreReport, check_restore_options
 from shardline.worker.flights import Flight
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
 from shardline.worker.patterns import Patterns
-from shardline.worker.pinned import Pinned
-from shardline.worker.restore import RestoreTarget
+from shardline.worker.pinned import Description, Pinned, warn_of_passed_over
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
 
@@ -66,6 +67,13 @@ class _Copying:
     @property
     def can_be_waited_for(self) -> bool:
         return self.has_returned or self.copier.locked()
+
+
+class _Described(NamedTuple):
+    """The answer of `describe`, which the next restore reads. The restore that `pin` belongs to has not ended yet."""
+
+    step: int | None
+    pin: Pin | None
 
 
 class Checkpointer:
@@ -147,9 +155,15 @@ class Checkpointer:
         self._copy_thread = CopyThread()
         self._stager = Stager(self.rank, self.world_size, self._copy_thread, patterns)
         self._copyings: list[_Copying] = []
-        self._last_save_began = -math.inf
-        self._called_at = time.monotonic()
-        """When the program last called `save` or `snapshot`. A subclass may walk the state before `_save` begins."""
+        self._called_at = -math.inf
+        """When the program last called `save` or `snapshot`."""
+        self._described: _Described | None = None
+        self.last_restore: RestoreReport | None = None
+        """The step of the last restore that returned, and the names that it passed over."""
+        self._open_reader = partial(
+            Checkpointer, store, run, rank=rank, world_size=world_size, host=host, read_only=True, timeout=timeout
+        )
+        self._readers_opened = 0
         self._is_closed = False
         self._pid = os.getpid()
         self._link = AgentClient(
@@ -169,7 +183,8 @@ class Checkpointer:
 
     def prepare(self, state: State) -> None:
         """Allocate the shared memory for this state now, so that the first save is as quick as the rest."""
-        self._prepare(state)
+        self._require_open()
+        self._prepare(self.adapt(state, False))
 
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
         """Copy the state to shared memory and return, while the agent uploads it. All ranks call this.
@@ -184,7 +199,6 @@ class Checkpointer:
         With `overlap`, this returns before the arrays are copied, so do not change them until `Save.wait_staged()` has
         returned. Plain values may be changed at once.
         """
-        self._called_at = time.monotonic()
         return self._save(step, state, overlap, is_snapshot=False)
 
     def snapshot(self, step: int, state: State, *, overlap: bool = False) -> Save:
@@ -194,7 +208,6 @@ class Checkpointer:
         A job on one host is held without a mirror, and so its snapshots do not survive the loss of that host.
         The store commits the newest snapshot every `commit_every` seconds, at `close`, and when the job fails.
         """
-        self._called_at = time.monotonic()
         return self._save(step, state, overlap, is_snapshot=True)
 
     def commit(self, step: int, state: State) -> None:
@@ -219,7 +232,34 @@ class Checkpointer:
             save._has_raised = True
             raise self._protocol.continuity.not_saved(f"Step {step} {why}")
 
-    def restore(self, state: State, step: int | None = None, *, rewind: bool = False) -> int | None:
+    def describe(self, step: int | None = None) -> Description | None:
+        """Return what a checkpoint holds, or None for a run with no checkpoint. All ranks call this.
+
+        They all get the same step: the latest, unless `step` names one. A `restore` that follows before the next save
+        reads that step, unless it names another. This waits for a save in flight, and does not count as resuming.
+        """
+        self._require_open()
+        self._forget_description()
+        self._wait_within_deadline(snapshots=False)
+        if self._protocol.has_taken_snapshots:
+            # This launch's own pin would roll its snapshots back, so a read-only launch of the same ranks looks.
+            self._readers_opened += 1
+            with self._open_reader(launch=f"describe-{self._protocol.member.epoch}-{self._readers_opened}") as reader:
+                description = reader.describe(step)
+            self._described = _Described(description.step, None) if description else None
+            return description
+        try:
+            pinned = self._pinned(pin := self._resolve(step, rewind=False))
+            description = pinned.describe() if pinned else None
+        except BaseException:
+            self._link.locked(self._protocol.end_description)
+            raise
+        self._described = _Described(pinned.step if pinned else None, pin)
+        return description
+
+    def restore(
+        self, state: State, step: int | None = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
+    ) -> int | None:
         """Fill the state in place and return its step, or None for a run with no checkpoint.
 
         All ranks call this, and all get the same step: the latest, unless `step` names one. If it raises, the arrays
@@ -227,14 +267,18 @@ class Checkpointer:
 
         With `rewind` the step also becomes the run's latest, so that a crash does not undo the rollback. That aborts
         the run's uncommitted saves, and fences older launches.
+
+        The options `missing`, `unexpected`, `cast`, `rename` and `resize` are for a state that differs from the saved
+        one. `RestoreOptions` describes them, and `last_restore` then has the names that were passed over.
         """
-        with self._pinning(step, rewind) as pinned:
+        check_restore_options(**options)
+        with self.pin(step, rewind=rewind) as pinned:
             if pinned:
-                filling = self._fill(pinned, state)
-                if self.rank == 0:
-                    self._warn_of_passed_over(pinned.passed_over(filling))
-        self._prepare_if_possible(state)
-        return pinned.checkpoint.step if pinned else None
+                passed_over = pinned.passed_over(state, **options) if self.rank == 0 else []
+                pinned.fill(state, **options)
+                warn_of_passed_over(passed_over)
+        self.prepare_adapted(state)
+        return pinned.step if pinned else None
 
     def wait(self, timeout: float | None = None) -> Outcome | None:
         """Return when no save is in flight, with the outcome of the last one that was not skipped.
@@ -285,60 +329,85 @@ class Checkpointer:
         else:
             self._finish(error)
 
-    # The next five are not for training loops, but `shardline.torch` and `shardline.admin.transfer` build on them.
+    # An adapter for another library's state overrides `adapt` and `restore`, and builds on the calls below.
 
-    def _prepare_if_possible(self, state: State) -> None:
+    def adapt(self, state: State, overlap: bool) -> State:
+        """Turn the program's state into Shards, arrays and plain values. Every save, snapshot and `prepare` calls this.
+
+        It runs even for a save that is then skipped, so it may use collectives. If it raises, the other ranks are told.
+        """
+        return state
+
+    @contextlib.contextmanager
+    def pin(self, step: int | None = None, *, rewind: bool = False) -> Iterator[Pinned | None]:
+        """Choose a checkpoint as `restore` does, and keep it readable for the `with` block. All ranks call this.
+
+        The block counts as one restore, which has succeeded unless the block raises.
+        """
+        self._require_open()
+        pin, point = None, None
+        if (described := self._described) and step in (None, described.step):
+            step, pin = described.step, None if rewind else described.pin
+        if pin:
+            self._described = None
+        self._forget_description()
+        try:
+            pin = pin or self._resolve(step, rewind)
+            yield (pinned := self._pinned(pin))
+            point, self.last_restore = pin.point, pinned.report if pinned else None
+        finally:
+            self._link.locked(partial(self._protocol.end_restore, point))
+
+    def prepare_adapted(self, state: State) -> None:
+        """Do what `prepare` does for a state that is adapted already, but only warn if the host lacks the memory."""
         try:
             self._prepare(state)
         except StagingError as error:
             log.warning("Saves will fail: %s", error)
 
-    @contextlib.contextmanager
-    def _pinning(self, step: int | None, rewind: bool = False) -> Iterator[Pinned | None]:
-        """Have the leader choose and pin a checkpoint. This counts as one restore, however much the caller reads."""
-        self._require_open()
-        point = None
-        try:
-            number = self._protocol.begin_restore()
-            if rewind:
-                self._require_writer("rewind")
-            step = _if_named("step", step, _INT64)
-            self.wait_staged()
-            resolve = partial(api.Resolve, number=number, step=step, rewind=bool(rewind))
-            pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
-            if (checkpoint := pin.checkpoint) is None and step is not None:
-                raise NotFoundError(
-                    f"Run {self.run!r} has no committed step {step}. Omit `step` to restore the latest, "
-                    "or call `steps()` to see what is kept."
-                )
-            yield Pinned(checkpoint, number, self._link, self._timeout) if checkpoint else None
-            point = pin.point
-        finally:
-            self._link.locked(partial(self._protocol.end_restore, point))
+    def let_differ(self, names: frozenset[str]) -> None:
+        """Treat these tensors as if `may_differ` named them, in place of those of the last call."""
+        self._stager.let_differ(names)
 
-    def _fill(self, pinned: Pinned, state: State) -> RestoreTarget:
-        filling = RestoreTarget(state, self.rank, self.world_size, pinned.checkpoint.world_size)
+    def _resolve(self, step: int | None, rewind: bool) -> Pin:
+        """Begin a restore, and have the leader choose and pin its checkpoint."""
+        number = self._protocol.begin_restore()
+        if rewind:
+            self._require_writer("rewind")
+        step = _if_named("step", step, _INT64)
+        self.wait_staged()
+        resolve = partial(api.Resolve, number=number, step=step, rewind=bool(rewind))
+        pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+        if pin.checkpoint is None and step is not None:
+            raise NotFoundError(
+                f"Run {self.run!r} has no committed step {step}. Omit `step` to restore the latest, "
+                "or call `steps()` to see what is kept."
+            )
+        return pin
+
+    def _pinned(self, pin: Pin) -> Pinned | None:
+        if pin.checkpoint is None:
+            return None
+        return Pinned(pin.checkpoint, pin.number, self._link, self._timeout, self._begin_preparing)
+
+    def _begin_preparing(self, layout: Layout) -> None:
         if self._may_touch_arena():
             with contextlib.suppress(StagingError):  # `prepare` will say so
-                self._stager.begin_preparing(filling.layout)
-        pinned.fill(filling)
-        return filling
+                self._stager.begin_preparing(layout)
 
-    def _warn_of_passed_over(self, names: list[str]) -> None:
-        """This is no error, since a restore may ask for any subset, as the first stage of a pipeline does."""
-        if names:
-            log.warning(
-                "%r and %d more were saved, but their object, list or dict has no place for them on rank 0. "
-                "Unless another rank holds them, they have not been restored.",
-                names[0],
-                len(names) - 1,
-            )
+    def _forget_description(self) -> None:
+        described, self._described = self._described, None
+        if described and described.pin:
+            self._link.locked(self._protocol.end_description)
 
-    def _decline(self, step: int, is_snapshot: bool, error: BaseException) -> None:
-        """Fail the attempt for a caller that raised before it could save, so that other ranks do not wait for it."""
-        self._require_writer("save")
-        save, is_invalid = Save(_integer("step", step, _INT64)), isinstance(error, InvalidInputError)
-        self._link.locked(partial(self._protocol.decline, save, is_snapshot, error, is_invalid))
+    def _adapt_or_decline(self, step: int, state: State, overlap: bool, is_snapshot: bool) -> State:
+        """If `adapt` raises, fail the attempt, so that the other ranks do not wait for it."""
+        try:
+            return self.adapt(state, overlap)
+        except BaseException as error:
+            is_invalid = isinstance(error, InvalidInputError)
+            self._link.locked(partial(self._protocol.decline, Save(step), is_snapshot, error, is_invalid))
+            raise
 
     def _prepare(self, state: State) -> None:
         self._require_open()
@@ -354,10 +423,12 @@ class Checkpointer:
         return not self._protocol.member.read_only and self._protocol.flights.is_free(0)
 
     def _save(self, step: int, state: State, overlap: bool, is_snapshot: bool) -> Save:
-        started = self._last_save_began = time.monotonic()
-        note_exceptions_in_progress(started)
+        self._called_at = time.monotonic()
+        note_exceptions_in_progress(self._called_at)
         self._require_writer("save")
-        copying = _Copying(save := Save(_integer("step", step, _INT64)), started)
+        self._forget_description()
+        state = self._adapt_or_decline(step := _integer("step", step, _INT64), state, overlap, is_snapshot)
+        copying = _Copying(save := Save(step), started := time.monotonic())
         try:
             earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot))
             if isinstance(flight, SaveOutcome):
@@ -460,7 +531,7 @@ class Checkpointer:
             closing._until_over(self._save_deadline + _OUTCOME_SECONDS)
 
     def _finish(self, leaving: BaseException | None) -> None:
-        if is_crash(leaving, self._last_save_began):
+        if is_crash(leaving, self._called_at):
             self._close(waits=False)
         elif error := self._close(waits=True):
             raise error

@@ -19,6 +19,9 @@ class Patterns:
         self._names = set(listed)
         self._globs = [re.compile(fnmatch.translate(each)) for each in self._names]
 
+    def __bool__(self) -> bool:
+        return bool(self._names)
+
     def __contains__(self, name: object) -> bool:
         """A pattern also matches the name that equals it, even if it has brackets."""
         return name in self._names or any(glob.match(str(name)) for glob in self._globs)

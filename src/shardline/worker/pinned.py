@@ -1,53 +1,138 @@
 """A checkpoint that a launch has chosen, and that retention spares while it is read."""
 
-import os
-from functools import partial
-from typing import Any
+import logging
+from bisect import bisect_left
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import cached_property, partial
+from itertools import takewhile
+from typing import Any, NamedTuple, Unpack
+
+from msgspec.structs import replace
 
 from shardline.format.records import Checkpoint
 from shardline.format.tables import pack_layout
 from shardline.plan.boxes import Tensor
+from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
+from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
-from shardline.worker.state import require_saved_keys
+from shardline.worker.state import FlatState, State, require_saved_keys
+
+log = logging.getLogger("shardline")
+
+
+class SavedTensor(NamedTuple):
+    shape: tuple[int, ...]
+    dtype: Any
+    """A NumPy dtype, with bfloat16 and float8 among them. It is only a name if NumPy cannot know the type."""
+
+
+@dataclass(frozen=True)
+class Description:
+    """What a checkpoint holds."""
+
+    step: int
+    world_size: int
+    tensors: Mapping[str, SavedTensor]
+    values: frozenset[str]
+    """The names of the plain values."""
+
+
+class Contents:
+    """A checkpoint's tensors and plain values, under the names that they have after any `rename`."""
+
+    def __init__(self, saved: list[Tensor], fitting: Fitting) -> None:
+        self.new_name = fitting.new_name
+        self._saved = fitting.renamed(saved)
+        self._names = sorted(self._saved)
+
+    def under(self, prefix: str) -> list[Tensor]:
+        """Those whose names begin so, in order of name."""
+        later = (self._names[position] for position in range(bisect_left(self._names, prefix), len(self._names)))
+        return [
+            replace(self._saved[name], name=name) for name in takewhile(lambda name: name.startswith(prefix), later)
+        ]
 
 
 class Pinned:
-    def __init__(self, checkpoint: Checkpoint, number: int, link: AgentClient, timeout: float) -> None:
-        self.checkpoint = checkpoint
+    """What `Checkpointer.pin` gives. It can be read until that `with` block ends."""
+
+    def __init__(
+        self, checkpoint: Checkpoint, number: int, link: AgentClient, timeout: float, expect: Callable[[Layout], None]
+    ) -> None:
+        """`expect` is told the layout of each state that is about to be filled."""
+        self.step, self.world_size, self.committed_at = checkpoint.step, checkpoint.world_size, checkpoint.committed_at
+        self.report = RestoreReport(self.step)
+        """What the last `fill` has passed over."""
+        self._serial = checkpoint.serial
         self._number = number
         self._link = link
         self._timeout = timeout
+        self._expect = expect
 
-    def tensors(self, prefix: str = "") -> list[Tensor]:
-        """The tensors and plain values whose names begin so, in order of name."""
-        ask = partial(api.AskContents, serial=self.checkpoint.serial, prefix=prefix)
-        return self._link.ask_for(ask, api.Contents, self._timeout).tensors
+    @cached_property
+    def tensors(self) -> Mapping[str, SavedTensor]:
+        return {each.name: SavedTensor(each.shape, numpy_dtype(each.dtype)) for each in self._saved if each.is_array}
 
-    def values(self, names: list[str]) -> dict[str, Any]:
-        """Read these plain values, in a read of their own."""
-        self.fill(RestoreTarget(values := dict.fromkeys(names), 0, 1, self.checkpoint.world_size))
-        return values
+    @cached_property
+    def values(self) -> frozenset[str]:
+        return frozenset(each.name for each in self._saved if not each.is_array)
 
-    def passed_over(self, filling: RestoreTarget) -> list[str]:
+    def describe(self) -> Description:
+        return Description(self.step, self.world_size, self.tensors, self.values)
+
+    def contents(self, **options: Unpack[RestoreOptions]) -> Contents:
+        return Contents(self._saved, Fitting(**options))
+
+    def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
+        """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
+        flat, fitting, saved = FlatState(state), Fitting(**options), None
+        for name, mapping in flat.growing.items():
+            require_saved_keys(name, mapping, self.contents(**options).under(f"{name}."))
+        missing, unexpected = list[str](), list[str]()
+        if fitting.needs_contents:
+            missing, unexpected = fitting.compare(flat, saved := fitting.renamed(self._saved))
+        member = self._link.protocol.member
+        target = RestoreTarget(flat, member.rank, member.world_size, self.world_size, saved)
+        self._expect(target.layout)
+        self._read(target)
+        self.report = RestoreReport(self.step, tuple(missing), tuple(unexpected))
+        return self.report
+
+    def passed_over(self, state: State, **options: Unpack[RestoreOptions]) -> list[str]:
         """Return what was saved in the state's lists and empty dicts, and has no place in them now."""
-        prefixes = tuple(f"{name}." for name in filling.short)
-        saved = self.tensors(os.path.commonprefix(prefixes)) if prefixes else []  # noqa: RUF071 (names, not paths)
-        asked = {each.name for each in filling.layout.tensors}
-        return [each.name for each in saved if each.name.startswith(prefixes) and each.name not in asked]
+        if not (flat := FlatState(state)).short:
+            return []
+        under = self.contents(**options).under
+        asked = {box.name for box in flat.boxes} | {slot.name for slot in flat.slots}
+        return sorted({each.name for name in flat.short for each in under(f"{name}.")} - asked)
 
-    def fill(self, filling: RestoreTarget) -> None:
-        for name, mapping in filling.growing.items():
-            require_saved_keys(name, mapping, self.tensors(f"{name}."))
-        layout, serial = pack_layout(filling.layout), self.checkpoint.serial
-        read = partial(api.Read, number=self._number, serial=serial, layout=layout, timeout=self._timeout)
-        for content, window in self._link.ask(partial(read, copied=filling.copied), self._timeout):
+    @cached_property
+    def _saved(self) -> list[Tensor]:
+        return self._link.ask_for(partial(api.AskContents, serial=self._serial), api.Contents, self._timeout).tensors
+
+    def _read(self, target: RestoreTarget) -> None:
+        layout = pack_layout(target.layout)
+        read = partial(api.Read, number=self._number, serial=self._serial, layout=layout, timeout=self._timeout)
+        for content, window in self._link.ask(partial(read, copied=target.copied), self._timeout):
             match content:
                 case api.RestorePlan() if window:
-                    filling.begin(content, window)
+                    target.begin(content, window)
                 case api.BlocksReady():
-                    filling.copy(content)
+                    target.copy(content)
                 case api.BlocksCopied():
                     break
-        filling.finish()
+        target.finish()
+
+
+def warn_of_passed_over(names: list[str]) -> None:
+    """This is no error, since a restore may ask for any subset, as the first stage of a pipeline does."""
+    if names:
+        log.warning(
+            "%r and %d more were saved, but their object, list or dict has no place for them on rank 0. "
+            "Unless another rank holds them, they have not been restored.",
+            names[0],
+            len(names) - 1,
+        )

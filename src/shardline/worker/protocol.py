@@ -77,6 +77,11 @@ class WorkerProtocol:
             return None
         return flight.attempt.step if flight.sequence > self._committed_sequence else None
 
+    @property
+    def has_taken_snapshots(self) -> bool:
+        """Whether the program has called `snapshot` since its last restore. All ranks agree on that."""
+        return self._last_snapshot is not None and self._last_snapshot.attempt.restores == self.member.restores_done
+
     def admit(self, admitted: api.Admitted) -> None:
         self.member.epoch = admitted.epoch
         self.continuity.note_joined(admitted.epoch, not self.member.read_only, admitted.run_has_checkpoints)
@@ -169,11 +174,15 @@ class WorkerProtocol:
 
     def end_restore(self, point: ResumePoint | None) -> None:
         """The point is None if the restore raises."""
-        self.member.restores_done += 1
         self.continuity.note_restore(point)
-        self._attempts, self._is_restoring, self._last_whole = self._attempts.after_restore(), False, None
         self.forget_failures()
         self._committed_steps.clear()
+        self.end_description()
+
+    def end_description(self) -> None:
+        """End a restore that has only looked at its checkpoint. It counts, but the rank has resumed from nothing."""
+        self.member.restores_done += 1
+        self._attempts, self._is_restoring, self._last_whole = self._attempts.after_restore(), False, None
         self._send(api.RestoreDone(self.member.restores_done), None)
 
     def repeat(self) -> None:

@@ -1,6 +1,6 @@
 """Copies restored blocks from the agent's window into the caller's state."""
 
-from collections.abc import MutableMapping, MutableSequence
+from collections.abc import Mapping, MutableMapping, MutableSequence
 from typing import Any
 
 import numpy as np
@@ -9,23 +9,32 @@ from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.format.tables import load_columns
 from shardline.format.values import unpack_value
 from shardline.native.copy import Copies
-from shardline.plan.boxes import PER_RANK, dot
+from shardline.plan.boxes import PER_RANK, Tensor, dot
 from shardline.plan.restore.pieces import PieceFinder, Pieces, boxes_within
 from shardline.protocol.agent_api import BlocksReady, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.aliases import Aliases, one_object_error
 from shardline.worker.devices import DeviceArray
+from shardline.worker.fitting import Conversion, as_saved
 from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of, locate
 
 
 class RestoreTarget:
-    def __init__(self, state: State, rank: int, world_size: int, saved_world_size: int) -> None:
-        flat = FlatState(state)
+    def __init__(
+        self,
+        state: State | FlatState,
+        rank: int,
+        world_size: int,
+        saved_world_size: int,
+        saved: Mapping[str, Tensor] | None = None,
+    ) -> None:
+        """`saved` has the tensor to read for each name, if their names, dtypes or shapes may differ."""
+        flat = state if isinstance(state, FlatState) else FlatState(state)
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             if isinstance(array, np.ndarray) and not array.flags.writeable:
                 raise InvalidInputError(f"{box.name!r} on rank {rank} is a read-only array, and cannot be filled.")
-        self.growing, self.short = flat.growing, flat.short
         self._aliases = Aliases(flat)
+        self._conversions = _read_as_saved(flat, rank, saved) if saved else []
         self._rank, self._is_resized = rank, world_size != saved_world_size
         self._arrays: list[Any] = flat.arrays
         self._value_boxes: list[tuple[ValueRef, range]] = []
@@ -37,6 +46,8 @@ class RestoreTarget:
         self._first_value = len(self._arrays)
         # These are placeholders, since only the agent's plan says how large each plain value is.
         self._arrays += [np.empty((), "V0")] * (len(flat.boxes) - self._first_value)
+        if saved:
+            flat.boxes = [box._replace(name=saved[box.name].name) for box in flat.boxes]
         self.layout, self._box_of_row = layout_of(flat.boxes, rank)
         self.copied: list[tuple[int, int]] = []
         """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
@@ -80,6 +91,8 @@ class RestoreTarget:
         self.copied += fill.runs
 
     def finish(self) -> None:
+        while self._conversions:
+            self._conversions.pop().run()
         self._aliases.refuse_different()
         places: dict[tuple[int, Any], tuple[str, bytes]] = {}
         for slot, boxes in self._value_boxes:
@@ -141,6 +154,16 @@ class _DeviceRestoreTarget:
             for first, sides in boxes_within(address, counts, strides, start, stop):
                 host = np.ndarray(tuple(map(len, sides)), np.uint8, self._window.view, place + first - start, strides)
                 array.write(tuple(slice(at + s.start, at + s.stop) for at, s in zip(offset, sides, strict=True)), host)
+
+
+def _read_as_saved(flat: FlatState, rank: int, saved: Mapping[str, Tensor]) -> list[Conversion]:
+    """Give each box the saved dtype and shape."""
+    layout_of(flat.boxes, rank)  # A box that is out of bounds must be refused before it is cut to size.
+    conversions = []
+    for number, box in enumerate(flat.boxes):
+        flat.boxes[number], flat.arrays[number], conversion = as_saved(box, flat.arrays[number], saved[box.name])
+        conversions += [conversion] if conversion else []
+    return conversions
 
 
 def _settle(old: Any, new: Any) -> Any:

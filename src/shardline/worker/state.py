@@ -1,5 +1,6 @@
 """The caller's state: nested dicts of shards, arrays and plain values."""
 
+import math
 import operator
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -14,6 +15,7 @@ from shardline.errors import InvalidInputError
 from shardline.limits import DIMENSIONS_MAX
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor, padded
 from shardline.plan.layout import Holdings, Layout
+from shardline.plan.ranges import boxes_of_range
 from shardline.worker.devices import DeviceArray, Typed
 
 State = Mapping[Any, Any]
@@ -34,6 +36,37 @@ class Shard:
     offset: Sequence[int]
     replica: int = 0
     replicas: int = 1
+
+    @classmethod
+    def flat(
+        cls,
+        data: Any,
+        global_shape: Sequence[int],
+        start: int,
+        *,
+        offset: Sequence[int] | None = None,
+        shape: Sequence[int] | None = None,
+        replica: int = 0,
+        replicas: int = 1,
+    ) -> list["Shard"]:
+        """Return the Shards for a flat range of a tensor, as ZeRO holds it. They are views of `data`.
+
+        `data` has one dimension, and holds the items from number `start` on, counted in C order. If the range is of
+        one box of the tensor, as under tensor parallelism, give that box's `offset` and `shape`.
+        """
+        if (offset is None) != (shape is None):
+            raise InvalidInputError("A flat range of a box needs both the box's `offset` and its `shape`.")
+        corner, box = ((0,) * len(global_shape), global_shape) if offset is None or shape is None else (offset, shape)
+        if len(data.shape) != 1 or len(corner) != len(box) or not 0 <= start <= math.prod(box) - len(data):
+            raise InvalidInputError(
+                f"A flat range of shape {tuple(data.shape)} from item {start} does not fit in {tuple(box)} at "
+                f"{tuple(corner)}. It must have one dimension, and leave out any padding."
+            )
+        shards, first = [], 0
+        for within, sides in boxes_of_range(tuple(box), start, start + len(data)):
+            part = data[first : (first := first + math.prod(sides))].reshape(sides)
+            shards.append(cls(part, global_shape, tuple(map(operator.add, corner, within)), replica, replicas))
+        return shards
 
 
 @dataclass(slots=True)

@@ -93,8 +93,9 @@ def summary(*states: Any) -> dict[str, Any]:
 @pytest.mark.parametrize("split", ["ab cd z", "abcdz", "a bcd z", "zdc ba"])
 def test_pipeline_stages_resume_on_any_split_in_one_read(run: Run, split: str) -> None:
     run.save(*(old := [stage(layers, is_trained=True) for layers in ("ab", "cd", "z")]))
-    with mock.patch.object(Pinned, "values", side_effect=AssertionError("Hosts share blocks only in the first read.")):
+    with mock.patch.object(Pinned, "fill", autospec=True, side_effect=Pinned.fill) as fill:
         run.restore(*(new := [stage(layers) for layers in split.split()]))
+    assert len(fill.call_args_list) == len(new), "Hosts share blocks only in the first read."
     assert summary(*new) == summary(*old)
     for state in old + new:
         step(state)

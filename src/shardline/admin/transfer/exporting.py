@@ -18,8 +18,6 @@ from shardline.plan.boxes import Tensor
 from shardline.worker import Checkpointer, PerRank, Shard
 from shardline.worker.devices import Typed
 from shardline.worker.pinned import Pinned
-from shardline.worker.restore import RestoreTarget
-from shardline.worker.state import State
 
 BATCH_BYTES = 128 * MIB
 
@@ -56,8 +54,8 @@ def cut_into_slabs(tensor: Tensor, itemsize: int, most_bytes: int) -> Iterator[S
 
 class Exporter:
     def __init__(self, pinned: Pinned, progress: Progress) -> None:
-        self.step = pinned.checkpoint.step
-        self.tensors = pinned.tensors()
+        self.step = pinned.step
+        self.tensors = pinned.contents().under("")
         self._pinned = pinned
         self._progress = progress
         self._done = self._total = 0
@@ -73,24 +71,21 @@ class Exporter:
         for slab, buffer in zip(batch, buffers, strict=True):
             data = Typed(buffer.view(f"V{slab.itemsize}").reshape(slab.shape), slab.tensor.dtype)
             state[slab.tensor.name].append(Shard(data, slab.tensor.shape, slab.offset))
-        self._fill(state)
+        self._pinned.fill(state)
         self._done += sum(map(len, buffers))
         self._progress(self._done, self._total)
         return buffers
 
     def read_values(self, names: Sequence[str]) -> dict[str, Any]:
-        self._fill(state := dict.fromkeys(names))
+        self._pinned.fill(state := dict.fromkeys(names))
         return state
 
     def read_per_rank(self, name: str) -> list[Any]:
         """Raise NotFoundError if some ranks saved none, since a position in the list would not be a rank."""
-        self._fill({name: (values := PerRank(None, merge=list, always_merge=True))})
-        if len(values.value) < self._pinned.checkpoint.world_size:
+        self._pinned.fill({name: (values := PerRank(None, merge=list, always_merge=True))})
+        if len(values.value) < self._pinned.world_size:
             raise NotFoundError(f"Not every rank saved {name!r}.")
         return list(values.value)
-
-    def _fill(self, state: State) -> None:
-        self._pinned.fill(RestoreTarget(state, 0, 1, self._pinned.checkpoint.world_size))
 
 
 @contextlib.contextmanager
@@ -98,7 +93,7 @@ def exporting(store: str, run: str, step: int | None, timeout: float, progress: 
     launch = secrets.token_hex(8)
     with (
         Checkpointer(store, run, rank=0, world_size=1, launch=launch, read_only=True, timeout=timeout) as reader,
-        reader._pinning(step) as pinned,
+        reader.pin(step) as pinned,
     ):
         if pinned is None:
             raise NotFoundError(f"Run {run!r} has no checkpoint. `shardline ls` lists those that have.")

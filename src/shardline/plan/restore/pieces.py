@@ -6,10 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from shardline.errors import InvalidInputError, NotFoundError
 from shardline.plan.boxes import (
-    EMPTY_LIST,
-    VALUE,
     Boxes,
     Ints,
     Table,
@@ -23,6 +20,7 @@ from shardline.plan.boxes import (
 )
 from shardline.plan.index import Bucketing, Listings, bucket_keys, key_of
 from shardline.plan.layout import Layout
+from shardline.plan.restore.mismatches import refuse_mismatches, why_unfit
 
 
 @dataclass(frozen=True)
@@ -52,18 +50,17 @@ class Pieces(Table):
 
 def match_tensors(wanted: Layout, saved: Sequence[Tensor | None]) -> Ints:
     """Return the rows of the boxes to read, or raise. `saved` is what the checkpoint has under each wanted name."""
-    is_read = np.ones(len(wanted.tensors), np.bool_)
+    is_read, missing, unfit = np.ones(len(wanted.tensors), np.bool_), [], []
     for number, (tensor, found) in enumerate(zip(wanted.tensors, saved, strict=True)):
         if found == tensor:
             continue
         if found is None:
-            raise NotFoundError(f"The checkpoint has no tensor or value named {tensor.name!r}.")
-        if tensor.dtype == EMPTY_LIST and found.is_array:
+            missing.append(tensor.name)
+        elif reason := why_unfit(tensor, found):
+            unfit.append(reason)
+        elif found.is_array:  # An empty list asks for no part of it.
             is_read[number] = False
-        elif {tensor.dtype, found.dtype} != {VALUE, EMPTY_LIST}:
-            raise InvalidInputError(
-                f"{tensor.name!r} was saved as {found.describe()}, and cannot be restored as {tensor.describe()}."
-            )
+    refuse_mismatches(missing, unfit)
     return np.flatnonzero(is_read[wanted.boxes.tensor])
 
 

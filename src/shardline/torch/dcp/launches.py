@@ -10,6 +10,7 @@ import os
 import threading
 import weakref
 from collections import Counter
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import torch
@@ -18,6 +19,7 @@ import torch.distributed as dist
 from shardline.errors import NotSavedError
 from shardline.worker import Checkpointer
 from shardline.worker.continuity import ProcessMemory, memory_of
+from shardline.worker.state import State
 
 log = logging.getLogger("shardline")
 
@@ -28,6 +30,13 @@ class RankInfo(NamedTuple):
     rank: int
     world_size: int
     launch: str
+
+
+class _PlanCheckpointer(Checkpointer):
+    """Also takes a function that makes the state from DCP's plan, so that the other ranks are told if that raises."""
+
+    def adapt(self, state: State | Callable[[], State], overlap: bool) -> State:
+        return state() if callable(state) else state
 
 
 class WriterLaunch(NamedTuple):
@@ -69,7 +78,7 @@ class WriterJob:
             self._joins[rank_info] += 1  # a plan from DCP's cache can name a launch that has ended
             name = f"{rank_info.launch}-{self._joins[rank_info]}"
             self.leave(rank)
-            checkpointer = Checkpointer(
+            checkpointer = _PlanCheckpointer(
                 self._store, self._run, rank=rank, world_size=world_size, launch=name, **options
             )
             self.launches[rank] = WriterLaunch(rank_info, options, checkpointer, threading.Lock())

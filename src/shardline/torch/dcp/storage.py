@@ -7,8 +7,8 @@ import time
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
-from functools import cached_property
-from typing import Any, TypeVar
+from functools import cached_property, partial
+from typing import Any, TypeVar, cast
 
 import torch
 import torch.distributed as dist
@@ -84,12 +84,7 @@ class StorageWriter(dcp.StorageWriter):
     def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
         launch = job_of(self._store, self._run).join(plan.storage_data, self._options)
         with launch.turns:
-            try:
-                state = _state_to_save(plan, planner)
-            except BaseException as error:
-                launch.checkpointer._decline(self.step, False, error)
-                raise
-            save = launch.checkpointer.save(self.step, state)
+            save = launch.checkpointer.save(self.step, cast(Any, partial(_state_to_save, plan, planner)))
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
         if outcome.status != "committed":
             protocol = launch.checkpointer._protocol
@@ -163,10 +158,10 @@ class StorageReader(dcp.StorageReader):
             tensors = [self._aim(item, planner, state) for item in plan.items if item.type == LoadItemType.TENSOR]
             values = [item for item in plan.items if item.type == LoadItemType.BYTE_IO]
             state.update((item.storage_index.fqn, None) for item in values)
-            with checkpointer._pinning(self._asked_step) as pinned:  # it counts as a restore only if nothing raises
+            with checkpointer.pin(self._asked_step) as pinned:  # it counts as a restore only if nothing raises
                 if pinned is None:
                     raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
-                checkpointer._fill(pinned, state)
+                pinned.fill(state)
                 for name, branch in branches:
                     refuse_reordered_groups(name, branch, state)
                 for item, target, filled in tensors:
@@ -175,7 +170,7 @@ class StorageReader(dcp.StorageReader):
                     planner.commit_tensor(item, target)
                 for item in values:
                     _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
-        self.step = pinned.checkpoint.step
+        self.step = pinned.step
         return _done(None)
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
