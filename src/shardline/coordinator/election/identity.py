@@ -5,11 +5,13 @@ with the wrong one, wins an election of its own, and its catalog then looks lost
 that catalog or from the clients that call it, so it has to refuse itself. Clients then go on to the next address.
 
 Every node calls every coordinator in its `--store`, and says where the catalog is that wrote its copy of the store's
-record. A coordinator refuses itself in four cases:
+record. A coordinator refuses itself in five cases:
 - No node of its catalog's store has called it.
 - Its catalog is blank or behind, and most nodes name another.
 - It has no etcd, and most nodes list several coordinators and do not name its catalog.
 - Most nodes name another catalog, and the leader does not see what it writes to its own, which is then a copy.
+- The store's record in its etcd was written under other URLs, and nothing has shown that they name the same etcd. A
+  leader on a copy would not depose the real one, which would then give an old step as the latest.
 """
 
 import asyncio
@@ -42,6 +44,8 @@ _FIRST_CALL_SECONDS = 3.0
 _ALL_CALL_SECONDS = 2.0
 """Every running node calls a coordinator that has refused it within this time."""
 _RECENT_SECONDS = 10.0
+_ALIAS_PREFIX = "same-etcd/"
+"""A key here says that a probe has shown two lists of URLs to name this etcd, so that a restart needs no new probe."""
 
 
 def why_wrong_catalog(settings: LeaderSettings, calls: Collection[NodeHeartbeat]) -> str:
@@ -82,7 +86,9 @@ class IdentityCheck:
         self._wrong_catalog = ""
         """The last result of `why_wrong_catalog`, which is too slow to call for every request in a large store."""
         self._is_shared: bool | None = None
-        """Whether the leader saw our probe. We ask only if the nodes name another catalog."""
+        """Whether the leader saw our probe, or True if an operator has moved the store to this catalog."""
+        self._other_urls: tuple[str, ...] = ()
+        """The etcd that the store's record names, unless that is known to be ours."""
         self.set_leader(None)
 
     def set_leader(self, leader: Leader | None) -> None:
@@ -107,9 +113,24 @@ class IdentityCheck:
             self._move_began = clock.now()
         await asyncio.sleep(self._move_began + _ALL_CALL_SECONDS - clock.now())
 
+    async def move_to_copy(self, client: Client) -> None:
+        """At an operator's request, let this standby lead on a possible copy, unless another coordinator serves."""
+        if self._calls and self._may_be_a_copy():  # only the nodes' calls say which other coordinators there are
+            with contextlib.suppress(RefusedError):
+                await self._require_that_no_other_serves(client)
+                self.trust_catalog()
+
+    def trust_catalog(self) -> None:
+        self._is_shared = True
+
     def may_challenge(self) -> bool:
         """Whether this coordinator may take the lead from another."""
-        return self._has_read_catalog and not self._has_an_unshared_catalog() and self._is_called_by_its_store()
+        return self._may_probe() and not self._may_be_a_copy()
+
+    async def may_claim(self) -> bool:
+        """Whether this coordinator may write the leader key. Somebody may just have loaded a copy into its etcd."""
+        await self._read_catalog()
+        return not self._may_be_a_copy()
 
     def store_id(self) -> str | None:
         """Which store a client would reach here, now or after an election."""
@@ -128,6 +149,12 @@ class IdentityCheck:
             return f"its catalog, {catalog}, is a copy of the leader's. Stop it, or give both the same --etcd."
         if self._has_an_unshared_catalog():
             return self._wrong_catalog
+        if self._calls and self._may_probe():
+            return (
+                f"its catalog, {catalog}, may be a copy of {','.join(self._other_urls)}, and no leader has said that "
+                "it is not. Give all coordinators the same --etcd. If the store has moved here for good, stop the old "
+                "coordinators and run `shardline recover --move-catalog`, without --dry-run."
+            )
         if self._calls:
             return (
                 f"its catalog, {catalog}, is not that of the storage nodes that call it. Stop it, or correct its "
@@ -144,7 +171,7 @@ class IdentityCheck:
             pause = _LOOK_SECONDS
             try:
                 if not self._acting_leader:
-                    self._store, self._has_read_catalog = await in_thread(self._read_store), True
+                    await self._read_catalog()
             except Exception as error:  # whatever the catalog answers, `campaign` reports it
                 log.debug("Could not read the store's record: %s", error)
                 pause /= 4
@@ -158,13 +185,15 @@ class IdentityCheck:
     async def _probe(self, client: Client, leader: KnownLeader) -> None:
         """A standby on a copy of the etcd could take over without deposing the leader, and both would then answer."""
         is_following = not self._acting_leader and leader.address and not leader.trouble
-        if not self._wrong_catalog:
-            self._is_shared = None
-        elif self._is_shared is None and is_following and self.may_challenge():
+        other_urls = self._other_urls
+        if not (self._wrong_catalog or other_urls):
+            self._is_shared = self._is_shared or None
+        elif (self._is_shared is None or (self._is_shared and other_urls)) and is_following and self._may_probe():
             with contextlib.suppress(ShardlineError):
                 self._is_shared = await shares_catalog(self._catalog, client, leader.address)
-            if self._is_shared:
-                log.info("This coordinator shares its catalog with the leader, under another URL")
+                if self._is_shared and other_urls:
+                    await in_thread(self._catalog.transact, {}, {self._alias_key(other_urls): b"probed"})
+                    log.info("This coordinator shares its catalog with the leader, under another URL")
 
     async def _require_that_no_other_serves(self, client: Client) -> None:
         """The operator may have named only this coordinator. A move beside a serving leader would make two leaders."""
@@ -190,6 +219,12 @@ class IdentityCheck:
         recent = [call for at, call in self._calls.values() if at > newest - _RECENT_SECONDS]
         self._wrong_catalog = why_wrong_catalog(self._settings, recent)
 
+    def _may_probe(self) -> bool:
+        return self._has_read_catalog and not self._has_an_unshared_catalog() and self._is_called_by_its_store()
+
+    def _may_be_a_copy(self) -> bool:
+        return bool(self._other_urls) and not self._is_shared
+
     def _has_an_unshared_catalog(self) -> bool:
         """A copy of the leader's SQLite file looks sound at first, but it can only fall behind."""
         return (self._settings.is_catalog_embedded or self._is_shared is False) and bool(self._wrong_catalog)
@@ -204,10 +239,20 @@ class IdentityCheck:
             for _, call in self._calls.values()
         )
 
-    def _read_store(self) -> tuple[str, Store] | None:
-        """Return the store's id and record, or None if the catalog is blank or the record unreadable. This blocks."""
+    async def _read_catalog(self) -> None:
+        self._store, self._other_urls = await in_thread(self._read_store)
+        self._has_read_catalog = True
+
+    def _read_store(self) -> tuple[tuple[str, Store] | None, tuple[str, ...]]:
+        """Return the store's id and record, or None if they are missing or unreadable, and `_other_urls`. It blocks."""
         entry = self._catalog.get(RECORDS_PREFIX + STORE_KEY)
         with contextlib.suppress(msgspec.DecodeError):
             record_copy = msgspec.msgpack.decode(without_crc(entry.value if entry else b"") or b"", type=RecordCopy)
-            return record_copy.store_id, msgspec.msgpack.decode(record_copy.body, type=Store)
-        return None
+            store = record_copy.store_id, msgspec.msgpack.decode(record_copy.body, type=Store)
+            urls, settings = record_copy.catalog, self._settings
+            is_other = urls and not settings.is_catalog_embedded and set(urls).isdisjoint(settings.catalog)
+            return store, urls if is_other and not self._catalog.get(self._alias_key(urls)) else ()
+        return None, ()
+
+    def _alias_key(self, other_urls: tuple[str, ...]) -> str:
+        return _ALIAS_PREFIX + ",".join(sorted(other_urls + self._settings.catalog))

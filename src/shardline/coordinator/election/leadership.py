@@ -10,7 +10,7 @@ import asyncio
 import contextlib
 import logging
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 
 import msgspec
@@ -142,6 +142,7 @@ async def campaign(
     may_challenge: Callable[[], bool] = lambda: True,
     last: Leadership | None = None,
     describe: Callable[[], CandidateInfo] | None = None,
+    may_claim: Callable[[], Awaitable[bool]] | None = None,
 ) -> Leadership:
     """Return once this coordinator leads, and keep `known` up to date until then. `last` is from its last term."""
     last_trouble, known = "", known or KnownLeader()
@@ -150,7 +151,11 @@ async def campaign(
             me = describe() if describe else CandidateInfo(address)
             expect = await _find_opening(catalog, client, me, known, may_challenge, last)
             claim = {_LEADER: address.encode(), _CHALLENGE: None}
-            if expect and (revision := await in_thread(catalog.transact, expect, claim)):
+            if (
+                expect
+                and (may_claim is None or await may_claim())
+                and (revision := await in_thread(catalog.transact, expect, claim))
+            ):
                 return Leadership(catalog, revision)
         except Exception as error:  # a standby must survive any error of the catalog
             if last_trouble != str(error):
