@@ -44,6 +44,7 @@ _FIRST_CALL_SECONDS = 3.0
 _ALL_CALL_SECONDS = 2.0
 """Every running node calls a coordinator that has refused it within this time."""
 _RECENT_SECONDS = 10.0
+_FORGET_SECONDS = 600.0
 _ALIAS_PREFIX = "same-etcd/"
 """A key here says that a probe has shown two lists of URLs to name this etcd, so that a restart needs no new probe."""
 
@@ -216,6 +217,7 @@ class IdentityCheck:
         # A node that was stopped loses its vote. But the age of a call is counted from the newest call, and not from
         # now, or a coordinator with the wrong catalog could take the lead whenever it is cut off from all nodes.
         newest = max((at for at, _ in self._calls.values()), default=0.0)
+        self._calls = {who: each for who, each in self._calls.items() if each[0] > newest - _FORGET_SECONDS}
         recent = [call for at, call in self._calls.values() if at > newest - _RECENT_SECONDS]
         self._wrong_catalog = why_wrong_catalog(self._settings, recent)
 

@@ -68,17 +68,19 @@ class LeadershipTransfer:
 
     def gives_way_to_caller(self, standby: CandidateInfo) -> bool:
         """Like `gives_way_to`, but also remember that this standby can reach the leader, and so can relay."""
-        self._called_at[standby.address] = clock.now()
+        now = clock.now()
+        in_touch = {address: at for address, at in self._called_at.items() if now - at < _IN_TOUCH_SECONDS}
+        self._called_at = in_touch | {standby.address: now}
         return self.gives_way_to(standby)
 
     def gives_way_to(self, standby: CandidateInfo) -> bool:
         now, ours = clock.now(), self._own()
         can_relay = now - self._called_at.get(standby.address, -math.inf) < _IN_TOUCH_SECONDS
         theirs = self._measure(standby.nodes, ours.hosts if can_relay else standby.hosts)
-        first, last = self._better.pop(standby.address, (now, now))
+        self._better = {address: each for address, each in self._better.copy().items() if now - each[1] < _GAP_SECONDS}
+        first, _ = self._better.pop(standby.address, (now, now))
         if not (reason := why_step_down(ours, theirs, standby.has_stepped_down_lately)):
             return False
-        first = first if now - last < _GAP_SECONDS else now
         self._better[standby.address] = first, now
         if now - first < _LASTING_SECONDS:
             return False
