@@ -4,6 +4,7 @@ import errno
 import mmap
 import os
 import random
+import shutil
 import socket
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from shardline.format.records import RecordCopy, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.node.disk import Disk, PartialFragment
+from shardline.node.filesystem import FileSystem
 from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.listing import DAMAGED, unpack_holdings
 from shardline.protocol.messages import Done
@@ -174,3 +176,38 @@ def test_an_idle_buffer_s_memory_goes_back_though_something_still_refers_to_it()
         return buffer
 
     assert asyncio.run(use_and_idle())[:4] == bytes(4)  # the pages are new
+
+
+@pytest.mark.parametrize("resent", [2, 1])
+@pytest.mark.parametrize("loss", ["emptied", "put back"])
+def test_a_resent_record_copy_is_acknowledged_only_if_the_disk_has_it(tmp_path: Path, loss: str, resent: int) -> None:
+    """A late request may bring an older version than the node remembers, which must not replace the newer one."""
+    copies = {version: RecordCopy("store", "run.a", version, b"") for version in (1, 2)}
+    disk, path = Disk(tmp_path), tmp_path / "notes" / "run.a"
+    disk.keep(copies[1])
+    old = path.read_bytes()
+    disk.keep(copies[2])
+    new = path.read_bytes()
+    path.unlink()
+    if loss == "put back":
+        path.write_bytes(old)
+    disk.keep(copies[resent])
+    assert path.read_bytes() == new
+
+
+def test_a_fragment_whose_folder_is_removed_during_its_sync_is_not_listed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The node acknowledges it, but a commit counts only the fragments that the nodes list afterwards."""
+    disk, folder, sync_folder = Disk(tmp_path), tmp_path / "saves/run/1", FileSystem.sync_folder
+
+    def sync_and_lose(files: FileSystem, path: Path) -> None:
+        sync_folder(files, path)
+        if path == folder:
+            shutil.rmtree(folder)
+
+    put(disk, *fragment_of(1))
+    assert held(disk) == {1}
+    monkeypatch.setattr(FileSystem, "sync_folder", sync_and_lose)
+    put(disk, *fragment_of(1))
+    assert held(disk) == set()
