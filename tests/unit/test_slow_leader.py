@@ -7,6 +7,7 @@ from typing import Any, cast
 import pytest
 
 from shardline import UnavailableError
+from shardline.admin.client import Admin
 from shardline.protocol.coordinator_api import IsLeading
 from shardline.protocol.messages import Done
 from shardline.rpc.client import Client, LeaderClient
@@ -45,3 +46,20 @@ def test_a_refusal_does_not_make_the_next_try_wait_longer(monkeypatch: pytest.Mo
 def test_a_silent_leader_is_given_up_at_the_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
     with pytest.raises(UnavailableError):
         waits_for(monkeypatch, 1000)
+
+
+@pytest.mark.parametrize("verb", ["rewind", "keep"])
+def test_a_change_that_takes_most_of_the_timeout_is_sent_once(monkeypatch: pytest.MonkeyPatch, verb: str) -> None:
+    clock, waits = SimpleNamespace(now=0.0), list[float]()
+
+    async def call(*_: Any, silence_seconds: float) -> Done:
+        waits.append(silence_seconds)
+        clock.now += min(silence_seconds, 4)
+        if silence_seconds < 4:
+            raise UnavailableError("no answer")
+        return Done()
+
+    monkeypatch.setattr(runtime, "now", lambda: clock.now)
+    monkeypatch.setattr(Client, "call", call)
+    getattr(Admin("shardline://127.0.0.1:1", "token", timeout=5), verb)("run", 1)
+    assert waits == [5]

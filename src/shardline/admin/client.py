@@ -74,6 +74,11 @@ class Admin:
         if not isinstance(token, str | None):
             refuse("token", "a string", type(token))  # the value may be the secret
         self._store, self._token, self._timeout = store, token, check_timeout(timeout)
+        self._held_seconds = 0.75 * min(self._timeout, TRANSFER_SECONDS)
+        """How much longer a change waits for its answer than a question does, which waits a quarter of the timeout.
+
+        The leader answers once the nodes have the change. If we gave up and asked again, it would start that over.
+        """
 
     def status(self) -> Status:
         """Return the nodes, runs, saves, pins and repair of a store that serves."""
@@ -128,12 +133,12 @@ class Admin:
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:
         """Exempt a committed step from retention, or with `undo`, leave it to retention again."""
         check_flags(undo=undo)
-        self._ask(Keep(check_run_name(run), check_step(step), not undo), Done)
+        self._change(Keep(check_run_name(run), check_step(step), not undo))
 
     def rewind(self, run: str, step: int, *, overwrite: bool = False) -> None:
         """Make a step the latest. This fences the job, and deletes nothing."""
         check_flags(overwrite=overwrite)
-        self._ask(Rewind(check_run_name(run), check_step(step), overwrite), Done)
+        self._change(Rewind(check_run_name(run), check_step(step), overwrite))
 
     def flush(self, run: str) -> Flushed:
         """Commit the run's newest snapshot, and return when that is done."""
@@ -147,7 +152,7 @@ class Admin:
 
         async def remove(leader: LeaderClient) -> list[Checkpoint]:
             found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
-            await leader.call(Remove(run, [each.serial for each in found], dry_run), Done)
+            await leader.call(Remove(run, [each.serial for each in found], dry_run), Done, self._held_seconds)
             return found
 
         return self.converse(remove)
@@ -159,7 +164,7 @@ class Admin:
         if not isinstance(node, str):
             refuse("node", "the name of one node", node)
         check_flags(undo=undo, wait=wait)
-        self._ask(Drain(node, not undo), Done)
+        self._change(Drain(node, not undo))
         if wait and not undo:
             self.converse(lambda leader: _until_drained(leader, node, progress))
 
@@ -189,6 +194,9 @@ class Admin:
 
     def _ask(self, request: Message, reply_type: type[R]) -> R:
         return self.converse(lambda leader: leader.call(request, reply_type))
+
+    def _change(self, request: Message) -> None:
+        self.converse(lambda leader: leader.call(request, Done, self._held_seconds))
 
     def _new_client(self) -> Client:
         return Client(token_from_environment() if self._token is None else self._token)
