@@ -264,7 +264,7 @@ class Leader:
         return is_lost != self._is_lost or (not is_lost and self._may_begin())
 
     def _needs_recovery(self) -> bool:
-        return self._is_behind() or self._records.is_foreign()
+        return self._is_behind() or (self._records.is_foreign() and not self._records.could_vouch_for_catalog())
 
     def _is_behind(self) -> bool:
         return any(map(self._records.is_behind, self._registry.nodes.values()))

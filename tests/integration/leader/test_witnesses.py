@@ -172,7 +172,7 @@ def test_with_every_disk_full_a_new_leader_restores_and_removes(cluster: Cluster
     cluster.restart(LEADER)
     cluster.assert_restores("run", 2)
     assert "node-0" in shardline(cluster, "status", exits=9)
-    assert "too few storage nodes" in shardline(cluster, "keep", "run", 2, "--timeout", PATIENCE, exits=6)
+    assert "too few storage nodes" in shardline(cluster, "keep", "run", 2, exits=3)
 
     shardline(cluster, "rm", "run", 1, "--timeout", PATIENCE)
     eventually(lambda: cluster.stored_serials("run") == {2})

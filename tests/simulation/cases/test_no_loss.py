@@ -9,7 +9,7 @@ import pytest
 
 from shardline.coordinator.records.store import RECORDS_PREFIX
 from shardline.coordinator.upkeep import garbage
-from shardline.errors import CatalogLostError, UnavailableError
+from shardline.errors import CatalogLostError, RefusedError, UnavailableError
 from shardline.format.records import Quorum
 from shardline.limits import RESERVED_BYTES
 from shardline.node.filesystem import Usage
@@ -186,7 +186,11 @@ def test_recover_settles_a_tie_between_two_witnesses_unless_that_would_erase_a_c
         for node, left_out in (("node0", []), ("node1", [f"node1 at {cluster.address_of('node1')}"])):
             cluster.start(node)
             await asyncio.sleep(10)
-            assert (await call(cluster, Recover(force=False), Recovered)).left_out == left_out
+            if has_only_copy and left_out:
+                with pytest.raises(RefusedError, match=r"node1 at .* would stay stopped"):
+                    await call(cluster, Recover(force=False), Recovered)
+            else:
+                assert (await call(cluster, Recover(force=False), Recovered)).left_out == left_out
             await asyncio.sleep(10)
         if has_only_copy:  # node1 keeps its record copies, so the operator can still recover from it
             cluster.kill("node0")

@@ -46,6 +46,14 @@ class RecoveryPlan:
             record_copy.key.removeprefix(RUN_KEY_PREFIX) for record_copy in self.changes if record_copy.key != STORE_KEY
         )
 
+    def rivals(self) -> list[RecordHolder]:
+        """The witnesses that keep another history, if they are so many that the next leader would believe them."""
+        witnesses = self.store.quorum.witnesses.keys() if self.store else set[str]()
+        unheard = witnesses - {each.name for each in self.heard}
+        rivals = [each for each in self.left_out if each.name in unheard]
+        others = witnesses - {each.name for each in rivals}
+        return [] if lineage.is_majority(len(others), len(witnesses)) else rivals
+
 
 def plan(catalog: CopiesByKey, holders: Sequence[RecordHolder], is_catalog_foreign: bool, force: bool) -> RecoveryPlan:
     if STORE_KEY in catalog:

@@ -112,12 +112,21 @@ class Records:
         is_unknown = lineage.is_majority(votes, len(voters)) and max(terms) < last_known
         return is_unknown and quorum.meets_every_witness(self.store, heard)
 
+    def could_vouch_for_catalog(self) -> list[str]:
+        """If the catalog only seems to be a clone's, name the silent witnesses that may yet show it to be our own.
+
+        The nodes that have answered may have missed its last term, or have come back with old disks.
+        """
+        heard = {node.name for node in self._nodes if node.node_report}
+        silent = sorted(self.store.quorum.witnesses.keys() - heard)
+        return silent if silent and self.is_foreign() and not any(map(self.is_behind, self._nodes)) else []
+
     def has_heard_enough(self, nodes_expected: int) -> bool:
         """Whether the nodes that have answered must include a witness of every acknowledged commit."""
         heard = [node for node in self._registry.nodes.values() if node.node_report]
         if self.is_blank:
             return len(heard) >= nodes_expected
-        return quorum.meets_every_witness(self.store, heard)
+        return quorum.meets_every_witness(self.store, heard) and not self.could_vouch_for_catalog()
 
     def unsettled_commits(self) -> list[RecordCopy]:
         return [
@@ -235,12 +244,17 @@ class Records:
         if (key := RUN_KEY_PREFIX + name) in self._record_copies:
             record_copy = self._record_copies[key]
             if not await self._registry.changed.until(is_witnessed, _OPERATOR_PATIENCE_SECONDS):
-                raise RefusedError(
+                raise UnavailableError(  # not a refusal, since the change is in force unless the catalog is lost
                     "The catalog has the change, but too few storage nodes have a record copy, so it would be lost "
                     f"with the catalog. {self.why_no_commit() or 'Some are slow. Try again.'}"
                 )
 
     def plan_recovery(self, holders: Sequence[recovery.RecordHolder], force: bool) -> recovery.RecoveryPlan:
+        if silent := self.could_vouch_for_catalog():
+            raise UnavailableError(
+                f"no word from {', '.join(silent)}, and the other nodes know less than the catalog, so they may have "
+                "old disks. Start the silent nodes. To give up the catalog's later commits, recover into an empty one"
+            )
         plan = recovery.plan(self._record_copies, holders, self.is_foreign(), force)
         heard = list(map(_as_node, plan.heard))
         if force and not plan.believed:
@@ -252,6 +266,13 @@ class Records:
                 f"no word from {', '.join(names)}, so the last commits may be unknown. "
                 + (f"What answers as {strays} has a history that most nodes do not share. " if strays else "")
                 + "Start them, or give them up with --force"
+            )
+        if not force and (rivals := plan.rivals()):
+            raise RefusedError(
+                f"Nothing was changed. {', '.join(f'{each.name} at {each.address}' for each in rivals)} may have the "
+                "only record of a commit, and the other nodes are too few to outvote that, so the store would stay "
+                "stopped. Stop a node that comes from a clone. Otherwise stop the other nodes, start an empty catalog, "
+                "and run `shardline recover` again."
             )
         return plan
 
