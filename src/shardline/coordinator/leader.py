@@ -197,9 +197,8 @@ class Leader:
                 return operator_api.Recovered([])
             plan = self._records.plan_recovery(await self._collect_record_copies(), request.force)
             left_out = [f"{node.name} at {node.address}" for node in plan.left_out]
-            if plan.changes and not (request.force or self._is_lost or self._records.is_blank):
-                # While most nodes are down, one node of a clone can look like the continuation of an intact catalog.
-                raise UnavailableError("the leader is waiting for more storage nodes, to learn if the catalog is lost")
+            if plan.changes and not (self._is_lost or self._records.is_blank):
+                self._require_cause_to_change(plan, request.force)
             if request.is_dry_run or not set(plan.deletions) <= set(request.consent):
                 return operator_api.Recovered(plan.runs, False, plan.deletions, left_out)
             try:
@@ -211,6 +210,21 @@ class Leader:
             for deletion in plan.deletions:
                 log.warning("An operator agreed to delete step %d of run %r", deletion.step, deletion.run)
             return operator_api.Recovered(plan.runs, True, plan.deletions, left_out)
+
+    def _require_cause_to_change(self, plan: recovery.RecoveryPlan, force: bool) -> None:
+        """While most nodes are down, one node of a clone can look like the continuation of an intact catalog.
+
+        Even `force` therefore believes only nodes that answer at the addresses which the catalog has for them.
+        """
+        waiting = "the leader is waiting for more storage nodes, to learn if the catalog is lost"
+        if not force:
+            raise UnavailableError(waiting)
+        for node in plan.believed:
+            if node.record_copies and self._records.store.nodes.get(node.name) != node.address:
+                raise UnavailableError(
+                    f"{waiting}. It does not know {node.name} at {node.address}. Stop that node if it comes from a "
+                    "clone, or else recover into an empty catalog"
+                )
 
     async def _drop_rejected_terms(self, plan: recovery.RecoveryPlan) -> None:
         """Have the nodes that were left out, but list nothing that the catalog lacks, drop their other history.

@@ -65,7 +65,8 @@ def test_one_node_of_a_copy_does_not_stop_a_store_whose_few_witnesses_have_lost_
     play(script, Shape(domains=6))
 
 
-def test_recover_offers_no_deletion_from_an_intact_catalog_on_the_word_of_one_node_of_a_copy() -> None:
+@pytest.mark.parametrize("force", [False, True])
+def test_recover_offers_no_deletion_from_an_intact_catalog_on_the_word_of_one_node_of_a_copy(force: bool) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await keep(cluster, history, 1)
         copy = Drive()
@@ -78,7 +79,7 @@ def test_recover_offers_no_deletion_from_an_intact_catalog_on_the_word_of_one_no
         cluster.start("node1")
         await asyncio.sleep(2)
         with pytest.raises(UnavailableError, match="to learn if the catalog is lost"):
-            await call(cluster, Recover(force=False, is_dry_run=True), Recovered)
+            await call(cluster, Recover(force, is_dry_run=True), Recovered)
         cluster.kill(COPY)
         cluster.start_servers()
         assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
