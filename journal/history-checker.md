@@ -499,4 +499,6 @@ These are still open. None of them loses data.
 - **A rewind with all nodes down** (`--seed 9000001 --catalogs sqlite --faults 167`) exited as refused, and said that the catalog has the change but too few nodes do. That outcome is unknown, so the exit code should say so.
 - **Two of the 18 stores made no `flush` that counted,** and so missed that floor. The floor was not lowered. Such a store now [runs on](replaced-tests.md#a-run-of-the-history-checker-that-has-not-met-every-case-yet), which has not been tried at that length.
 
+Seed 9003126 and the rewind [were fixed later](a-catalog-that-may-be-a-copy.md#recover-gave-up-an-intact-catalog). That seed had in fact lost a step, with the operator's consent.
+
 Each 10,000 new seeds still found something, so more defects of this rarity are likely.

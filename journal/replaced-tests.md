@@ -253,3 +253,9 @@ It now compares them by job, so it accepts this one case more, and an operator's
 A run of 81 faults broke no promise, but failed since it had met no rescue by a partner. Two runs of 171 faults had likewise met no flush. A fixed number of faults leaves that to chance.
 A store that lacks one of the snapshots' cases now goes on, for at most half as many faults again. The floors are the same, those that count per fault grow with the longer run, and every added fault is judged too.
 A second reader agrees with this change and with the two about an operator's kept step and a stopping agent. That reader noted that floors which only several stores must meet together can still be missed by chance, and that the drill does not see the memory of a refused snapshot come back.
+
+## A change that too few nodes have, and a tie in `recover`
+
+`test_with_every_disk_full_a_new_leader_restores_and_removes` expected `keep` to exit with 6, which says that nothing was done, although the catalog had the change. It now expects 3 and the same message.
+The command now tries until its timeout, so the test uses the verb's default of 10 s in place of 120 s.
+`test_recover_settles_a_tie_between_two_witnesses_unless_that_would_erase_a_commit` expected `recover` to succeed in the case where the store stayed stopped. It now expects a refusal there, and still checks that the commit can be recovered.

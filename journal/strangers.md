@@ -85,4 +85,4 @@ Each was reproduced with real processes, and has a test in `test_strangers.py`.
 - **A standby on an up-to-date copy of the etcd became a second leader.** It took over from the paused leader and committed step 2, and the resumed leader then answered three requests with step 1.
   Refusing every standby whose URLs the nodes do not name would also refuse one that knows the real etcd by another URL. Posting a challenge and seeing whether the leader removes it would
   mistake a slow etcd for a copy. Neither was built. Such a standby now writes a probe and asks the serving leader whether it sees it. One that has never heard a serving leader still takes over,
-  since that is also how a store resumes on a restored snapshot. [The limits](../docs/limits.md) say so.
+  since that is also how a store resumes on a restored snapshot. That gave a wrong answer, and [was fixed later](a-catalog-that-may-be-a-copy.md).
