@@ -259,3 +259,8 @@ A second reader agrees with this change and with the two about an operator's kep
 `test_with_every_disk_full_a_new_leader_restores_and_removes` expected `keep` to exit with 6, which says that nothing was done, although the catalog had the change. It now expects 3 and the same message.
 The command now tries until its timeout, so the test uses the verb's default of 10 s in place of 120 s.
 `test_recover_settles_a_tie_between_two_witnesses_unless_that_would_erase_a_commit` expected `recover` to succeed in the case where the store stayed stopped. It now expects a refusal there, and still checks that the commit can be recovered.
+
+## Tests that put a proxy before etcd
+
+`before_etcd` and `test_the_store_serves_though_every_write_is_slow` restarted the coordinators with a proxy's URL for their etcd. That now [looks like a copy](a-catalog-that-may-be-a-copy.md), so both first do what `recover --move-catalog` does.
+`before_etcd` also waits until the standby's probe has passed. The slow etcd's test still starts both coordinators while writes are slow. No fault, limit or assertion has changed.

@@ -10,7 +10,10 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 
 import pytest
-from harness import Cluster, eventually
+from harness import PATIENCE, Cluster, eventually
+
+from shardline.admin.client import Admin
+from shardline.protocol.operator_api import Recover, Recovered
 
 PUT, GET, TRANSACTION = b"PutFragment", b"GetRecords", b"kv/txn"
 FIRST_COMMIT = b"committed"
@@ -165,6 +168,14 @@ def before_etcd(cluster: Cluster) -> Proxy:
     cluster.local.process(leader).argv += ["--etcd", f"http://{proxy.address}"]
     cluster.local.kill(standby)
     cluster.restart(leader)
+    accept_new_etcd_url(cluster)
     cluster.until_nodes_are_up()
     cluster.local.start(standby)
+    eventually(lambda: "shares its catalog" in cluster.log(standby))
     return proxy
+
+
+def accept_new_etcd_url(cluster: Cluster) -> None:
+    """Do what `recover --move-catalog` does. The coordinators cannot tell a proxy of their etcd from a copy of it."""
+    request = Recover(force=False, moves_catalog=True)
+    Admin(cluster.store, cluster.token, PATIENCE).converse(lambda leader: leader.call(request, Recovered))
