@@ -25,6 +25,7 @@ if TYPE_CHECKING:
         Commit,
         Description,
         DeviceArray,
+        Keyed,
         Outcome,
         PerRank,
         Pinned,
@@ -36,6 +37,7 @@ if TYPE_CHECKING:
         State,
         Typed,
         check_restore_options,
+        register_type,
     )
 else:
 
@@ -59,6 +61,7 @@ __all__ = [
     "DeviceArray",
     "InternalError",
     "InvalidInputError",
+    "Keyed",
     "LaunchError",
     "NotFoundError",
     "NotSavedError",
@@ -78,4 +81,5 @@ __all__ = [
     "UnavailableError",
     "VersionError",
     "check_restore_options",
+    "register_type",
 ]

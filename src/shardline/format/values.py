@@ -1,8 +1,10 @@
-"""Plain values as bytes. They come back with the same types, and reading them runs no code."""
+"""Plain values as bytes. They come back with the same types, and reading them runs no code that they name."""
 
 import struct
+from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -11,12 +13,47 @@ from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from shardline.errors import InvalidInputError
 from shardline.format.parsing import require
 
+T = TypeVar("T")
+
 _LENGTH = struct.Struct("<Q")
 _COLLECTIONS = {kind.__name__: kind for kind in (list, tuple, set, frozenset)}
 _FACTORIES: dict[str | None, Any] = {None: None} | {
     kind.__name__: kind for kind in (bool, int, float, str, list, tuple, set, dict, Counter, OrderedDict, deque)
 }
 """What a defaultdict may call. A name that is read from a checkpoint is only ever looked up here."""
+
+
+class _Registered(NamedTuple):
+    cls: type
+    name: str
+    encode: Callable[[Any], Any]
+    decode: Callable[[Any], Any]
+
+
+_BY_CLASS: dict[type, _Registered] = {}
+_BY_NAME: dict[str, _Registered] = {}
+"""A name that is read from a checkpoint is only ever looked up here, and never imported."""
+
+
+def register_type(cls: type[T], name: str, encode: Callable[[T], Any], decode: Callable[[Any], T]) -> None:
+    """Let instances of exactly this class be plain values, or parts of them. Every process that saves or restores one
+    must call this first.
+
+        register_type(Moments, "my.Moments", tuple, Moments._make)  # a namedtuple
+        register_type(Mode, "my.Mode", lambda mode: mode.name, Mode.__getitem__)  # an enum
+
+    `encode` returns a plain value, and `decode` makes an instance from that. Checkpoints store `name`, so keep it when
+    the class moves. A class that is registered under several names is read under each, and saved under the last.
+    """
+    if not (isinstance(cls, type) and isinstance(name, str) and callable(encode) and callable(decode)):
+        raise InvalidInputError("`register_type` takes a class, a name, and the functions that encode and decode it.")
+    # A notebook's cell or a reloaded module defines a class again, so compare the classes by their names.
+    if name in _BY_NAME and repr(other := _BY_NAME[name].cls) != repr(cls):
+        raise InvalidInputError(f"The name {name!r} is already registered for {other!r}. Give {cls!r} another.")
+    _BY_CLASS[cls] = _BY_NAME[name] = _Registered(cls, name, encode, decode)
+
+
+register_type(Namespace, "argparse.Namespace", vars, lambda attributes: Namespace(**attributes))
 
 
 def pack_value(value: object) -> bytes:
@@ -73,6 +110,8 @@ def _to_tree(value: Any) -> object:
         dtype = value.dtype.name if is_extension else dtype_to_descr(value.dtype)
         data = value.tobytes()[: value.nbytes]  # An empty string has no bytes, but `tobytes` gives it one character.
         return ["array" if kind is np.ndarray else "scalar", _to_tree(dtype), value.shape, data]
+    if registered := _BY_CLASS.get(kind):
+        return ["registered", registered.name, _to_tree(registered.encode(value))]
     raise TypeError(f"{kind.__qualname__} is not a plain value")
 
 
@@ -110,6 +149,11 @@ def _from_tree(tree: Any) -> Any:
             return defaultdict(_FACTORIES[factory], _dict_of(pairs))
         case ["deque", limit, *items]:
             return deque(map(_from_tree, items), limit)
+        case ["registered", str(name), encoded]:
+            if name not in _BY_NAME:
+                remedy = "Import `shardline.torch`" if name.startswith("torch.") else "Call `shardline.register_type`"
+                raise ValueError(f"its type {name!r} is not registered in this process. {remedy} first.")
+            return _BY_NAME[name].decode(_from_tree(encoded))
         case [kind, *items]:
             return _COLLECTIONS[kind](map(_from_tree, items))
     return tree

@@ -2,6 +2,6 @@
 
 from shardline.torch.checkpointer import Checkpointer
 from shardline.torch.dcp.storage import StorageReader, StorageWriter
-from shardline.worker import PerRank
+from shardline.worker import Keyed, PerRank
 
-__all__ = ["Checkpointer", "PerRank", "StorageReader", "StorageWriter"]
+__all__ = ["Checkpointer", "Keyed", "PerRank", "StorageReader", "StorageWriter"]

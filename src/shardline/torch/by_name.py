@@ -142,7 +142,7 @@ class NamedTarget:
         self._saved_names = self._find_saved_names(keys, saved, read_values)
         held = [state["state"].get(number, {}) for number in self._numbers]
         owners = dict(zip(self._saved_names, zip(parameters, held, strict=True), strict=True))
-        self.stored = {**state, "state": blank_state(name, owners, saved)}
+        self.stored = {**state, "state": blank_state(name, optimizer, owners, saved)}
         self.stored["param_groups"] = {key: self._blank_group(key, saved) for key in keys}
         if any(each.name == f"{name}.{_OTHER_STATE}" for each in saved):
             self.stored[_OTHER_STATE] = (state["state"],)  # Tensors that it has already are filled in place.

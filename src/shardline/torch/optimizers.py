@@ -7,6 +7,7 @@ import torch
 
 from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Tensor
+from shardline.torch.low_bit import blank_low_bit
 from shardline.torch.tensors import dtype_named, identity_of
 
 PARAMETER_ORDER = "shardline_parameter_order"
@@ -57,10 +58,12 @@ def shape_by_position(name: str, state: Any, optimizer: torch.optim.Optimizer, s
                 raise no_place(each.name, "it is of another optimizer, or was saved by way of `get_state_dict`.")
             case ["param_groups", number, key] if number in groups and key not in groups[number]:
                 groups[number][key] = blank(each)
-    state["state"] = {int(owner): entries for owner, entries in blank_state(name, owners, saved).items()}
+    state["state"] = {int(owner): entries for owner, entries in blank_state(name, optimizer, owners, saved).items()}
 
 
-def blank_state(name: str, owners: Mapping[str, tuple[Any, Any]], saved: Sequence[Tensor]) -> dict[str, Any]:
+def blank_state(
+    name: str, optimizer: object, owners: Mapping[str, tuple[Any, Any]], saved: Sequence[Tensor]
+) -> dict[str, Any]:
     """Return the `state` to fill. `owners` has each parameter and its present entries, under its stored name.
 
     An optimizer makes a parameter's state at its first step, so the checkpoint must say which entries there are.
@@ -75,9 +78,11 @@ def blank_state(name: str, owners: Mapping[str, tuple[Any, Any]], saved: Sequenc
             parameter, held = owners[owner]
             key, is_nested, _ = path.removeprefix(f"{owner}.").partition(".")
             if key not in (entries := state.setdefault(owner, dict(held))):
-                if is_nested:
+                entries[key] = (
+                    blank_low_bit(each.name, optimizer, parameter, key) if is_nested else blank(each, parameter)
+                )
+                if is_nested and entries[key] is None:
                     raise no_place(each.name, "a fresh optimizer cannot be given nested state. Let it step once first.")
-                entries[key] = blank(each, parameter)
     return state
 
 

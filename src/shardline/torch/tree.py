@@ -18,6 +18,7 @@ from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Tensor
 from shardline.torch.aliases import refuse_different_values
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
+from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
     is_numbered,
@@ -33,11 +34,11 @@ from shardline.torch.optimizers import (
 )
 from shardline.torch.tensors import Sharder, data_of
 from shardline.torch.values import from_plain, to_plain
-from shardline.worker import PerRank, Shard
+from shardline.worker import Keyed, PerRank, Shard
 from shardline.worker.pinned import Contents
-from shardline.worker.state import State, gains_keys, require_saved_keys
+from shardline.worker.state import AnyCopy, State, by_full_name, gains_keys, require_saved_keys
 
-_LEAVES = torch.Tensor, np.ndarray, Shard, PerRank
+_LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
 _PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
 _SCALARS = frozenset((bool, int, float, str, type(None)))
 
@@ -63,6 +64,9 @@ class Tree:
 
     def _visit(self, name: str, value: Any) -> None:
         if isinstance(value, torch.Tensor):
+            if is_low_bit(value):
+                self._visit_low_bit(name, value)
+                return
             self.tensors[name] = value
             self._add(name, self._sharder.shards(name, value) if self._sharder else value)
         elif type(value) is dict:  # An optimizer has one for each parameter, and the tests below are slow.
@@ -74,12 +78,23 @@ class Tree:
             self._add(name, self.shards[name])
         elif isinstance(value, PerRank):
             self._add(name, self._per_rank(name, value))
+        elif entries := by_full_name(name, value):
+            self._visit_keyed(name, entries)
         elif is_stateful(value):
             self._visit(name, self._state_of(name, value))
         elif self._is_branch(name, value):
             self._enter(name, value)
         else:
             self._add(name, self._plain(name, value))
+
+    def _visit_low_bit(self, name: str, tensor: torch.Tensor) -> None:
+        for part in low_bit_parts(tensor):
+            self.tensors[full_name := f"{name}.{part.attribute}"] = part.local
+            self._add(full_name, self._sharder.shards(full_name, part) if self._sharder else part)
+
+    def _visit_keyed(self, name: str, entries: list[tuple[str, Keyed]]) -> None:
+        for full_name, keyed in entries:
+            self._add(full_name, AnyCopy(self._per_rank(full_name, PerRank(keyed.value)).value))
 
     def _is_branch(self, name: str, value: Any) -> bool:
         """A list of plain values and plain dicts is one value, so it comes back at any length. So is any tuple."""
@@ -188,6 +203,12 @@ class Template(Tree):
                 self._orders[name] = parameter_order(optimizer, tensors)
                 self._add(f"{name}.{PARAMETER_ORDER}", None)
 
+    def _visit_keyed(self, name: str, entries: list[tuple[str, Keyed]]) -> None:
+        """The other keys are not asked for on purpose, so they do not count as passed over."""
+        for saved in self._saved_of_objects, self._saved_of_short_branches:
+            saved -= {each for each in saved if each.startswith(f"{name}.")}
+        super()._visit_keyed(name, entries)
+
     def _is_branch(self, name: str, value: Any) -> bool:
         """DCP, and earlier versions of Shardline, store each entry of a list of plain dicts under its own name."""
         if not isinstance(value, list) or _holds_leaves(value) or not _holds_dicts(value):
@@ -256,10 +277,11 @@ class Template(Tree):
         """Return what belongs where `value` is."""
         if isinstance(value, torch.Tensor) or _is_array(value) or name in self._missing:
             pass
-        elif isinstance(value, PerRank) and is_stateful(value.value):
-            value.value.load_state_dict(from_plain(name, self.flat[name].value))
         elif isinstance(value, PerRank):
-            value.value = from_plain(name, self.flat[name].value, value.value)
+            self._settle_wrapper(name, value)
+        elif entries := by_full_name(name, value):
+            for full_name, keyed in entries:
+                self._settle_wrapper(full_name, keyed)
         elif is_stateful(value):
             load_state_dict_uncast(value, self._settle(name, self._state_dicts[name]))
         elif name in self._named:
@@ -270,6 +292,14 @@ class Template(Tree):
         else:
             return from_plain(name, self.flat[name], value)
         return value
+
+    def _settle_wrapper(self, name: str, wrapper: PerRank | Keyed) -> None:
+        if name in self._missing:
+            return
+        if is_stateful(wrapper.value):
+            wrapper.value.load_state_dict(from_plain(name, self.flat[name].value))
+        else:
+            wrapper.value = from_plain(name, self.flat[name].value, wrapper.value)
 
     def _settle_branch(self, prefix: str, branch: Any) -> None:
         for key, old in _items(branch):

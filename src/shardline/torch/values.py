@@ -11,23 +11,30 @@ from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.tensor import DTensor
 
 from shardline.errors import InvalidInputError
-from shardline.format.values import pack_value
+from shardline.format.values import pack_value, register_type
 from shardline.torch.tensors import bytes_of, dtype_named, name_of, require_dense
-from shardline.worker import PerRank, Shard
+from shardline.worker import Keyed, PerRank, Shard
 
 _TAG = "\0shardline.torch"
 """The first item of each tuple that encodes a PyTorch object or a buffer."""
 _NO_KEY = object()
+_WHOLES = "tuple or a PerRank or Keyed"
+
+# `to_plain` cannot see into a registered type, such as a Namespace. Tensors are not registered, since the core's
+# Checkpointer would then take a model's weights for plain values.
+register_type(torch.dtype, "torch.dtype", name_of, lambda name: dtype_named(name, "A dtype"))
+register_type(torch.device, "torch.device", str, torch.device)
+register_type(torch.Size, "torch.Size", tuple, torch.Size)
 
 
 def to_plain(name: str, value: Any) -> Any:
     """Encode the PyTorch objects in a value. An unknown type is left as it is, and the save then refuses it."""
     match value:
         case DTensor() | ShardedTensor():
-            raise InvalidInputError(f"{name!r} holds a sharded tensor in a tuple or a PerRank. Use a list or a dict.")
-        case Shard() | PerRank():
+            raise InvalidInputError(f"{name!r} holds a sharded tensor in a {_WHOLES}. Use a list or a dict.")
+        case Shard() | PerRank() | Keyed():
             kind = type(value).__name__
-            raise InvalidInputError(f"{name!r} holds a {kind} in a tuple or a PerRank. Use a list or a dict.")
+            raise InvalidInputError(f"{name!r} holds a {kind} in a {_WHOLES}. Use a list or a dict.")
         case torch.nn.Parameter() if type(value) is torch.nn.Parameter:
             return _TAG, "parameter", to_plain(name, value.data), value.requires_grad
         case torch.Tensor() if type(value) is torch.Tensor and value.requires_grad:

@@ -105,7 +105,9 @@ class Fitting:
         wanted = {box.name: Tensor(box.name, box.dtype, box.global_shape) for box in flat.boxes}
         wanted |= {slot.name: Tensor(slot.name, slot.kind, ()) for slot in flat.slots}
         missing = sorted(wanted.keys() - saved.keys())
-        unexpected = sorted(saved.keys() - wanted.keys()) if self._unexpected != "ignore" else []
+        unasked = saved.keys() - wanted.keys() if self._unexpected != "ignore" else set()
+        keyed = {slot.name.rpartition(".")[0] for slot in flat.slots if slot.may_differ}  # Other keys are expected.
+        unexpected = sorted(name for name in unasked if name.rpartition(".")[0] not in keyed)
         pairs = ((wanted[name], saved[name]) for name in sorted(wanted.keys() & saved.keys()))
         refuse_mismatches(
             missing if self._missing == "raise" else [],

@@ -131,7 +131,8 @@ class RestoreTarget:
         if self._is_resized and slot.value.merge is None:
             raise InvalidInputError(
                 f"{slot.name!r} is a PerRank value of {saved_world_size} ranks, and the world size is now "
-                f"{world_size}. Leave it out, or give PerRank a `merge` that turns all saved values into this rank's."
+                f"{world_size}. Leave it out, or give PerRank a `merge` that turns all saved values into this rank's. "
+                "That fetches them all, so save large ones as Keyed, of which a rank fetches only those that it names."
             )
         ranks = range(saved_world_size) if self._must_merge(slot) else [rank]
         return [Box(slot.name, PER_RANK, (saved_world_size,), (each,), (1,), 0) for each in ranks]

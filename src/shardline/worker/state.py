@@ -77,12 +77,43 @@ class PerRank:
     That function gets the values of all ranks that saved one, in order of rank, and returns this rank's.
 
     Set `always_merge` to call `merge` on the same world size too. That is needed if ranks may have changed roles, as
-    when tensor parallelism is halved.
+    when tensor parallelism is halved. A rank that merges holds every rank's value at once, so large ones belong in
+    `Keyed`.
     """
 
     value: Any
     merge: Callable[[list[Any]], Any] | None = None
     always_merge: bool = False
+
+
+@dataclass
+class Keyed:
+    """A plain value that differs by something other than the rank, such as a data-parallel index.
+
+    It is stored under the name `<name>.<key>`, and `restore` sets `value` after fetching that alone. Ranks with the
+    same key may hold copies that differ, and one of those is saved. A rank with several keys gives a list of Keyed.
+    """
+
+    key: str | int
+    value: Any = None
+
+
+@dataclass
+class AnyCopy:
+    """Stands for a `Keyed` in a flattened state, where the name already ends in the key."""
+
+    value: Any
+
+
+def by_full_name(name: str, value: object) -> list[tuple[str, Keyed]]:
+    """Return the name under which a Keyed is stored, or those of a list of them. Any other value gives none."""
+    items = value if isinstance(value, list | tuple) else (value,)
+    if not all(isinstance(each, Keyed) for each in items):
+        return []
+    for each in items:
+        if not isinstance(each.key, str | int | np.integer):
+            raise InvalidInputError(f"The key of {name!r} must be a string or an integer, and is {each.key!r}.")
+    return [(f"{name}.{each.key}", each) for each in items]
 
 
 class ValueRef(NamedTuple):
@@ -91,6 +122,7 @@ class ValueRef(NamedTuple):
     name: str
     parent: Any
     key: Any
+    may_differ: bool = False
 
     @property
     def value(self) -> Any:
@@ -114,6 +146,7 @@ class Box(NamedTuple):
     itemsize: int
     replica: int = 0
     replicas: int = 1
+    may_differ: bool = False
 
 
 class FlatState:
@@ -142,6 +175,13 @@ class FlatState:
             elif isinstance(value, list | tuple) and value and all(isinstance(each, Shard) for each in value):
                 for shard in value:
                     self._add(name, shard)
+            elif isinstance(value, AnyCopy):
+                self.slots.append(ValueRef(name, vars(value), "value", may_differ=True))
+            elif isinstance(value, Keyed | list | tuple) and (entries := by_full_name(name, value)):
+                for full_name, keyed in entries:
+                    self.slots.append(ValueRef(full_name, vars(keyed), "value", may_differ=True))
+                    self._claim(full_name)
+                continue
             elif isinstance(value, Mapping) or (isinstance(value, list | tuple) and _holds_leaves(value)):
                 if gains_keys(value):
                     self.growing[name] = value  # type: ignore[assignment]
@@ -151,9 +191,12 @@ class FlatState:
                 continue
             else:
                 self.slots.append(ValueRef(name, parent, key))
-            if name in self._names:
-                raise InvalidInputError(f"Two entries of the state are both named {name!r}.")
-            self._names.add(name)
+            self._claim(name)
+
+    def _claim(self, name: str) -> None:
+        if name in self._names:
+            raise InvalidInputError(f"Two entries of the state are both named {name!r}.")
+        self._names.add(name)
 
     def _add(self, name: str, shard: Shard) -> None:
         data = shard.data
@@ -207,7 +250,7 @@ def layout_of(boxes: Sequence[Box], rank: int) -> tuple[Layout, list[int]]:
     dimensions = max([1, *(len(tensor.shape) for tensor in tensors.values())])
     lo = padded([box.offset for box in held], dimensions, 0)
     hi = lo + padded([box.shape for box in held], dimensions, 1)
-    columns = [(numbers[box.name], box.itemsize, rank, box.replica, box.replicas, 0) for box in held]
+    columns = [(numbers[box.name], box.itemsize, rank, box.replica, box.replicas, box.may_differ) for box in held]
     tensor_column, *others = np.array(columns, np.int64).reshape(-1, 6).T
     return Layout([tensors[name] for name in numbers], Holdings(tensor_column, lo, hi, *others)), rows
 
@@ -245,7 +288,7 @@ def _holds_leaves(value: object, in_tuple: bool = False) -> bool:
     if isinstance(value, Mapping):
         value = list(value.values())
     if not isinstance(value, list | tuple):
-        return isinstance(value, Shard | PerRank) or (isinstance(value, np.ndarray) and not in_tuple)
+        return isinstance(value, Shard | PerRank | Keyed) or (isinstance(value, np.ndarray) and not in_tuple)
     return any(_holds_leaves(item, in_tuple or isinstance(value, tuple)) for item in value)
 
 

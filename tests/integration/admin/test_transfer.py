@@ -3,9 +3,12 @@
 import json
 import math
 import os
+import pickle
 import secrets
 import subprocess
 import sys
+from argparse import Namespace
+from collections import defaultdict, deque
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -129,6 +132,38 @@ def test_a_dcp_folder_is_imported_only_if_trusted_and_intact(healthy: Cluster, t
         healthy, "import", tmp_path, run, "--step", 10, "--trust-pickle", exits=2
     )
     assert healthy.steps(run) == [9]
+
+
+class Trap:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def __reduce__(self) -> Any:
+        return os.mkdir, (str(self.path),)
+
+
+def test_an_import_takes_a_namespace_leaves_names_out_and_runs_no_pickled_call(
+    healthy: Cluster, tmp_path: Path
+) -> None:
+    args = Namespace(lr=1.0, dtype=torch.bfloat16, sizes={(torch.half, torch.int8): {3}}, device=torch.device("cpu"))
+    others = np.arange(3), np.float32(2), deque([b"a", 1j]), defaultdict(int, a=1), torch.ones(2).to(torch.float8_e5m2)
+    values = {"common": ({"args": args},), "others": others}
+    folder, run, trap = tmp_path / "in", secrets.token_hex(8), Trap(tmp_path / "ran")
+    dcp.save(values | {"w": torch.ones(2), "junk": {"a": (trap,), "b": torch.ones(1)}}, checkpoint_id=folder)
+    metadata = pickle.loads((folder / ".metadata").read_bytes())
+    metadata.planner_data = trap
+    (folder / ".metadata").write_bytes(pickle.dumps(metadata))
+
+    command = "import", folder, run, "--trust-pickle"
+    said = shardline(healthy, *command, exits=2)
+    assert "'junk.a'" in said and "posix.mkdir" in said and "--exclude" in said
+    assert "'junk' matches none" in shardline(healthy, *command, "--exclude", "junk", exits=2)
+    assert shardline_json(healthy, *command, "--exclude", "junk.*", "--exclude", "w")["tensors"] == 2
+    assert repr(restored(healthy, run, dict.fromkeys(values), 0)) == repr(values)
+    assert not trap.path.exists()
+
+    save_file({"a": torch.ones(3), "b": torch.ones(3)}, file := tmp_path / "model.safetensors")
+    assert shardline_json(healthy, "import", file, secrets.token_hex(8), "--exclude", "a")["tensors"] == 1
 
 
 def test_an_import_below_the_run_s_highest_step_needs_consent(healthy: Cluster, tmp_path: Path) -> None:

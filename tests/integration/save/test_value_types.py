@@ -2,6 +2,7 @@
 
 import enum
 import secrets
+from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from collections.abc import Iterator
 from typing import Any
@@ -171,3 +172,25 @@ def test_a_shorter_list_or_an_empty_dict_is_filled_with_a_warning(way: Way, capl
     assert "no place" not in caplog.text
     assert way.restore({"pool": [{"w": make([0])}], "named": {}})["pool"][0]["w"].tolist() == [1]
     assert "'named.a' and 2 more were saved" in caplog.text
+
+
+Point = namedtuple("Point", "x y")
+Phase = enum.Enum("Phase", "warm steady")
+shardline.register_type(Point, "tests.Point", tuple, Point._make)
+shardline.register_type(Phase, "tests.Phase", lambda phase: phase.name, Phase.__getitem__)
+
+
+def test_registered_types_and_namespaces_come_back(way: Way) -> None:
+    args = Namespace(lr=0.1, phase=Phase.warm, dtype=torch.bfloat16, by_dtype={(torch.int8, torch.half): Point(1, [2])})
+    saved = {"args": args, "point": Point(Phase.steady, 2), "buckets": {(torch.bfloat16, torch.float32): {"n": 3}}}
+    way.save(saved)
+    blank = {"args": Namespace(), "point": None, "buckets": {(torch.bfloat16, torch.float32): {"n": 0}}}
+    assert repr(way.restore(blank)) == repr(saved)
+
+
+def test_a_saved_name_is_only_looked_up_among_the_registered() -> None:
+    packed = pack_value(Point(1, 2)).replace(b"tests.Point", b"os.system\0\0")
+    with pytest.raises(InvalidInputError, match=r"type 'os\.system.*' is not registered.*register_type"):
+        unpack_value(packed)
+    with pytest.raises(InvalidInputError, match="already registered for"):
+        shardline.register_type(Moments, "tests.Point", tuple, Moments._make)

@@ -35,7 +35,7 @@ class Incoming(NamedTuple):
 
 
 def incoming_value(name: str, value: object) -> Incoming:
-    data = pack_plain(name, value)
+    data = pack_plain(name, value, "Leave it out with --exclude.")
     return Incoming(Box(name, VALUE, (), (), (), len(data)), lambda: [data])
 
 

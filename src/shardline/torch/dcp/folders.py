@@ -3,9 +3,8 @@
 import contextlib
 import io
 import os
-import pickle
 import zipfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,20 +17,24 @@ from shardline.admin.transfer.exporting import Exporter, Slab
 from shardline.admin.transfer.importing import READ_BYTES, Incoming, incoming_value
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.plan.boxes import PER_RANK, Tensor
+from shardline.torch.dcp import unpickling
 from shardline.torch.tensors import bytes_of, dtype_named, name_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker.state import Box
 
 
-def read_folder(folder: Path) -> list[Incoming]:
-    """List the contents of a DCP folder. This unpickles its files, so a hostile folder can run any code."""
+def read_folder(folder: Path, choose: Callable[[Iterable[str]], Container[str]] = set) -> list[Incoming]:
+    """List the contents of a DCP folder. `choose` gets all its names, and returns those to read."""
     with _naming_damage(str(folder / ".metadata")), (folder / ".metadata").open("rb") as file:
-        metadata = pickle.load(file)
-    found = []
+        metadata = unpickling.load(file)
+    found, chosen = [], choose(metadata.state_dict_metadata)
     for name, saved in metadata.state_dict_metadata.items():
+        if name not in chosen:
+            continue
         if isinstance(saved, dcp.BytesStorageMetadata):
             with _open(folder, metadata.storage_data[dcp.metadata.MetadataIndex(name)], name) as part:
-                found.append(incoming_value(name, to_plain(name, torch.load(part, "cpu", weights_only=False))))
+                value = torch.load(part, "cpu", pickle_module=unpickling, weights_only=False)
+            found.append(incoming_value(name, to_plain(name, value)))
             continue
         dtype, shape = saved.properties.dtype, tuple(saved.size)
         for chunk in saved.chunks:
