@@ -17,6 +17,7 @@ import torch.distributed.checkpoint as dcp
 from harness import PATIENCE, Cluster, eventually, in_background, on_every_rank
 from proxy import PUT, before_nodes, holding
 from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlanner
+from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch.distributed.checkpoint.state_dict_loader import _load_state_dict
 from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
 from torch.distributed.tensor import Shard
@@ -319,3 +320,55 @@ def test_a_load_waits_for_the_rescue_of_a_run_that_has_only_snapshots(healthy: C
         finally:
             job.kill()
     assert reader.step == 7 and state["w"].tolist() == [1, 1, 1]
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_overwrite_false_refuses_a_step_that_exists_and_planners_get_storage_meta(healthy: Cluster) -> None:
+    where, seen = (healthy.store, secrets.token_hex(8)), []
+
+    class Planner(dcp.DefaultSavePlanner):
+        def set_up_planner(self, state_dict: Any, storage_meta: Any = None, is_coordinator: bool = False) -> None:
+            seen.append(storage_meta)
+            super().set_up_planner(state_dict, storage_meta, is_coordinator)
+
+    def save(step: int, value: str, **options: Any) -> Any:
+        writer = StorageWriter(*where, step, host=healthy.host("host-0"), **options)
+        return dcp.save({"x": value}, storage_writer=writer, planner=Planner())
+
+    def load(step: int) -> Any:
+        dcp.load(state := {"x": ""}, storage_reader=StorageReader(*where, step, host=healthy.host("host-0")))
+        return state["x"]
+
+    assert save(1, "first", overwrite=False).storage_meta == seen[0]
+    with pytest.raises(dcp.CheckpointException, match="Checkpoint already exists"):
+        save(1, "refused", overwrite=False)
+    assert load(1) == "first"
+    save(2, "next", overwrite=False)
+    save(2, "replaced")
+    assert load(2) == "replaced"
+    assert seen[0].checkpoint_id == f"{where[1]}/1" and len({each.save_id for each in seen}) == 4
+    meta = (reader := StorageReader(*where)).read_metadata().storage_meta
+    assert meta and meta.load_id == reader.load_id
+    job_of(*where).leave_all()
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_both_remedies_for_an_optimizer_that_is_stored_by_name_work(healthy: Cluster) -> None:
+    def fresh() -> tuple[torch.nn.Module, torch.optim.Optimizer]:
+        return (model := torch.nn.Linear(2, 2)), torch.optim.Adam(model.parameters())
+
+    where, host, (model, optimizer) = (healthy.store, secrets.token_hex(8)), healthy.host("host-0"), fresh()
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    with Checkpointer(*where, host=host) as ckpt:
+        ckpt.commit(1, {"model": model, "optimizer": optimizer})
+        ckpt.commit(2, {"model": model, "optimizer": get_optimizer_state_dict(model, optimizer)})
+    state: Any = {"optimizer": get_optimizer_state_dict(*fresh())}
+    with pytest.raises(dcp.CheckpointException, match=r"read_only=True\)\.restore.*get_optimizer_state_dict"):
+        dcp.load(state, storage_reader=StorageReader(*where, 1, host=host))
+    dcp.load(state, storage_reader=StorageReader(*where, 2, host=host))
+    other_model, other = fresh()
+    with Checkpointer(*where, host=host, read_only=True) as ckpt:
+        ckpt.restore({"model": other_model, "optimizer": other}, 1)
+    for restored in state["optimizer"]["state"]["bias"], other.state[other_model.bias]:
+        assert is_identical(restored["exp_avg"], optimizer.state[model.bias]["exp_avg"])

@@ -1,5 +1,6 @@
 """A backend for `dcp.save`, `dcp.async_save` and `dcp.load`. DCP still plans; Shardline stores and commits."""
 
+import contextlib
 import io
 import os
 import secrets
@@ -19,9 +20,10 @@ from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
 from shardline.admin.client import Admin
-from shardline.errors import InvalidInputError, LaunchError, NotFoundError, UnavailableError
+from shardline.errors import InvalidInputError, LaunchError, NotFoundError, RefusedError, UnavailableError
 from shardline.format.records import check_run_name
 from shardline.plan.boxes import PER_RANK, Tensor
+from shardline.protocol.coordinator_api import Find, Found
 from shardline.protocol.operator_api import AwaitRescue, Flushed
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.config import parse_store
@@ -47,6 +49,9 @@ class StorageWriter(dcp.StorageWriter):
 
     `dcp.save` returns once the step is committed, and raises if it is skipped or fails. `options` are those of
     `shardline.Checkpointer`. Later writers reuse the launch of the job's first save, and so its options.
+
+    `overwrite=False` refuses a step that the run already has, as DCP's own writer does. Without the option that step
+    is replaced. `overwrite=True` means more than in DCP: as in the Checkpointer, the job may begin the run again.
     """
 
     _last_dealt = ""
@@ -56,7 +61,11 @@ class StorageWriter(dcp.StorageWriter):
         parse_store(store)
         self.step = step
         self._store, self._run = store, check_run_name(run)
+        self._must_be_new = options.get("overwrite") is False
+        if self._must_be_new:
+            del options["overwrite"]
         self._options = options
+        self.save_id = secrets.token_hex(16)
         self._rank_info: RankInfo | None = None
         self._has_coordinator = True
 
@@ -66,11 +75,16 @@ class StorageWriter(dcp.StorageWriter):
         if not self._has_coordinator and not self._rank_info:
             self._rank_info = RankInfo(**identity(None))
 
+    def storage_meta(self) -> dcp.metadata.StorageMeta:
+        return dcp.metadata.StorageMeta(checkpoint_id=f"{self._run}/{self.step}", save_id=self.save_id)
+
     def prepare_local_plan(self, plan: dcp.SavePlan) -> dcp.SavePlan:
         return replace(plan, storage_data=self._rank_info)
 
     def prepare_global_plan(self, plans: list[dcp.SavePlan]) -> list[dcp.SavePlan]:
         """Go on with the launch if all ranks are still in it."""
+        if self._must_be_new:
+            self._refuse_existing_step()
         if not self._has_coordinator:
             return [replace(plan, storage_data=self._rank_info) for plan in plans]
         if not all(plan.usable for plan in plans):
@@ -94,7 +108,8 @@ class StorageWriter(dcp.StorageWriter):
         return _done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
 
     def finish(self, metadata: dcp.Metadata, results: list[list[WriteResult]]) -> None:
-        """Nothing is left to do: the store has committed once every rank had written."""
+        """The store has already committed, once every rank had written."""
+        metadata.storage_meta = self.storage_meta()
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
         _refuse(checkpoint_id)
@@ -102,6 +117,14 @@ class StorageWriter(dcp.StorageWriter):
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
+
+    def _refuse_existing_step(self) -> None:
+        with contextlib.suppress(NotFoundError):
+            admin = Admin(self._store, timeout=self._options.get("timeout", 600))
+            admin.converse(lambda leader: leader.call(Find(self._run, self.step), Found))
+            raise RefusedError(
+                f"Checkpoint already exists: run {self._run!r} has step {self.step}. To replace it, omit `overwrite`."
+            )
 
     def __getstate__(self) -> tuple[dict[str, Any], torch.Tensor]:
         """`async_save` pickles this for its background process, which must share the trainer's resume point."""
@@ -121,6 +144,7 @@ class StorageReader(dcp.StorageReader):
         parse_store(store)
         self.step = step
         self._store, self._run, self._asked_step = store, check_run_name(run), step
+        self.load_id = secrets.token_hex(16)
         self._options = options
 
     def read_metadata(self) -> dcp.Metadata:
@@ -132,7 +156,8 @@ class StorageReader(dcp.StorageReader):
             tensors = Admin(self._store, timeout=_LISTING_SECONDS).converse(self._list_rescued)
         self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
-        return dcp.Metadata(described, planner_data={name: _path_of(name, self._saved) for name in described})
+        paths = {name: _path_of(name, self._saved) for name in described}
+        return dcp.Metadata(described, paths, storage_meta=dcp.metadata.StorageMeta(load_id=self.load_id))
 
     def set_up_storage_reader(self, metadata: dcp.Metadata, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         pass
@@ -210,9 +235,11 @@ class _Entries(dict[str, Any]):
         for optimizer in self._optimizers_by_name:
             if str(name).startswith((f"{optimizer}.state.", f"{optimizer}.param_groups.")):
                 raise InvalidInputError(
-                    f"{optimizer!r} was saved under its parameters' names, so `dcp.load` cannot find {name!r}. Restore "
-                    "it beside its model with `shardline.torch.Checkpointer`, which a `StorageWriter` may then follow, "
-                    "or leave it out of this load."
+                    f"{optimizer!r} was saved under its parameters' names, so `dcp.load` cannot find {name!r}. In "
+                    "place of this load, call `shardline.torch.Checkpointer(store, run, read_only=True).restore(state)`"
+                    " in a `with` block, where `state` has the model and the optimizer themselves under the keys that "
+                    "they were saved with. A `StorageWriter` may follow that. To save for `dcp.load`, give the "
+                    "Checkpointer `get_optimizer_state_dict(model, optimizer)` in place of the optimizer."
                 )
         return False
 
