@@ -72,7 +72,7 @@ BUGS = {
     "rotten-memory": Bug("bytes", "agent/save/warm_cache.py", _CHECKSUM_ANEW | {_STORED: _FRESH}),
     "blend-after-rollback": Bug("final", "worker/protocol.py", {"self._attempts.after_restore()": "self._attempts"}),
     "restore-leaves-partial-save": Bug(
-        "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker)": "True"}
+        "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker, request.number)": "True"}
     ),
     "copies-only-warn": Bug("copies", "plan/save.py", {"if arrays := [": "if arrays := [] and ["}),
     "fence-at-joining": Bug(
@@ -115,8 +115,8 @@ BUGS = {
     "rollback-keeps-snapshots": Bug(
         "rollback",
         "coordinator/records/rules.py",
-        {"if attempt.is_snapshot and attempt.restores < launch.restores:": "if False:"},
-        {"agent/calls.py": {"not launch.has_unaccepted_save(worker)": "True"}},
+        {"if attempt.is_snapshot and attempt.restores < launch.restores - launch.fruitless:": "if False:"},
+        {"agent/calls.py": {"not launch.has_unaccepted_save(worker, request.number)": "True"}},
     ),
     "save-skipped-for-a-snapshot": Bug(
         "skip", "worker/flights.py", {"self._flights if not each.attempt.is_snapshot)": "self.undecided())"}

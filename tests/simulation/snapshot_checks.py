@@ -66,6 +66,7 @@ class SnapshotChecks:
         self.catalog_lost_at = -math.inf
         self._cluster, self._history, self._store = cluster, history, store
         self._fenced: dict[Launch, float] = {}
+        self._discarding = Counter[Launch]()
         self._unreachable = defaultdict[str, list[float]](list)
         self._storage_trouble = defaultdict[str, list[float]](list)
         """For each host and each failure domain, the times of the samples that found a fault there."""
@@ -82,10 +83,14 @@ class SnapshotChecks:
                 continue
             if before.writer_epoch == record.epoch != run.writer_epoch:
                 self._fenced.setdefault(launch, now)
+            # Only a restore that was answered with an error leaves the snapshots alone.
+            answered = [pin for pin in record.pins if pin.checkpoint or (pin.asked_step is None and not pin.refusal)]
+            discarding = max([min(self._discarding[launch], record.restores), *(pin.number + 1 for pin in answered)])
+            self._discarding[launch] = discarding
             latest, outcome = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
             if outcome and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
                 self._history.commits.append(Commit(launch, outcome.attempt, now, latest[0].is_rescue))
-                if outcome.attempt.is_snapshot and outcome.attempt.restores < record.restores:
+                if outcome.attempt.is_snapshot and outcome.attempt.restores < discarding:
                     self._violate("rollback", f"{outcome.attempt} of {launch} commits after its restore was answered")
                 rescued = [each for each in run.checkpoints if each.is_rescue and each.step not in run.kept_steps]
                 if len(rescued) > run.retention.keep_last + 1:  # a rewind may rank the latest below the others

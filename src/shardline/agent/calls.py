@@ -62,7 +62,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
     finally:
         worker.restore = None
     # The leader is about to fail any save that lacks a rank. Wait for that, or the worker would skip its next save.
-    while not await launch.changed.until(lambda: not launch.has_unaccepted_save(worker), _LOOK_SECONDS):
+    while not await launch.changed.until(lambda: not launch.has_unaccepted_save(worker, request.number), _LOOK_SECONDS):
         if trouble := _passing_trouble(launch):
             call.still_waiting(trouble)
     assert launch.view is not None

@@ -122,12 +122,13 @@ class HostLaunch:
         self.saves.stage(worker.member.rank, staging, trouble)
         self.act()
 
-    def has_unaccepted_save(self, worker: Worker) -> bool:
-        """Whether the worker has staged something that a restore undoes, and that the leader has not ended yet."""
+    def has_unaccepted_save(self, worker: Worker, number: int) -> bool:
+        """Whether the worker has staged something that this restore undoes, and that the leader has not ended yet."""
         upload = self.view.upload if self.view else None
         accepted = upload.attempt if upload and not upload.attempt.is_snapshot else None
-        own = self.saves.own.items()
-        return any(worker.member.rank in part.stagings and attempt != accepted for attempt, part in own)
+        is_fruitless = self.view and any(pin.number == number and pin.is_fruitless for pin in self.view.pins)
+        undone = (part for part in self.saves.own.values() if not (is_fruitless and part.status))
+        return any(worker.member.rank in part.stagings and part.attempt != accepted for part in undone)
 
     def set_draining(self, is_draining: bool) -> None:
         if self.saves.is_draining != is_draining:

@@ -49,12 +49,14 @@ class WorkerProtocol:
         self._attempts = Attempts()
         self._sequence = self._committed_sequence = 0
         self._is_restoring = False
+        self._rolled_back = 0
+        """How many restores the rank had made when one last returned. The snapshots from before that are discarded."""
         self._last_save: Flight | None = None
         self._last_snapshot: Flight | None = None
         self._last_not_skipped: Flight | None = None
         """The newest save or snapshot that has an outcome other than "skipped"."""
         self._last_whole: Flight | None = None
-        """The newest snapshot that was held or staged, since the last restore."""
+        """The newest snapshot that was held or staged, since the last restore that returned."""
         self._closing: Save | None = None
         self._news = api.LaunchNews()
         self._faults: deque[Flight] = deque(maxlen=_FAULTS_MAX)
@@ -73,14 +75,14 @@ class WorkerProtocol:
     def unsaved_snapshot(self) -> int | None:
         """The step of the last call to `snapshot`, unless a commit or a restore has come after it."""
         flight = self._last_snapshot
-        if flight is None or flight.attempt.restores < self.member.restores_done:
+        if flight is None or flight.attempt.restores < self._rolled_back:
             return None
         return flight.attempt.step if flight.sequence > self._committed_sequence else None
 
     @property
     def has_taken_snapshots(self) -> bool:
-        """Whether the program has called `snapshot` since its last restore. All ranks agree on that."""
-        return self._last_snapshot is not None and self._last_snapshot.attempt.restores == self.member.restores_done
+        """Whether the program has called `snapshot` since its last restore that returned."""
+        return self._last_snapshot is not None and self._last_snapshot.attempt.restores >= self._rolled_back
 
     def admit(self, admitted: api.Admitted) -> None:
         self.member.epoch = admitted.epoch
@@ -173,16 +175,18 @@ class WorkerProtocol:
         return self.member.restores_done
 
     def end_restore(self, point: ResumePoint | None) -> None:
-        """The point is None if the restore raises."""
+        """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""
         self.continuity.note_restore(point)
         self.forget_failures()
         self._committed_steps.clear()
         self.end_description()
+        if point:
+            self._rolled_back, self._last_whole = self.member.restores_done, None
 
     def end_description(self) -> None:
         """End a restore that has only looked at its checkpoint. It counts, but the rank has resumed from nothing."""
         self.member.restores_done += 1
-        self._attempts, self._is_restoring, self._last_whole = self._attempts.after_restore(), False, None
+        self._attempts, self._is_restoring = self._attempts.after_restore(), False
         self._send(api.RestoreDone(self.member.restores_done), None)
 
     def repeat(self) -> None:
@@ -217,7 +221,7 @@ class WorkerProtocol:
         for flight in filter(None, [self._last_save, *snapshots[-1:]]):
             save, kind = flight.save, "snapshot" if flight.attempt.is_snapshot else "save"
             is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
-            is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self.member.restores_done
+            is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self._rolled_back
             # Ranks need not agree on when to stop. The last snapshot that they all took has been committed.
             is_beyond_the_end = flight.attempt.is_snapshot and flight.lacks_stopped_ranks and self._last_whole
             is_excused = save._is_handled or is_covered or is_rolled_back or is_beyond_the_end
@@ -311,9 +315,10 @@ class WorkerProtocol:
 
     def _count(self, flight: Flight, outcome: SaveOutcome) -> None:
         """Count failures that are the program's fault. A skip or a failure in the store changes no count."""
-        if outcome.attempt.restores != self.member.restores_done:  # a restore has replaced that state
-            return
-        if outcome.status in ("held", "staged"):
+        is_whole = outcome.status in ("held", "staged")
+        if outcome.attempt.restores < (self._rolled_back if is_whole else self.member.restores_done):
+            return  # a restore has replaced that state, or has forgiven that failure
+        if is_whole:
             self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
             # This clears the faults of earlier snapshots, but not those of saves and background commits.
             others = (each for each in self._faults if not (each.attempt.is_snapshot and each.sequence))
@@ -333,4 +338,6 @@ class WorkerProtocol:
         elif newest.state is StateOnWorker.ENDED:
             failure = self._news.commit_failure
             reason = failure.outcome.reason if failure and failure.outcome.attempt == newest.attempt else self.fenced
+            if not reason and newest.attempt.restores < self.member.restores_done:
+                reason = "A restore that raised has discarded it, or a part of it has been lost."
             closing._settle(SaveOutcome(newest.attempt, "failed", reason or "A part of it has been lost."))

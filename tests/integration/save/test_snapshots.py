@@ -13,7 +13,7 @@ from commands import shardline_json
 from harness import COMMITTED, PATIENCE, Cluster, Job, eventually, outcome_of, split, tensor_of
 
 from integration.save.test_service_agent import has_exited
-from shardline import Checkpointer, InvalidInputError, NotSavedError, Save, Shard
+from shardline import Checkpointer, InvalidInputError, NotFoundError, NotSavedError, Save, Shard
 from shardline.rpc.host_channel import stop_agent
 
 
@@ -144,6 +144,22 @@ def test_a_launch_s_own_restore_discards_its_snapshots(healthy: Cluster) -> None
         assert snapshot(job, 2, 3) == {"held"}
         assert job.restore_tensor(tensor_of(1))[0] == 1
     assert healthy.steps("rolled-back") == [1]
+
+
+def test_after_a_restore_that_raised_close_commits_the_last_snapshot_or_says_that_it_is_gone(healthy: Cluster) -> None:
+    with healthy.launch("mistyped", 1) as job:
+        job.commit(1)
+        assert snapshot(job, 2) == {"held"}
+        with pytest.raises(NotFoundError):
+            job.restore_tensor(tensor_of(1), 99)
+        assert (described := job.ranks[0].describe()) and described.step == 1
+    healthy.assert_restores("mistyped", 2)
+
+    with pytest.raises(NotSavedError, match="restore that raised has discarded"), healthy.launch("misfit", 1) as job:
+        job.commit(1)
+        assert snapshot(job, 2) == {"held"}
+        with pytest.raises(NotFoundError):
+            job.ranks[0].restore({"no such name": None})
 
 
 def test_a_save_is_not_skipped_when_snapshots_have_every_arena(cluster: Cluster) -> None:

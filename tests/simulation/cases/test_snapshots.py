@@ -105,6 +105,20 @@ def test_a_launch_s_own_restore_discards_its_snapshots() -> None:
     play(script, SHAPE)
 
 
+@pytest.mark.parametrize(("before", "after", "step"), [(0, 0, 2), (1, 0, 1), (0, 1, 1)])
+def test_a_restore_of_a_step_that_is_not_there_discards_no_snapshot(before: int, after: int, step: int) -> None:
+    """Nor does it bring back one that another restore has discarded, or protect one from the next."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        restores = [*[Action("restore")] * before, Action("restore", step=99), *[Action("restore")] * after]
+        job = start(cluster, history, [Action("save"), Action("snapshot"), *restores, FOR_GOOD])
+        await job.changed.until(lambda: job.action == 2 + len(restores), None)
+        job.kill()
+        assert await restored_step(cluster, history) == step
+
+    play(script, SHAPE)
+
+
 def test_a_save_is_not_skipped_when_snapshots_have_all_three_arenas() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         pending = Action("snapshot", after_seconds=0.5, waits=False)

@@ -80,11 +80,12 @@ def why_fenced(run: Run, launch: Launch | None) -> str:
 def why_undone(launch: Launch, attempt: Attempt) -> str:
     """Say why a restore by the same launch has cancelled this attempt, or return "".
 
-    Any restore discards the launch's earlier snapshots. A rewind aborts its earlier saves too.
+    A restore discards the launch's earlier snapshots, unless it failed before it had chosen a checkpoint. A rewind
+    aborts the launch's earlier saves too.
     """
     if attempt.restores < launch.rewound:
         return f"The launch rewound the run before step {attempt.step} had committed."
-    if attempt.is_snapshot and attempt.restores < launch.restores:
+    if attempt.is_snapshot and attempt.restores < launch.restores - launch.fruitless:
         return f"The launch restored, which discards its snapshot of step {attempt.step}."
     return ""
 
@@ -269,7 +270,9 @@ def pin_restore(
     launch.pins = [*launch.pins, pin][-_PINS_MAX:]
     unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
+    discarding = max(launch.restores - launch.fruitless, 0 if pin.is_fruitless else number + 1)
     launch.restores = max(launch.restores, number + 1)
+    launch.fruitless = launch.restores - discarding
     if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
         launch.open = None
 
