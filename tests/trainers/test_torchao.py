@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 import torch
 import torch.distributed as dist
-import torchao.optim
+import torchao.optim  # type: ignore[import-untyped, import-not-found, unused-ignore]
 from harness import PATIENCE, Cluster
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor

@@ -21,7 +21,10 @@ BUDGET_BYTES = 16 * MIB
 
 def hashed_by_worker(boxes: Holdings) -> Ints:
     """Return the mode of each box for `Copies.fingerprints`, which is 0 for those that the worker leaves alone."""
-    sizes = sizes_of(boxes) * ((boxes.replicas > 1) & (boxes.may_differ == 0))
+    return hashed_within_budget(sizes_of(boxes) * ((boxes.replicas > 1) & (boxes.may_differ == 0)))
+
+
+def hashed_within_budget(sizes: Ints) -> Ints:
     order = np.argsort(sizes, kind="stable")
     is_whole = sizes <= SMALL_BYTES
     is_whole[order] |= np.cumsum(sizes[order]) <= BUDGET_BYTES

@@ -11,14 +11,13 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import pytest
 from commands import serving, shardline, shardline_json
 from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 from prometheus_client.parser import text_string_to_metric_families
 from proxy import PUT, before_nodes, holding
 
-from integration.save.test_snapshots import begin, crashing, snapshot
+from integration.save.test_snapshots import begin, beyond_a_spot_check, crashing, snapshot
 from shardline.local.ports import Ports
 from shardline.worker.staging import Copy
 
@@ -123,7 +122,10 @@ def test_snapshots_are_counted_apart_from_saves_and_their_failed_commits_with_th
         eventually(lambda: expected.items() <= scrape(coordinator.metrics_port).items())
 
     with crashing(cluster.launch("differing", 2, mirror=False, commit_every=0.01)) as job:
-        assert outcome_of([ckpt.snapshot(1, {"w": np.full(9, ckpt.rank)}) for ckpt in job.ranks]).status == "staged"
+        assert (
+            outcome_of([ckpt.snapshot(1, {"w": beyond_a_spot_check(ckpt.rank)}) for ckpt in job.ranks]).status
+            == "staged"
+        )
         expected = {"snapshots_total differing unmirrored": 1, "saves_total differing failed": 1}
         eventually(lambda: expected.items() <= scrape(coordinator.metrics_port).items())
 

@@ -18,7 +18,7 @@ from shardline.worker.state import FlatState
 
 def test_copies_of_a_key_may_differ_in_content_and_size(healthy: Cluster, caplog: pytest.LogCaptureFixture) -> None:
     def copy_on(rank: int, step: int) -> bytes:
-        return bytes([rank]) * (10 ** ((rank + step) % 6))
+        return bytes([rank]) * int(10 ** ((rank + step) % 6))
 
     with healthy.launch(run := secrets.token_hex(8), 6) as job:
         for step in 1, 2:

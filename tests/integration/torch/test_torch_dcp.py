@@ -354,7 +354,7 @@ def test_overwrite_false_refuses_a_step_that_exists_and_planners_get_storage_met
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 def test_both_remedies_for_an_optimizer_that_is_stored_by_name_work(healthy: Cluster) -> None:
-    def fresh() -> tuple[torch.nn.Module, torch.optim.Optimizer]:
+    def fresh() -> tuple[torch.nn.Linear, torch.optim.Optimizer]:
         return (model := torch.nn.Linear(2, 2)), torch.optim.Adam(model.parameters())
 
     where, host, (model, optimizer) = (healthy.store, secrets.token_hex(8)), healthy.host("host-0"), fresh()

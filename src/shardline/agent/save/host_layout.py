@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,9 +12,10 @@ from shardline.format.tables import pack_layout, unpack_layout
 from shardline.limits import SECTION_BYTES
 from shardline.native.copy import Copies
 from shardline.plan.boxes import Ints, Mask, starts_of
-from shardline.plan.fingerprints import hashed_by_agent
+from shardline.plan.fingerprints import hashed_by_agent, hashed_within_budget
 from shardline.plan.layout import Layout, arena_offsets, combine, owned_parts, packing_order, sizes_of
 from shardline.plan.save import segment_starts
+from shardline.plan.spot_checks import Spot, SpotChooser
 from shardline.rpc.host_channel import Arena
 
 
@@ -34,6 +35,7 @@ class HostLayout:
         self._offset = np.concatenate(offsets)[self._order]
         self._size = np.concatenate(sizes)[self._order]
         self._itemsize = host.boxes.itemsize[self._order]
+        self._spot_chooser = SpotChooser(Layout(host.tensors, host.boxes[self._order]))
         self.layout = pack_layout(Layout(host.tensors, host.boxes[self._order]))
         self.digest = hashlib.blake2b(self.layout + repr(ranks).encode(), digest_size=16).digest()
 
@@ -52,11 +54,22 @@ class HostLayout:
     def size_of(self, rows: Ints) -> int:
         return int(self._size[rows].sum())
 
-    def fingerprints(self, arenas: Sequence[Arena], rows: Ints, step: int) -> NDArray[np.uint64]:
+    def spots(
+        self, arenas: Sequence[Arena], samples: Sequence[bytes], step: int, turns: Iterable[int], world_size: int
+    ) -> list[Spot]:
+        """Return the fingerprints by which the leader compares a snapshot's copies. `samples` are the workers'."""
+        rows = self._spot_chooser.rows(turns, len(self.ranks) / world_size)
+        found, is_whole = self.samples(samples)[rows], self._spot_chooser.boxes.replicas[rows] == 1
+        found[is_whole] = self.fingerprints(arenas, rows[is_whole], step, hashed_within_budget)
+        return self._spot_chooser.spots(rows, found.view(np.int64))
+
+    def fingerprints(
+        self, arenas: Sequence[Arena], rows: Ints, step: int, modes: Callable[[Ints], Ints] = hashed_by_agent
+    ) -> NDArray[np.uint64]:
         """Hash boxes that are staged whole."""
         pointers, size, itemsize = self._pointers(arenas, rows), self._size[rows], self._itemsize[rows]
         boxes = Copies.of(pointers, pointers, itemsize, size // np.maximum(itemsize, 1), itemsize, itemsize)
-        found = boxes.fingerprints(hashed_by_agent(size), step, deadline=math.inf)
+        found = boxes.fingerprints(modes(size), step, deadline=math.inf)
         assert found is not None
         return found
 

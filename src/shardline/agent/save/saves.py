@@ -60,6 +60,8 @@ class HostSaves:
         self._background = TaskScope()
         self._layout: HostLayout | None = None
         self._share_with_room = 0
+        self._suspect_turn: int | None = None
+        """The turn of a snapshot that has failed. Its tensors stay under check, so that later snapshots fail too."""
 
     def parts(self) -> list[HostSaveState]:
         return [*self.own.values(), *self.mirrors.parts]
@@ -95,6 +97,7 @@ class HostSaves:
                 try:
                     self._layout = part.pack(self._layout)
                     self._require_room(part)
+                    self._take_spots(part)
                 except StagingError as error:
                     self._give_up(part, str(error), is_invalid=not self._context.others_hold_memory(self._launch))
                 except Exception as error:
@@ -194,6 +197,15 @@ class HostSaves:
             part.stop_mirroring()
             part.partner, part.mirroring = partner, self._background.spawn(run())
 
+    def _take_spots(self, part: HostSaveState) -> None:
+        assert part.layout is not None
+        world_size = max((each.world_size for each in self._members()), default=1)
+        if part.attempt.is_snapshot and not part.status and world_size > 1:
+            samples = [each.staged.samples for each in part.stagings.values()]
+            turns = [part.sequence] if self._suspect_turn is None else [part.sequence, self._suspect_turn]
+            spots = part.layout.spots(list(part.arenas.values()), samples, part.attempt.step, turns, world_size)
+            part.spots = [] if part.is_overwritten else spots
+
     def _require_room(self, part: HostSaveState) -> None:
         """Check for memory at the first snapshot and when the state grows, before more arenas and mirrors take it."""
         assert part.layout is not None
@@ -241,6 +253,10 @@ class HostSaves:
         if part.status and (part.status.outcome or outcome.status in ("failed", "skipped")):
             # A snapshot that was whole may have a mirror, from which it could still commit. So it has not "failed".
             outcome = SaveOutcome(attempt, part.status.outcome or "staged")
+        if outcome.is_invalid and part.spots and self._suspect_turn is None:
+            self._suspect_turn = part.sequence
+        if outcome.status in ("held", "staged") and part.sequence > (self._suspect_turn or 0) + ARENAS:
+            self._suspect_turn = None  # it was checked with the suspects, so the program has mended them
         del self.own[attempt]
         part.move(StateOnHost.DONE)
         if report and outcome.status == "failed":

@@ -9,6 +9,7 @@ from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.format.records import Attempt
 from shardline.format.timeline import HostTrace
+from shardline.plan.spot_checks import Spot
 from shardline.protocol.agent_api import Staged, Whole
 from shardline.protocol.coordinator_api import HostSave, PartFailure, SnapshotStatus, UploadGrant, UploadResult
 from shardline.rpc.host_channel import Arena
@@ -69,6 +70,7 @@ class HostSaveState:
         self.may_have_reported = False
         """Until an agent reports the upload, the save cannot commit, so this host may fail it without the leader."""
         self.status: SnapshotStatus | None = None
+        self.spots: list[Spot] = []
         self.checksums: dict[Piece, int] = {}
         """The checksums of the mirror's pieces. The host that staged the bytes makes them."""
         self.partner = ""
@@ -78,6 +80,10 @@ class HostSaveState:
     @property
     def deadline(self) -> float:
         return min(staging.staged.deadline for staging in self.stagings.values())
+
+    @property
+    def sequence(self) -> int:
+        return next(iter(self.stagings.values())).staged.sequence
 
     @property
     def arenas(self) -> dict[int, Arena]:
@@ -157,11 +163,12 @@ class HostSaveState:
             else None,
             report=self.report,
             host_trace=host_trace,
-            sequence=everyone[0].sequence,
+            sequence=self.sequence,
             failure=self.failure,
             status=self.status,
             is_mirror=self.is_mirror,
             has_mirror_failed=self.has_mirror_failed,
             is_urgent=is_urgent,
             stall_seconds=max(each.stall_seconds for each in everyone),
+            spots=[] if self.status else self.spots,
         )

@@ -21,6 +21,7 @@ from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_ranks
+from shardline.plan.spot_checks import require_equal_copies
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     GetUploadAssignment,
@@ -211,6 +212,8 @@ class Saves:
         if not await self._planner.plan(save, self.live.values()):
             others = [each.barrier for each in self.live.values()]
             return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
+        if save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
+            require_equal_copies(spot for part in barrier.parts.values() for spot in part.spots)
         if save.is_snapshot and not self._is_accepted:  # this fences older launches, and is needed only once
             token, intent = self._launch.token, self.membership.intent(barrier.resumed)
             if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
