@@ -34,7 +34,7 @@ and the restart took the last commit after 35 s of trying the rescue.
 
 - A loop with no work between its snapshots skips most of them. One ended with step 3 of 300 committed, and exit code 0. Raising would fail the
   documented loop whenever its last snapshot was skipped, so `close` only warns, and names both steps.
-- Copies that differ between ranks show only at a commit. Until the first, such snapshots are "held" and yet cannot be rescued.
-- A `restore` that raises, as for a step that does not exist, still discards the launch's snapshots, since every call counts.
+- Copies that differ between ranks show only at a commit. Until the first, such snapshots are "held" and yet cannot be rescued. (Since [narrowed](comparing-snapshots.md).)
+- A `restore` that raises, as for a step that does not exist, still discards the launch's snapshots, since every call counts. (Since [mended](restores-that-raise.md).)
 - A process that commits through a second object fences its first, whose `close` then raises for its uncommitted snapshot.
 - `dcp.load` plans by the names of the last commit. A name that only the snapshot under rescue has is a "Missing key" until that is committed.

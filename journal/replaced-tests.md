@@ -253,3 +253,11 @@ It now compares them by job, so it accepts this one case more, and an operator's
 A run of 81 faults broke no promise, but failed since it had met no rescue by a partner. Two runs of 171 faults had likewise met no flush. A fixed number of faults leaves that to chance.
 A store that lacks one of the snapshots' cases now goes on, for at most half as many faults again. The floors are the same, those that count per fault grow with the longer run, and every added fault is judged too.
 A second reader agrees with this change and with the two about an operator's kept step and a stopping agent. That reader noted that floors which only several stores must meet together can still be missed by chance, and that the drill does not see the memory of a refused snapshot come back.
+
+## Snapshots whose copies differ, and restores that raise
+
+`test_snapshots_whose_copies_differ_stop_the_job_and_close_says_so` and a test in `test_monitoring.py` took a snapshot of nine items that differed, and expected it to be whole and its commit to fail.
+Such a snapshot [now fails at once](comparing-snapshots.md). Both tests keep their assertions, with copies that differ in one item of 16 MiB, which only a commit finds.
+
+The simulator called any commit of a snapshot after an answered restore a violation. It now leaves out the restores that were [answered with an error](restores-that-raise.md). It reads those from the pins, and not from the rule's own count.
+The two planted bugs that name the changed lines plant the same faults. No second reader has checked these changes yet.
