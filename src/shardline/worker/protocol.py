@@ -81,8 +81,8 @@ class WorkerProtocol:
 
     @property
     def has_taken_snapshots(self) -> bool:
-        """Whether the program has called `snapshot` since its last restore that returned."""
-        return self._last_snapshot is not None and self._last_snapshot.attempt.restores >= self._rolled_back
+        """Whether the program has ever called `snapshot`. Ranks may disagree on whether a restore has come since."""
+        return self._last_snapshot is not None
 
     def admit(self, admitted: api.Admitted) -> None:
         self.member.epoch = admitted.epoch
