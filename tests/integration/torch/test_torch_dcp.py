@@ -364,7 +364,7 @@ def test_both_remedies_for_an_optimizer_that_is_stored_by_name_work(healthy: Clu
         ckpt.commit(1, {"model": model, "optimizer": optimizer})
         ckpt.commit(2, {"model": model, "optimizer": get_optimizer_state_dict(model, optimizer)})
     state: Any = {"optimizer": get_optimizer_state_dict(*fresh())}
-    with pytest.raises(dcp.CheckpointException, match=r"read_only=True\)\.restore.*get_optimizer_state_dict"):
+    with pytest.raises(dcp.CheckpointException, match=r"ckpt\.restore.*get_optimizer_state_dict"):
         dcp.load(state, storage_reader=StorageReader(*where, 1, host=host))
     dcp.load(state, storage_reader=StorageReader(*where, 2, host=host))
     other_model, other = fresh()

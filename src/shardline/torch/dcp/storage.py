@@ -236,10 +236,10 @@ class _Entries(dict[str, Any]):
             if str(name).startswith((f"{optimizer}.state.", f"{optimizer}.param_groups.")):
                 raise InvalidInputError(
                     f"{optimizer!r} was saved under its parameters' names, so `dcp.load` cannot find {name!r}. In "
-                    "place of this load, call `shardline.torch.Checkpointer(store, run, read_only=True).restore(state)`"
-                    " in a `with` block, where `state` has the model and the optimizer themselves under the keys that "
-                    "they were saved with. A `StorageWriter` may follow that. To save for `dcp.load`, give the "
-                    "Checkpointer `get_optimizer_state_dict(model, optimizer)` in place of the optimizer."
+                    "place of this load, use `shardline.torch.Checkpointer`: `with Checkpointer(store, run, "
+                    "read_only=True) as ckpt: ckpt.restore(state)`, where `state` has the model and the optimizer "
+                    "themselves, under their saved keys. A `StorageWriter` may follow that. To save for `dcp.load`, "
+                    "give the Checkpointer `get_optimizer_state_dict(model, optimizer)` in place of the optimizer."
                 )
         return False
 
