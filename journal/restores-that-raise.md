@@ -10,3 +10,8 @@ A worker cannot always tell which kind of error it met, as after a timeout. So a
 
 **Wrong guess.** I changed the leader and the worker, and the test of a mistyped step passed. In the simulator's log, though, that restore took 30 s. The agent held back the answer until the leader had ended the
 rank's snapshots, which now happened only when the job seemed to hang and the snapshot was rescued. A case with a second, real restore failed because of that commit. The agent now waits only for what the restore undoes.
+
+## A race that the tests met on the way
+
+On a loaded machine `test_a_restart_gives_up_a_save_whose_host_is_silent_and_says_so` failed once. The leader's log has the restart giving the save up, and that save committing 84 ms later.
+The restart only marked the save, and the old launch was to abort it at its next tick. The silent host came back before that. The restart now wakes the old launch. The test is unchanged.

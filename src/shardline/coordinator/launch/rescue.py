@@ -80,6 +80,7 @@ class _Wait:
             log.warning("A restore did not wait for step %d: the host of %s is silent.", step, ranks)
             # A job that has lost no rank may only be paused, and a reader must not cost it a save.
             save.is_given_up |= bool(self._saves.membership.departed) and not save.is_snapshot
+            self._saves.wake()  # Abort it now. By the next tick its host may be back, and commit behind the restart.
         return not silent
 
     def _awaits_snapshot(self, now: float) -> bool:

@@ -60,7 +60,7 @@ class Saves:
         self._context = context
         self._records = context.records
         self._figures = context.figures[launch.run]
-        self._wake = wake
+        self.wake = wake
         self._planner = Planner()
         self._is_accepted = False
         self._endings: dict[Attempt, SaveOutcome] = {}
@@ -245,7 +245,7 @@ class Saves:
             self._is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
             save.upload_began = clock.now()
             save.move(StateOnLeader.UPLOADING)
-            self._wake()
+            self.wake()
         return None
 
     async def _follow_upload(self, save: LeaderSave) -> SaveOutcome | None:
@@ -286,7 +286,7 @@ class Saves:
 
         save.move(StateOnLeader.COMMITTING)
         save.committing = self._context.background.spawn(run())
-        save.committing.add_done_callback(lambda _: self._wake())
+        save.committing.add_done_callback(lambda _: self.wake())
 
     def _note_commit(self, save: LeaderSave) -> None:
         self.schedule.note_commit(save.sequence, save.upload_began)
@@ -308,7 +308,7 @@ class Saves:
         for snapshot in self.mirroring.advance(whole, now):
             self._figures.snapshots[str(snapshot.outcome) if self.membership.wants_mirror else "unmirrored"] += 1
         if self.mirroring.attempt and not self.mirroring.partners:
-            self._wake()
+            self.wake()
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         for snapshot in [] if self.awaits_hosts(now) else snapshots.needless(whole, self.record.committed_sequence):
             if snapshot is not opened and not snapshot.committing:
