@@ -264,3 +264,10 @@ The command now tries until its timeout, so the test uses the verb's default of 
 
 `before_etcd` and `test_the_store_serves_though_every_write_is_slow` restarted the coordinators with a proxy's URL for their etcd. That now [looks like a copy](a-catalog-that-may-be-a-copy.md), so both first do what `recover --move-catalog` does.
 `before_etcd` also waits until the standby's probe has passed. The slow etcd's test still starts both coordinators while writes are slow. No fault, limit or assertion has changed.
+## Snapshots whose copies differ, and restores that raise
+
+`test_snapshots_whose_copies_differ_stop_the_job_and_close_says_so` and a test in `test_monitoring.py` took a snapshot of nine items that differed, and expected it to be whole and its commit to fail.
+Such a snapshot [now fails at once](comparing-snapshots.md). Both tests keep their assertions, with copies that differ in one item of 16 MiB, which only a commit finds.
+
+The simulator called any commit of a snapshot after an answered restore a violation. It now leaves out the restores that were [answered with an error](restores-that-raise.md). It reads those from the pins, and not from the rule's own count.
+The two planted bugs that name the changed lines plant the same faults. No second reader has checked these changes yet.
