@@ -1,6 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 PIP := $(BIN)/pip install -qq --disable-pip-version-check
+TRAINERS_BIN := .venv-trainers/bin
+TRAINERS_PIP := $(TRAINERS_BIN)/pip install -qq --disable-pip-version-check --constraint tests/trainers/constraints.txt
 SOURCES := pyproject.toml $(wildcard src/shardline/native/*.[ch])
 GET_ETCD := $(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
 
@@ -14,7 +16,7 @@ JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 2 ? 2 : n)))
 SEEDS ?= 10000
 FIRST ?= 0
 
-.PHONY: demo test-unit test test-all simulate simulate-coverage faults slurm wheel
+.PHONY: demo test-unit test test-all test-trainers simulate simulate-coverage faults slurm wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -36,6 +38,10 @@ test: .venv/installed-dev
 
 test-all: test
 	$(PYTEST) --numprocesses $(JOBS) -m 'not quick'
+
+# The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
+test-trainers: .venv-trainers/installed
+	$(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 4 --dist load --maxschedchunk 1 tests/trainers
 
 simulate: .venv/installed
 	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS) --first $(FIRST)
@@ -73,3 +79,9 @@ $(BIN)/pip:
 .venv/installed-dev: $(SOURCES) | $(BIN)/pip
 	$(PIP) --editable '.[dev]'
 	@touch $@ .venv/installed
+
+.venv-trainers/installed: $(SOURCES) $(wildcard tests/trainers/*.txt) | $(BIN)/pip
+	$(BIN)/python -m venv .venv-trainers
+	$(TRAINERS_PIP) --editable '.[dev]' --requirement tests/trainers/requirements.txt
+	$(TRAINERS_PIP) --no-deps --requirement tests/trainers/requirements-no-deps.txt
+	@touch $@

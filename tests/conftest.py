@@ -10,6 +10,8 @@ from tiers import SLOWEST_FIRST, is_quick, position
 settings.register_profile("shardline", deadline=None, suppress_health_check=list(HealthCheck), database=None)
 settings.load_profile("shardline")
 
+collect_ignore = ["trainers"]  # They run only when the folder is named, as `make test-trainers` does.
+
 
 @pytest.hookimpl(tryfirst=True)  # The marker must be there before `-m` looks for it.
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
