@@ -1,0 +1,85 @@
+"""The `Checkpointer` for a JAX training loop."""
+
+import secrets
+from typing import TYPE_CHECKING, Any, TypeVar, Unpack
+
+import jax
+import numpy as np
+from jax.experimental import multihost_utils
+
+import shardline
+from shardline import InvalidInputError, RestoreOptions, Save, State, check_restore_options
+from shardline.jax.arrays import is_array
+from shardline.jax.restoring import read_leaves
+from shardline.jax.saving import shards_of
+
+Tree = TypeVar("Tree")
+
+
+class Checkpointer(shardline.Checkpointer):
+    """Saves and restores any pytree of JAX arrays, NumPy arrays and plain values. A rank is a JAX process.
+
+        with Checkpointer(store, "llama-400b") as ckpt:
+            last, state = ckpt.restore(state)
+            for step in range((last or 0) + 1, end + 1):
+                state = train(state)
+                ckpt.snapshot(step, state, overlap=True)
+            ckpt.commit(end, state)
+
+    The state may be donated to the next step as soon as `save` or `snapshot` has returned, with or without `overlap`.
+
+    The options are those of `shardline.Checkpointer`. Rank and world size come from `jax.distributed`, and without it
+    the job is one process. Unless `launch` is given, all ranks must construct this together, for one broadcast.
+    """
+
+    def __init__(self, store: str, run: str, **options: Any) -> None:
+        if "launch" not in options:
+            options["launch"] = _new_launch()
+        super().__init__(store, run, rank=jax.process_index(), world_size=jax.process_count(), **options)
+
+    def restore(  # type: ignore[override]
+        self, like: Tree, step: int | None = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
+    ) -> tuple[int | None, Tree]:
+        """Return a step and its pytree, or `(None, like)` if the run has no checkpoint. All ranks call this.
+
+        `like` has the wanted structure, with an array or a `jax.ShapeDtypeStruct` that gives each array's shape, dtype
+        and sharding. It is not changed. The other arguments are as in `shardline.Checkpointer.restore`.
+        """
+        check_restore_options(**options)
+        leaves, tree = _named_leaves(like), like
+        with self.pin(step, rewind=rewind) as pinned:
+            if pinned:
+                tree = jax.tree.unflatten(jax.tree.structure(like), read_leaves(pinned, leaves, **options))
+        self.prepare_adapted(self.adapt(tree, False))
+        return pinned.step if pinned else None, tree
+
+    def adapt(self, state: Any, overlap: bool) -> State:
+        leaves = _named_leaves(state)
+        for name, leaf in leaves.items():
+            if is_array(leaf):
+                leaves[name] = shards_of(name, leaf, overlap)
+            elif overlap and isinstance(leaf, np.ndarray):  # A JAX program has no `wait_staged` before it changes one.
+                leaves[name] = leaf.copy()
+        return leaves
+
+    if TYPE_CHECKING:  # The base class takes only a mapping.
+
+        def prepare(self, state: Any) -> None: ...
+        def save(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
+        def snapshot(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
+        def commit(self, step: int, state: Any) -> None: ...
+
+
+def _named_leaves(tree: Any) -> dict[str, Any]:
+    leaves, paths = dict[str, Any](), dict[str, Any]()
+    for path, leaf in jax.tree.leaves_with_path(tree):
+        if (name := jax.tree_util.keystr(path, simple=True, separator=".")) in leaves:
+            first, second = jax.tree_util.keystr(paths[name]), jax.tree_util.keystr(path)
+            raise InvalidInputError(f"The leaves {first} and {second} would both be named {name!r}. Rename one.")
+        leaves[name], paths[name] = leaf, path
+    return leaves
+
+
+def _new_launch() -> str:
+    drawn = np.frombuffer(secrets.token_bytes(8), np.uint8)
+    return bytes(multihost_utils.broadcast_one_to_all(drawn) if jax.process_count() > 1 else drawn).hex()

@@ -1,0 +1,57 @@
+"""Builds a pytree's leaves from a checkpoint. JAX arrays cannot be filled in place, so they go through host memory."""
+
+import copy
+from typing import Any, Unpack
+
+import jax
+import numpy as np
+
+from shardline import InvalidInputError, Pinned, RestoreOptions, Shard
+from shardline.jax.arrays import Box, assemble, is_array, local_boxes, local_data, sharding_of, stored_type
+
+
+def read_leaves(pinned: Pinned, like: dict[str, Any], **options: Unpack[RestoreOptions]) -> list[Any]:
+    """Return the restored leaves in the order of `like`, and change none of those in `like`."""
+    saved = {each.name: each for each in pinned.contents(**options).under("")}
+    state = {name: _room_for(name, leaf, saved.get(name)) for name, leaf in like.items()}
+    missing = set(pinned.fill(state, **options).missing)
+    # Each entry is dropped once its array is on the devices, to free the host's memory.
+    return [leaf if name in missing else _leaf_from(name, leaf, state.pop(name)) for name, leaf in like.items()]
+
+
+def _room_for(name: str, leaf: Any, saved: Any) -> Any:
+    """A counter such as `TrainState.step` is a Python int at first, and an array after the first jitted step.
+
+    So a scalar is read in the form in which it was saved, and `_leaf_from` gives it the form that it has in `like`.
+    """
+    if not is_array(leaf):
+        if _is_number(leaf) and saved and saved.is_array and saved.shape == ():
+            return np.zeros((), saved.dtype)
+        return copy.copy(leaf)
+    shape, dtype = stored_type(leaf)
+    if jax.dtypes.canonicalize_dtype(dtype) != dtype:
+        raise InvalidInputError(f"{name!r} is {dtype}, which JAX would cut to 32 bits. Set `jax_enable_x64`.")
+    if shape == () and saved and not saved.is_array:
+        return None
+    boxes = local_boxes(sharding_of(name, leaf), shape)
+    if saved and saved.shape != shape and isinstance(leaf, jax.Array):  # `resize` leaves the rest as it is in `like`.
+        data = local_data(leaf)
+        return [Shard(np.array(data[holder.device]), shape, box.offset) for box, holder in boxes.items()]
+    return [Shard(np.zeros(box.shape, dtype), shape, box.offset) for box in boxes]
+
+
+def _leaf_from(name: str, leaf: Any, restored: Any) -> Any:
+    if not is_array(leaf):
+        if _is_number(leaf) and isinstance(restored, np.ndarray):
+            return restored[()] if isinstance(leaf, np.generic) else restored.item()
+        return restored
+    if _is_number(restored) and jax.numpy.result_type(restored, leaf.dtype) == leaf.dtype:
+        restored = [Shard(np.array(restored, leaf.dtype), (), ())]
+    if not (isinstance(restored, list) and all(isinstance(each, Shard) for each in restored)):
+        raise InvalidInputError(f"{name!r} was saved as {restored!r}, and cannot be restored as {leaf.dtype}.")
+    parts = {Box(shard.offset, shard.data.shape): shard.data for shard in restored}
+    return assemble(leaf, sharding_of(name, leaf), parts.__getitem__)
+
+
+def _is_number(value: object) -> bool:
+    return isinstance(value, int | float | complex | np.number | np.bool_)
