@@ -1,0 +1,96 @@
+"""Trains with Lightning and FSDP2, and resumes by itself on any number of ranks that divides the batch of 24.
+
+    torchrun --nproc-per-node 2 examples/train_lightning.py --store shardline://127.0.0.1:7000
+
+To use Shardline in your own program, copy `ShardlineStrategy` and the way in which `main` opens the Checkpointer.
+"""
+
+import argparse
+from typing import Any
+
+import lightning
+import torch
+import torch.distributed as dist
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.strategies import ModelParallelStrategy
+from torch.distributed.fsdp import fully_shard
+
+from shardline.torch import Checkpointer
+
+TOKENS, WIDTH, BATCH = 97, 30, 24
+
+
+class ShardlineStrategy(ModelParallelStrategy):
+    """Sends checkpoints to Shardline, whatever their path. The base class ignores a `CheckpointIO` plugin."""
+
+    def __init__(self, ckpt: Checkpointer, **options: Any) -> None:
+        super().__init__(**options)
+        self.ckpt = ckpt
+
+    def save_checkpoint(self, checkpoint: dict[str, Any], filepath: object, storage_options: object = None) -> None:
+        rest = {key: value for key, value in checkpoint.items() if key not in ("state_dict", "optimizer_states")}
+        # Lightning never asks whether a save was skipped, and this one may be the job's last. Once all ranks have
+        # waited for the save before it, it is not skipped.
+        self.ckpt.wait()
+        self.ckpt.save(checkpoint["global_step"], self.state_with(rest))
+
+    def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
+        self.ckpt.restore(state := self.state_with(None))
+        return state["rest"][0]
+
+    def remove_checkpoint(self, filepath: object) -> None:
+        """The store removes old steps by itself. The Checkpointer's `keep_last` says how many it keeps."""
+
+    def state_with(self, rest: object) -> dict[str, Any]:
+        """A tuple is saved as one value, so a restore need not know the keys of Lightning's loops and callbacks."""
+        return {"model": self.model, "optimizers": list(self.optimizers), "rest": (rest,)}
+
+
+class Model(lightning.LightningModule):
+    def __init__(self) -> None:
+        super().__init__()
+        self.net = torch.nn.Sequential(torch.nn.Embedding(TOKENS, WIDTH), torch.nn.Linear(WIDTH, TOKENS))
+
+    def configure_model(self) -> None:
+        fully_shard(self.net, mesh=self.device_mesh["data_parallel"])
+
+    def configure_optimizers(self) -> Any:
+        optimizer = torch.optim.AdamW(self.parameters(), lr=0.02)
+        return [optimizer], [{"scheduler": torch.optim.lr_scheduler.MultiStepLR(optimizer, [4]), "interval": "step"}]
+
+    def training_step(self, *_: object) -> torch.Tensor:
+        # Lightning does not resume a plain DataLoader within an epoch, so the batch depends on the step alone.
+        samples = self.global_step * BATCH + torch.arange(self.global_rank, BATCH, dist.get_world_size())
+        tokens = samples * 7 % TOKENS
+        loss = torch.nn.functional.cross_entropy(self.net(tokens), (tokens + 3) % TOKENS)
+        self.print(f"step {self.global_step + 1}: loss {self.trainer.strategy.reduce(loss.detach().clone()).item()}")
+        return loss
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--store", required=True)
+    parser.add_argument("--name", default="lightning", help="the name of the run")
+    parser.add_argument("--steps", type=int, default=30)
+    parser.add_argument("--save-every", type=int, default=3)
+    args = parser.parse_args()
+
+    dist.init_process_group("gloo")  # The Checkpointer needs the group first. Lightning then uses the same one.
+    torch.manual_seed(0)
+    with Checkpointer(args.store, args.name) as ckpt:
+        trainer = lightning.Trainer(
+            accelerator="cpu",
+            devices=dist.get_world_size(),
+            strategy=ShardlineStrategy(ckpt, data_parallel_size=dist.get_world_size(), tensor_parallel_size=1),
+            callbacks=[ModelCheckpoint(every_n_train_steps=args.save_every)],
+            max_steps=args.steps,
+            logger=False,
+            enable_progress_bar=False,
+        )
+        # Ask the store whether to resume. With ckpt_path="last", Lightning would look for a file and start afresh.
+        trainer.fit(Model(), range(args.steps), ckpt_path="shardline" if ckpt.describe() else None)
+    dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main()
