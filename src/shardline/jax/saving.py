@@ -47,8 +47,8 @@ class OnDevice(DeviceArray):
                 by_name[array.name] = local_data(_readable(array.name, array.leaf))
             data[array] = by_name[array.name][array.device]
         if any(array.overlap for array in data):
-            views = {array: np.asarray(source) for array, source in data.items()}
-            return partial(_read_views, views)
+            hosts = [jax.sharding.SingleDeviceSharding(array.device, memory_kind="pinned_host") for array in data]
+            data = dict(zip(data, jax.device_put(list(data.values()), hosts, may_alias=False), strict=True))
         return partial(_read, data)
 
     @staticmethod
@@ -89,9 +89,3 @@ def _read(data: dict[OnDevice, jax.Array], transfers: Iterable[Any], deadline: f
 def is_in_host_memory(data: jax.Array) -> bool:
     """NumPy can then view the array, which is cheaper than having its device cut a part out."""
     return bool(data.device.platform == "cpu" or data.sharding.memory_kind != "device")
-
-
-def _read_views(views: dict[OnDevice, NDArray[Any]], transfers: Iterable[Any], deadline: float) -> bool:
-    for array, part, target, _ in transfers:
-        target.view(views[array].dtype)[..., 0] = views[array][part]
-    return time.monotonic() <= deadline
