@@ -194,6 +194,8 @@ def test_a_step_that_hangs_fails_the_save_at_the_stall_limit(healthy: Cluster) -
         def is_ready(self) -> bool:
             return False
 
+        is_deleted = is_ready
+
     with pytest.MonkeyPatch.context() as patch, Checkpointer(healthy.store, "jax-hangs", stall_limit=0.2) as ckpt:
         patch.setattr(saving, "local_data", lambda leaf: {leaf.device: Hanging()})
         outcome = ckpt.save(1, {"w": jnp.ones(3)}).wait(PATIENCE)

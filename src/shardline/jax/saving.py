@@ -75,7 +75,8 @@ def _read(data: dict[OnDevice, jax.Array], transfers: Iterable[Any], deadline: f
     for array, part, target, _ in transfers:
         source = data[array]
         # Reading would block for ever behind a step that hangs, and `stall_limit` would not hold.
-        while not source.is_ready() and time.monotonic() <= deadline:
+        # `is_ready` crashes the process if the array is deleted, whereas reading it only raises.
+        while not (source.is_deleted() or source.is_ready()) and time.monotonic() <= deadline:
             time.sleep(_POLL_SECONDS)
         if time.monotonic() > deadline:
             return False
