@@ -28,11 +28,10 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.ckpt = ckpt
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: object, storage_options: object = None) -> None:
-        rest = {key: value for key, value in checkpoint.items() if key not in ("state_dict", "optimizer_states")}
         # Lightning never asks whether a save was skipped, and this one may be the job's last. Once all ranks have
         # waited for the save before it, it is not skipped.
         self.ckpt.wait()
-        self.ckpt.save(checkpoint["global_step"], self.state_with(rest))
+        self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
         self.ckpt.restore(state := self.state_with(None))
@@ -40,6 +39,13 @@ class ShardlineStrategy(ModelParallelStrategy):
 
     def remove_checkpoint(self, filepath: object) -> None:
         """The store removes old steps by itself. The Checkpointer's `keep_last` says how many it keeps."""
+
+    def lightning_module_state_dict(self) -> dict[str, Any]:
+        """The base class would copy the weights to the host before each save. The Checkpointer reads them in place."""
+        return {}
+
+    def optimizer_state(self, optimizer: object) -> dict[str, Any]:
+        return {}
 
     def state_with(self, rest: object) -> dict[str, Any]:
         """A tuple is saved as one value, so a restore need not know the keys of Lightning's loops and callbacks."""

@@ -9,7 +9,7 @@ which to wait for the copy, and JAX has none. Holding on to an array does not ke
 |---|---|
 | The program calls `wait_staged()` before each step | Not built. The whole step is one call, so nothing would overlap. |
 | Take NumPy views in the call | Built and measured. On the CPU a view is free and makes JAX refuse the donation. On an accelerator the call would have to wait for the step and the transfer. |
-| Queue a copy on the device | Tried only in a short script, where it cost about as much as the next option. It would double the state's device memory. |
+| Queue a copy on the device | Tried only in a short script, where it cost 0.03 s for 0.5 GB, against 0.04 to 0.07 s for the next option. It would double the state's device memory. |
 | **Queue a transfer to pinned host memory** | Chosen. The save owns the result, so no program can donate it, on any backend. JAX orders the transfer before the next step. |
 
 The views are in the commit "Try NumPy views for an overlapped JAX save". By the time spent in the call they win tenfold. But a step that cannot reuse its buffers must get
@@ -33,7 +33,7 @@ Each is seconds on the slowest process. The row for views is from a second run, 
 The target was half of Orbax's best stall. We have 0.22 of it with `overlap`, and 0.30 without. **By the call alone we miss it, with 0.7.** On the CPU the transfer is a copy by the
 trainer's own cores, and most of it happens within the call. It should not on an accelerator, but that is untested.
 
-**Our restore is slower,** by a factor of two to three when warm, and of 1.1 to 1.8 when cold over three runs. Orbax reads a local folder, and we read from agents or from six nodes and verify checksums.
+**Our restore is slower,** by a factor of 2.2 to 3.5 when warm and of 1.2 to 1.7 when cold, taking each side's best in each of three runs. Orbax reads a local folder, and we read from agents or from six nodes and verify checksums.
 Filling the NumPy arrays took about nine tenths of our time, so building the JAX arrays is not the cause. I did not look further.
 
 ## Smaller decisions
