@@ -70,6 +70,7 @@ def rows_of(model: Model, report: Any) -> Iterator[Row]:
     ]:
         yield f"{label}, first save (s)", first[name], limit
         yield f"{label}, worst later save (s)", max(save[name] for save in later), limit
+    yield "Coordinator's peak memory, first save (MiB)", first["coordinator_peak_bytes"] / 2**20, "1,536"
     for readers, restore in zip(READERS.values(), report["restores"], strict=True):
         yield f"On {readers}: join (s)", restore["join_seconds"], ""
         yield f"On {readers}: restore (s)", restore["restore_seconds"], "40"

@@ -15,6 +15,8 @@ SEGMENTS_AT_ONCE = 10
 """How many segments a host streams side by side. It cuts even a small share into that many, to use many nodes."""
 PIECE_BYTES_MIN = 1 * MIB
 """A replicated shard is cut no finer than this among its holders: every piece is work for every reader."""
+SMALL_COPY_BYTES = 16 * KIB
+"""If several ranks hold a smaller box than this, the lowest of them uploads it. Larger boxes are spread over them."""
 EXTENT_BYTES = SECTION_BYTES
 """The most that a restore fetches in one go: any blocks of one section, adjacent or not."""
 EXTENT_BLOCKS = EXTENT_BYTES // BLOCK_BYTES

@@ -20,7 +20,7 @@ from shardline.agent.save.host_layout import HostLayout
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.strips import Cutter
-from shardline.format.tables import dump_columns, unpack_layout
+from shardline.format.tables import dump_columns, unpack_host_layouts
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
@@ -28,7 +28,7 @@ from shardline.plan.restore import overlaps, owners
 from shardline.plan.restore.fetches import by_section, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.owners import no_partitions, share_out
-from shardline.plan.save import compare_copies, plan_save
+from shardline.plan.save import plan_save
 from shardline.plan.tiling import find_flaw
 from shardline.protocol.agent_api import BlocksReady, Placed, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
@@ -45,16 +45,18 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     copies = [Stager(rank, len(states), COPY_THREAD).plan(state, step=1) for rank, state in enumerate(states)]
     hosts = [list(range(len(states)))[first : first + 2] for first in range(0, len(states), 2)]
     packings = [HostLayout(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
-    plan = plan_save([unpack_layout(packing.layout) for packing in packings])
-    segments, samples = {}, b""
+    plan = plan_save(unpack_host_layouts(packing.layout for packing in packings))
+    segments, reports = {}, []
     for ranks, packing, share in zip(hosts, packings, plan.assignments, strict=True):
         arenas = [copies[rank].arena for rank in ranks]
         found = packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
-        found[share.hashes] = packing.fingerprints(arenas, np.flatnonzero(share.hashes), step=1)
-        samples += found.tobytes()
-        for number, spans in enumerate(packing.segments(arenas, share.uploads), share.first_segment):
+        uploads, hashes = (np.pad(each, (0, len(packing) - len(each))) for each in (share.uploads, share.hashes))
+        hashed = np.flatnonzero(hashes | packing.is_bundled)
+        found[hashed] = packing.fingerprints(arenas, hashed, step=1)
+        reports.append(packing.report(found))
+        for number, spans in enumerate(packing.segments(arenas, uploads), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())
-    assert compare_copies(plan.tensors, plan.replica_pairs, np.frombuffer(samples, np.uint64)) == []
+    assert plan.copy_check.compare(*zip(*reports, strict=True)) == []
     return build_index(plan.tensors, plan.chunks), segments
 
 

@@ -191,6 +191,9 @@ class BenchJob:
             with meters.cpu(figures, "agents", agents):
                 figures |= pool.take(step, number)
         figures["agent_peak_bytes"] = max(map(meters.peak_memory_bytes, agents), default=0)
+        if self._local:
+            coordinators = (process.pid for process in self._local.processes if process.role == "coordinator")
+            figures["coordinator_peak_bytes"] = max(map(meters.peak_memory_bytes, coordinators))
         total = self._machines.combine(figures)
         for role, all_bytes in (("agent", "agents_bytes"), ("server", "peer_bytes")):
             if total.get(all_bytes):

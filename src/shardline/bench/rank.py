@@ -11,7 +11,7 @@ import numpy as np
 from shardline import Checkpointer, Save, Shard
 from shardline.bench import content
 from shardline.bench.figures import BenchError, Figures
-from shardline.bench.workload import Workload, WorkloadLayout
+from shardline.bench.workload import TORCHTITAN_PARAMETERS, TORCHTITAN_SETTINGS, Model, Workload, WorkloadLayout
 
 
 @dataclass(frozen=True)
@@ -144,7 +144,7 @@ class Rank:
             if (position := content.first_wrong(array, piece, self._launch.seed, step)) is not None:
                 raise BenchError(f"wrong bytes restored in {piece.name} at {position}")
         if not self._launch.layout.weights_only and self._state["trainer"] != self._plain_values(step):
-            raise BenchError(f"wrong plain values restored: {self._state['trainer']}")
+            raise BenchError(f"wrong plain values restored: {str(self._state['trainer'])[:200]}")
         return {"delivered_bytes": sum(array.nbytes for array, _ in self._boxes)}
 
     def close(self) -> Figures:
@@ -158,7 +158,18 @@ class Rank:
         return {"commit_seconds": perf_counter() - start}
 
     def _plain_values(self, step: int) -> dict[str, object]:
-        return {"step": step, "learning_rate": 3e-4 * 0.99**step, "data": f"{self._launch.seed}-{step}"}
+        values = {"step": step, "learning_rate": 3e-4 * 0.99**step, "data": f"{self._launch.seed}-{step}"}
+        return values | (optimizer_entries(step) if self._launch.workload.model is Model.TORCHTITAN else {})
+
+
+def optimizer_entries(step: int) -> dict[str, object]:
+    """Return torchtitan's tiny entries. All ranks have the same, and no two of them are equal."""
+    entries: dict[str, object] = {}
+    for number in range(TORCHTITAN_PARAMETERS):
+        entries[f"optimizer.state.{number}.step"] = np.array(step + number / 1024, np.float32)
+        for key in TORCHTITAN_SETTINGS:
+            entries[f"optimizer.param_groups.{number}.{key}"] = step + len(entries) / 2**14
+    return entries
 
 
 def _spin(until: Callable[[], bool]) -> float:

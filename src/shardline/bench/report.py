@@ -40,6 +40,7 @@ LABELS = {
     "coordinator_cpu_seconds": "CPU: coordinator",
     "nodes_cpu_seconds": "CPU: nodes",
     "agents_cpu_seconds": "CPU: agents",
+    "coordinator_peak_bytes": "coordinator's peak memory",
     "agent_peak_bytes": "agent's peak memory",
 }
 

@@ -21,12 +21,20 @@ ROWS, COLUMNS = 0, 1
 # A layer's matrices: name, relative size, and the axis that tensor parallelism cuts.
 ATTENTION = (("query", 2, ROWS), ("key", 1, ROWS), ("value", 1, ROWS), ("out", 2, COLUMNS))
 FEED_FORWARD = (("gate", 3, ROWS), ("up", 3, ROWS), ("down", 3, COLUMNS))
+# torchtitan's 405B Llama has 2,907 fully sharded tensors, and this many of our layers make 2,917. Every rank also has
+# the optimizer's step and settings for each of 885 parameters, which are 11,505 tiny names.
+TORCHTITAN_LAYERS, TORCHTITAN_PARAMETERS = 81, 885
+TORCHTITAN_SETTINGS = (
+    *("lr", "betas", "eps", "weight_decay", "amsgrad", "maximize", "foreach", "capturable", "differentiable"),
+    *("fused", "decoupled_weight_decay", "initial_lr"),
+)
 
 
 class Model(StrEnum):
     DENSE = "dense"
     FSDP = "fsdp"
     MOE = "moe"
+    TORCHTITAN = "torchtitan"
 
 
 @dataclass(frozen=True)
@@ -92,7 +100,7 @@ class Workload:
     writers: int
 
     def grid(self, workers: int) -> Grid:
-        if self.model is Model.FSDP:
+        if self.model in (Model.FSDP, Model.TORCHTITAN):
             return Grid(tensor=workers, stages=1, copies=1)
         ways = _largest_divisor(workers, min(isqrt(workers), MODEL_WAYS_MAX))
         stages_max = isqrt(ways)
@@ -104,6 +112,8 @@ class Workload:
 
     @cached_property
     def layers(self) -> int:
+        if self.model is Model.TORCHTITAN:
+            return TORCHTITAN_LAYERS
         return LAYERS_PER_STAGE * self.grid(self.writers).stages
 
     @cached_property
@@ -150,6 +160,8 @@ class Workload:
             yield Weight("embedding", *self._matrix(items * EMBEDDING_FRACTION, ROWS), frozen=True)
         layer_items = items * (1 - EMBEDDING_FRACTION) / self.layers
         norm_items = max(1, isqrt(int(layer_items)) // 2)
+        if self.model is Model.TORCHTITAN:  # at the real size, every rank has a part of every tensor
+            norm_items = max(norm_items, self.writers)
         unit = (layer_items - 2 * norm_items) / sum(share for _, share, _ in ATTENTION + FEED_FORWARD)
         for name in ("attention_norm", "feed_forward_norm"):
             yield Weight(f"layer{layer}.{name}", (norm_items,))
@@ -166,8 +178,10 @@ class Workload:
     def _matrix(self, items: float, axis: int) -> tuple[tuple[int, int], int]:
         """Return a shape and the axis to cut. That axis is long, so that few boxes are empty."""
         short = max(1, isqrt(max(0, int(items)) // 8))
+        if self.model is Model.TORCHTITAN:
+            short = max(1, min(short, int(items) // self.writers))
         long = max(1, round(items / short))
-        if axis == ROWS or self.model is Model.FSDP:
+        if axis == ROWS or self.model in (Model.FSDP, Model.TORCHTITAN):
             return (long, short), ROWS
         return (short, long), COLUMNS
 

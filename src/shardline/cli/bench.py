@@ -17,6 +17,7 @@ from shardline.cli.options import Json, parse_size
 from shardline.errors import AuthenticationError
 from shardline.rpc.auth.tokens import is_job_token
 
+MODEL_HELP = "3-D parallel, fully sharded, mixture of experts, or torchtitan's 405B state with its 14,400 names."
 READERS_HELP = (
     "A restore for each count, such as 12,24:transposed,4:weights. With ':weights' it reads no optimizer "
     "state; with ':transposed' what was split by rows is split by columns. '' for none."
@@ -26,7 +27,7 @@ WARM_HELP = "The fraction of the writers' hosts whose agents live on into the re
 
 
 def bench(
-    model: Annotated[Model, Option(help="3-D parallel, fully sharded or mixture of experts.")] = Model.DENSE,
+    model: Annotated[Model, Option(help=MODEL_HELP)] = Model.DENSE,
     size: Annotated[str, Option(help="Unique bytes in a checkpoint, such as 500MB or 2GiB.")] = "1GiB",
     writers: Annotated[int, Option(min=1, help="Workers that save.")] = 16,
     readers: Annotated[str, Option(help=READERS_HELP)] = "12,24",

@@ -1,6 +1,8 @@
 """Tables and layouts as bytes."""
 
+import math
 import zlib
+from collections.abc import Iterable, Iterator
 from dataclasses import fields
 from typing import Annotated, TypeVar
 
@@ -8,8 +10,9 @@ import msgspec
 import numpy as np
 
 from shardline.format.parsing import inflate, parse, require
-from shardline.limits import DIMENSIONS_MAX, MIB, WORLD_SIZE_MAX
+from shardline.limits import DIMENSIONS_MAX, MIB, SMALL_COPY_BYTES, WORLD_SIZE_MAX
 from shardline.plan.boxes import Table, Tensor, product
+from shardline.plan.bundles import Bundle, BundledLayout, Contents
 from shardline.plan.layout import Holdings, Layout
 
 T = TypeVar("T", bound=Table)
@@ -18,6 +21,9 @@ TABLE_BYTES_MAX = 256 * MIB
 """The limit on an unpacked table. It allows a host three million boxes."""
 _BOX_BYTES_MAX, _LAYOUT_BYTES_MAX = 1 << 41, 1 << 56
 """Small enough that cutting boxes up and laying them end to end cannot overflow."""
+_TENSORS_MAX = 1 << 21
+_Tensors = Annotated[list[Tensor], msgspec.Meta(max_length=_TENSORS_MAX)]
+_Ranks = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]], msgspec.Meta(min_length=1)]
 
 
 class _Packed(msgspec.Struct, array_like=True):
@@ -27,8 +33,17 @@ class _Packed(msgspec.Struct, array_like=True):
     deltas: bytes
 
 
+class _PackedLayout(msgspec.Struct, array_like=True):
+    tensors: msgspec.Raw
+    table: bytes
+    bundles: Annotated[list[tuple[_Ranks, bytes]], msgspec.Meta(max_length=_TENSORS_MAX)] = []
+
+
 _PACKED = msgspec.msgpack.Decoder(_Packed)
-_TENSORS_AND_TABLE = msgspec.msgpack.Decoder(tuple[Annotated[list[Tensor], msgspec.Meta(max_length=1 << 21)], bytes])
+_TENSORS_AND_TABLE = msgspec.msgpack.Decoder(tuple[_Tensors, bytes])
+_PACKED_LAYOUT = msgspec.msgpack.Decoder(_PackedLayout)
+_TENSORS = msgspec.msgpack.Decoder(_Tensors)
+_CONTENTS = msgspec.msgpack.Decoder(Contents)
 
 
 def pack_table(table: Table) -> bytes:
@@ -77,9 +92,44 @@ def pack_layout(layout: Layout) -> bytes:
     return pack_with_tensors(layout.tensors, layout.boxes)
 
 
+def pack_host_layout(layout: BundledLayout) -> bytes:
+    bundles = [(ranks, zlib.compress(msgspec.msgpack.encode(contents), 1)) for ranks, contents in layout.bundles]
+    return zlib.compress(msgspec.msgpack.encode((layout.tensors, pack_table(layout.boxes), bundles)), 1)
+
+
 def unpack_layout(data: bytes) -> Layout:
+    return _checked(*unpack_with_tensors(Holdings, data))
+
+
+def unpack_host_layouts(hosts: Iterable[bytes]) -> Iterator[BundledLayout]:
+    """Decode only once what the hosts have in common. A plain layout passes for that of a host with no bundles."""
+    known: dict[bytes, Contents] = {}
+    last_names, tensors = b"", list[Tensor]()
+    for data in hosts:
+        packed, room, rows = parse(_PACKED_LAYOUT, inflate(data, TABLE_BYTES_MAX)), TABLE_BYTES_MAX, 0
+        if (names := bytes(packed.tensors)) != last_names:
+            last_names, tensors = names, parse(_TENSORS, names)
+        for _, contents in packed.bundles:
+            if contents not in known:
+                room -= len(plain := inflate(contents, room))
+                known[contents] = _unpack_contents(plain)
+            rows += len(known[contents].tensors)
+            require(rows <= _TENSORS_MAX, "a host's bundles are too large")
+        bundles = [Bundle(ranks, known[contents]) for ranks, contents in packed.bundles]
+        yield BundledLayout(tensors, _checked(tensors, unpack_table(Holdings, packed.table)).boxes, bundles)
+
+
+def _unpack_contents(data: bytes) -> Contents:
+    contents = parse(_CONTENTS, data)
+    require(len(contents.tensors) == len(contents.itemsizes), "a bundle lacks item sizes")
+    for tensor, itemsize in zip(contents.tensors, contents.itemsizes, strict=True):
+        items = math.prod(tensor.shape)
+        require(0 < items <= _BOX_BYTES_MAX and 0 <= items * itemsize < SMALL_COPY_BYTES, "a bundled box is not small")
+    return contents
+
+
+def _checked(tensors: list[Tensor], boxes: Holdings) -> Layout:
     """Whether boxes fit their tensors is left to the planner, which can check all hosts' at once."""
-    tensors, boxes = unpack_with_tensors(Holdings, data)
     if len(boxes):
         lowest = min(column.min() for column in boxes.columns())
         require(lowest >= 0 and boxes.tensor.max() < len(tensors), "a box has a number out of range")

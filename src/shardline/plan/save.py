@@ -4,23 +4,22 @@ A save has one address space. Each host's uploads lie end to end in it, from the
 """
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NoReturn
 
 import numpy as np
-from numpy.typing import NDArray
 
 from shardline.errors import InvalidInputError
-from shardline.limits import PIECE_BYTES_MIN, SECTION_BYTES, SEGMENT_SECTIONS_MAX, SEGMENTS_AT_ONCE
+from shardline.limits import SECTION_BYTES, SEGMENT_SECTIONS_MAX, SEGMENTS_AT_ONCE, SMALL_COPY_BYTES
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, Boxes, Ints, Mask, Tensor, run_starts, shapes_of, starts_of
-from shardline.plan.fingerprints import differ
+from shardline.plan.bundles import DistinctBundles
+from shardline.plan.copies import CopyCheck
 from shardline.plan.layout import Holdings, Layout, combine, owned_parts, sizes_of
 from shardline.plan.ranks import name_ranks
 from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
 
-_WARNINGS_MAX = 8
 BOXES_AT_ONCE = 1 << 15
 """This many boxes fit in the CPU's cache, and need no fresh memory however large the job is."""
 
@@ -38,21 +37,11 @@ class UploadAssignment:
     """One host's part in a save."""
 
     uploads: Mask
-    """For each box of its layout, whether it uploads what was staged of it."""
+    """For each row of its layout, whether it uploads what was staged of it."""
     hashes: Mask
-    """For each box, whether its agent hashes it: it declares no replicas, and yet it has a copy."""
+    """For each row, whether its agent hashes it: it declares no replicas, and yet it has a copy."""
     first_segment: int
     size: int
-
-
-@dataclass(frozen=True)
-class ReplicaPairs:
-    """Pairs of boxes that should hold the same bytes. Rows count through the layouts of all hosts."""
-
-    rows: Ints
-    other_rows: Ints
-    tensor: Ints
-    ranks: Ints
 
 
 @dataclass(frozen=True)
@@ -61,21 +50,15 @@ class SavePlan:
     """Sorted by name."""
     chunks: Chunks
     assignments: list[UploadAssignment]
-    replica_pairs: ReplicaPairs
+    copy_check: CopyCheck
 
 
 def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     """Raise `InvalidInputError` unless the hosts together hold every item of every tensor."""
-    rows_by_host = []
-
-    def one_by_one() -> Iterator[Layout]:  # a generator, so that each host's list of tensors can be freed
-        for host in hosts:
-            rows_by_host.append(len(host.boxes))
-            yield host
-
-    layout, counted = _agree_on_tensors(combine(one_by_one()))
+    bundles = DistinctBundles()
+    layout, counted = _agree_on_tensors(combine(part for host in hosts for part in bundles.add(host)), bundles)
     shapes = _shapes_that_hold(layout, counted)
-    _agree_on_may_differ(layout, counted)
+    _agree_on_may_differ(layout, counted, bundles)
     rows, new_box = _group_identical(layout.boxes, shapes, np.flatnonzero(counted))
     chosen = _choose_uploaders(layout, rows, new_box)
     _check_tiling(layout, shapes, rows[new_box])
@@ -84,35 +67,16 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     sizes = sizes_of(owned)
     uploads = np.zeros(len(owned), np.bool_)
     uploads[chosen] = sizes[chosen] > 0
-    replica_pairs = _pair_replicas(layout.boxes, rows, new_box)
+    copy_check = CopyCheck(layout, rows, new_box, bundles)
     hashes = np.zeros(len(owned), np.bool_)
-    hashes[replica_pairs.rows] = hashes[replica_pairs.other_rows] = True
-    addresses, assignments = _assign_addresses(sizes * uploads, hashes & (layout.boxes.replicas == 1), rows_by_host)
+    hashes[copy_check.pairs.rows] = hashes[copy_check.pairs.originals] = True
+    hashes &= layout.boxes.replicas == 1
+    addresses, assignments = _assign_addresses(sizes * uploads, hashes, bundles.is_planned)
     chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)
-    return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], assignments, replica_pairs)
+    return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], assignments, copy_check)
 
 
-def compare_copies(tensors: Sequence[Tensor], replica_pairs: ReplicaPairs, samples: NDArray[np.uint64]) -> list[str]:
-    """Raise if the copies of a tensor differ. Return warnings about plain values whose copies do."""
-    differing = np.flatnonzero(differ(samples[replica_pairs.rows], samples[replica_pairs.other_rows]))
-
-    def describe(number: int) -> str:
-        ranks = name_ranks(replica_pairs.ranks[differing[replica_pairs.tensor[differing] == number]].ravel())
-        return f"{tensors[number].name!r} differs between {ranks}, which hold it as copies of each other."
-
-    numbers = np.unique(replica_pairs.tensor[differing]).tolist()
-    if arrays := [number for number in numbers if tensors[number].is_array]:
-        others = f" {len(arrays) - 1} more differ, up to {tensors[arrays[-1]].name!r}." if arrays[1:] else ""
-        raise InvalidInputError(
-            f"{describe(arrays[0])}{others} If one rank's copy will do, as for batch-norm statistics, name it in the "
-            "Checkpointer's option `may_differ`. If each rank needs its own back, put it in PerRank(...), or give "
-            "each pipeline stage's state a name of its own."
-        )
-    advice = "Only one copy was saved. State that differs by rank belongs in PerRank(...)."
-    return [f"{describe(number)} {advice}" for number in numbers[:_WARNINGS_MAX]]
-
-
-def _agree_on_tensors(layout: Layout) -> tuple[Layout, Mask]:
+def _agree_on_tensors(layout: Layout, bundles: DistinctBundles) -> tuple[Layout, Mask]:
     """Leave one tensor for each name, in order of name. Also mark the boxes that are of that tensor."""
     agreed: dict[str, Tensor] = {}
     for tensor in layout.tensors:
@@ -120,7 +84,7 @@ def _agree_on_tensors(layout: Layout) -> tuple[Layout, Mask]:
         if other is None or other.dtype == EMPTY_LIST:
             agreed[tensor.name] = tensor
         elif tensor.dtype != EMPTY_LIST:
-            views = (f"{each.describe()} on {_holders(layout, each)}" for each in (other, tensor))
+            views = (f"{each.describe()} on {_holders(layout, each, bundles)}" for each in (other, tensor))
             raise InvalidInputError(f"The ranks disagree on {tensor.name!r}: it is {', but '.join(views)}.")
     if sum(math.prod(tensor.shape) for tensor in agreed.values()) >= 1 << 62:
         raise InvalidInputError("The tensors' global shapes add up to more than 2**62 items.")
@@ -141,30 +105,31 @@ def _shapes_that_hold(layout: Layout, counted: Mask) -> Ints:
     raise InvalidInputError("A box does not fit in its tensor.")
 
 
-def _agree_on_may_differ(layout: Layout, counted: Mask) -> None:
+def _agree_on_may_differ(layout: Layout, counted: Mask, bundles: DistinctBundles) -> None:
     """Replicas that disagreed on this would cut a box differently, and leave some of it unwritten."""
     boxes = layout.boxes
     is_named = np.zeros(len(layout.tensors), np.bool_)
     is_named[boxes.tensor[boxes.may_differ > 0]] = True
     for row in np.flatnonzero(is_named[boxes.tensor] & (boxes.may_differ == 0) & counted)[:1]:
-        holders = boxes[(boxes.tensor == boxes.tensor[row]) & counted]
+        is_held = (boxes.tensor == boxes.tensor[row]) & counted
         raise InvalidInputError(
             f"The option `may_differ` names {layout.tensors[boxes.tensor[row]].name!r} on "
-            f"{name_ranks(holders.rank[holders.may_differ > 0])}, but not on "
-            f"{name_ranks(holders.rank[holders.may_differ == 0])}. Give every rank the same patterns."
+            f"{name_ranks(bundles.holders(boxes, is_held & (boxes.may_differ > 0)))}, but not on "
+            f"{name_ranks(bundles.holders(boxes, is_held & (boxes.may_differ == 0)))}. "
+            "Give every rank the same patterns."
         )
 
 
-def _holders(layout: Layout, tensor: Tensor) -> str:
-    ranks = layout.boxes.rank[layout.boxes.tensor == layout.tensors.index(tensor)]
+def _holders(layout: Layout, tensor: Tensor, bundles: DistinctBundles) -> str:
+    ranks = bundles.holders(layout.boxes, layout.boxes.tensor == layout.tensors.index(tensor))
     return name_ranks(ranks) if len(ranks) else "a rank whose box is empty"
 
 
 def _group_identical(boxes: Holdings, shapes: Ints, rows: Ints) -> tuple[Ints, Mask]:
-    """Sort `rows` so that identical boxes are adjacent and in order of replica. Mark where each box begins."""
+    """Sort `rows` so that identical boxes are adjacent, in order of replica and rank. Mark where each box begins."""
     items = ItemNumbers(shapes)
     first, last = items.of(boxes.tensor, boxes.lo), items.of(boxes.tensor, boxes.hi - 1)
-    rows = rows[np.lexsort([key[rows] for key in (boxes.replica, boxes.replicas, last, first)])]
+    rows = rows[np.lexsort([key[rows] for key in (boxes.rank, boxes.replica, boxes.replicas, last, first)])]
     return rows, run_starts(first[rows], last[rows])
 
 
@@ -186,7 +151,7 @@ def _choose_uploaders(layout: Layout, rows: Ints, new_box: Mask) -> Ints:
     # Spread the bytes evenly over the holders. Small boxes, and those whose copies may differ, come from the lowest
     # rank, as users expect.
     position = (starts_of(sizes) + sizes / 2) / max(sizes.sum(), 1)
-    position[(sizes < PIECE_BYTES_MIN // 64) | (boxes.may_differ[rows[starts[contested]]] > 0)] = 0
+    position[(sizes < SMALL_COPY_BYTES) | (boxes.may_differ[rows[starts[contested]]] > 0)] = 0
     starts[contested] += (position * candidates[contested]).astype(np.int64)
     chosen: Ints = rows[starts]
     return chosen
@@ -230,20 +195,14 @@ def segment_starts(share_size: int) -> range:
     return range(0, share_size, -(-sections // (waves * SEGMENTS_AT_ONCE)) * SECTION_BYTES)
 
 
-def _assign_addresses(sizes: Ints, hashes: Mask, rows_by_host: Sequence[int]) -> tuple[Ints, list[UploadAssignment]]:
+def _assign_addresses(sizes: Ints, hashes: Mask, is_planned: Sequence[Mask]) -> tuple[Ints, list[UploadAssignment]]:
     addresses, assignments, section, segment = [], [], 0, 0
-    edges = np.cumsum(rows_by_host)[:-1]
-    for host_sizes, host_hashes in zip(np.split(sizes, edges), np.split(hashes, edges), strict=True):
+    edges = pairwise(np.cumsum([0, *map(np.count_nonzero, is_planned)]).tolist())
+    for planned, (start, stop) in zip(is_planned, edges, strict=True):
+        host_sizes, uploads, host_hashes = sizes[start:stop], planned.copy(), planned.copy()
+        uploads[planned], host_hashes[planned] = host_sizes > 0, hashes[start:stop]
         addresses.append(section * SECTION_BYTES + starts_of(host_sizes))
-        assignments.append(share := UploadAssignment(host_sizes > 0, host_hashes, segment, int(host_sizes.sum())))
+        assignments.append(share := UploadAssignment(uploads, host_hashes, segment, int(host_sizes.sum())))
         section += -(-share.size // SECTION_BYTES)
         segment += len(segment_starts(share.size))
     return np.concatenate(addresses), assignments
-
-
-def _pair_replicas(boxes: Holdings, rows: Ints, new_box: Mask) -> ReplicaPairs:
-    copies, originals = rows[~new_box], rows[new_box][np.cumsum(new_box)[~new_box] - 1]
-    must_match = boxes.may_differ[copies] == 0
-    copies, originals = copies[must_match], originals[must_match]
-    ranks = np.column_stack([boxes.rank[originals], boxes.rank[copies]])
-    return ReplicaPairs(copies, originals, boxes.tensor[copies], ranks)

@@ -72,6 +72,8 @@ class UploadResult(msgspec.Struct):
     samples: bytes
     warm_address: PeerAddress
     """The address at which the host serves these segments from its warm cache. Empty if it does not."""
+    deviations: dict[int, dict[Rank, bytes]] = {}
+    """`samples` has each bundle as its first rank holds it. These are the copies that differ, by bundle and rank."""
 
 
 SnapshotOutcome = Literal["held", "staged"]
@@ -286,7 +288,7 @@ class GetUploadAssignment(Message):
 
 class UploadAssignmentReply(Message):
     uploads: bytes
-    """A bit for each box of the host's layout, which is set if the host must upload that box."""
+    """A bit for each row of the host's layout, which is set if the host must upload that box."""
     hashes: bytes
     """The same, for the boxes that the agent must hash because they have copies."""
     first_segment: int

@@ -47,14 +47,14 @@ class Uploader:
         written = await writer.write_all(segments, assignment.first_segment, SEGMENTS_AT_ONCE)
         stored = {each.segment: StagedSegment(each.spans, each.checksums) for each in written}
         found = layout.samples([staging.staged.samples for staging in stagings])
-        await _add_fingerprints(
-            found, layout, arenas, _unpack_bits(assignment.hashes, len(layout)), upload.attempt.step
-        )
+        hashes = _unpack_bits(assignment.hashes, len(layout)) | layout.is_bundled
+        await _add_fingerprints(found, layout, arenas, hashes, upload.attempt.step)
+        samples, deviations = layout.report(found)
         span_recorder.size = sum(segment.size for segment in stored)
         span_recorder.finish()
         if warm_address := self._context.warm_address:
             self._context.warm_cache.keep(self._launch, save, arenas, stored)
-        return UploadResult(upload, list(stored), found.tobytes(), warm_address)
+        return UploadResult(upload, list(stored), samples, warm_address, deviations)
 
     async def _assignment(self, request: GetUploadAssignment) -> UploadAssignmentReply:
         """Cache the last two assignments, since a host that also uploads a mirror has two parts."""
@@ -80,4 +80,5 @@ async def _add_fingerprints(
 
 
 def _unpack_bits(bits: bytes, count: int) -> Mask:
-    return np.unpackbits(np.frombuffer(bits, np.uint8), count=count).astype(np.bool_)
+    """The rows that the leader does not know get zeros."""
+    return np.unpackbits(np.frombuffer(bits.ljust(-(-count // 8), b"\0"), np.uint8), count=count).astype(np.bool_)

@@ -4,8 +4,6 @@ import asyncio
 import math
 from collections.abc import Callable
 
-import numpy as np
-
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
@@ -15,9 +13,9 @@ from shardline.format.records import Checkpoint, Launch, Run, SaveId
 from shardline.format.segments import Segment
 from shardline.format.timeline import pack_timeline
 from shardline.limits import SECTION_BYTES
-from shardline.plan.save import compare_copies
 from shardline.protocol.coordinator_api import UploadResult
 from shardline.runtime import clock
+from shardline.runtime.tasks import maybe_in_thread
 
 _CONFIRM_SECONDS = 10.0
 """Long enough for a node to restart."""
@@ -34,7 +32,8 @@ async def commit(
     """This is a task of its own, so that the hosts still hear of a fence or a held snapshot while it waits."""
     assert save.plan and save.upload
     plan, stored_as = save.plan, SaveId(run, save.upload.serial)
-    warnings = _check_reports(plan, reports, save.barrier.has_latecomers)
+    sampled = sum(len(report.samples) for report in reports)
+    warnings = await maybe_in_thread(sampled, _check_reports, plan, reports, save.barrier.has_latecomers)
 
     # The hosts' data is durable, so the manifest may now point to it.
     segments = [segment for report in reports for segment in report.segments]
@@ -67,10 +66,7 @@ def _check_reports(plan: CachedPlan, reports: list[UploadResult], has_latecomers
     has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])
     if has_gaps or sizes != [sum(segment.size for segment in report.segments) for report in reports]:
         raise DataLossError("A host uploaded something other than its assignment.")
-    if [8 * len(share.uploads) for share in plan.assignments.values()] != [len(each.samples) for each in reports]:
-        raise DataLossError("A host did not sample every box of its layout.")
-    samples = np.frombuffer(b"".join(report.samples for report in reports), np.uint64)
-    warnings = tuple(compare_copies(plan.tensors, plan.replica_pairs, samples))
+    warnings = tuple(plan.copy_check.compare([each.samples for each in reports], [each.deviations for each in reports]))
     if warnings and has_latecomers:
         # A rank that missed the previous attempt may be making it only now, and so have staged older state.
         raise NotSavedError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave
 from shardline.format.manifest import build_index
-from shardline.format.tables import unpack_layout
+from shardline.format.tables import unpack_host_layouts
 from shardline.plan.save import plan_save
 from shardline.runtime.tasks import in_thread
 
@@ -35,6 +35,6 @@ class Planner:
 
 
 def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
-    plan = plan_save(map(unpack_layout, layouts.values()))
+    plan = plan_save(unpack_host_layouts(layouts.values()))
     assignments = dict(zip(layouts, plan.assignments, strict=True))
-    return CachedPlan(digest, assignments, plan.tensors, plan.replica_pairs, build_index(plan.tensors, plan.chunks))
+    return CachedPlan(digest, assignments, plan.copy_check, build_index(plan.tensors, plan.chunks))

@@ -17,9 +17,9 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.format.manifest import Index
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
-from shardline.plan.boxes import Tensor
+from shardline.plan.copies import CopyCheck
 from shardline.plan.ranks import name_ranks
-from shardline.plan.save import ReplicaPairs, UploadAssignment
+from shardline.plan.save import UploadAssignment
 from shardline.protocol.coordinator_api import SlowHost, SnapshotOutcome, UploadGrant
 from shardline.states import transition
 
@@ -59,8 +59,7 @@ class CachedPlan(NamedTuple):
 
     digest: bytes
     assignments: dict[bytes, UploadAssignment]
-    tensors: list[Tensor]
-    replica_pairs: ReplicaPairs
+    copy_check: CopyCheck
     page_index: Index
 
 

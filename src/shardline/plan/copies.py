@@ -1,0 +1,78 @@
+"""Compares the fingerprints of the boxes that several ranks hold."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from shardline.errors import DataLossError, InvalidInputError
+from shardline.plan.boxes import Ints, Mask, Table
+from shardline.plan.bundles import Deviations, DistinctBundles
+from shardline.plan.fingerprints import differ
+from shardline.plan.layout import Holdings, Layout
+from shardline.plan.ranks import name_ranks
+
+_WARNINGS_MAX = 8
+
+
+@dataclass(frozen=True)
+class ReplicaPairs(Table):
+    """Pairs of boxes that should hold the same bytes. Rows count through the planned rows of all hosts."""
+
+    rows: Ints
+    originals: Ints
+    tensor: Ints
+    rank: Ints
+    original_rank: Ints
+
+
+class CopyCheck:
+    """Knows which copies of a plan must agree. It serves every save of that plan."""
+
+    def __init__(self, layout: Layout, rows: Ints, new_box: Mask, bundles: DistinctBundles) -> None:
+        """In `rows`, identical boxes are adjacent, and `new_box` marks the first of each, which is the original."""
+        boxes, copies = layout.boxes, rows[~new_box]
+        originals = np.arange(len(boxes))
+        originals[copies] = rows[new_box][np.cumsum(new_box)[~new_box] - 1]
+        self.pairs = _pair(boxes, copies[boxes.may_differ[copies] == 0], originals)
+        self._bundled = {each: _pair(boxes, np.r_[rows], originals) for each, rows in bundles.rows.items()}
+        self._tensors, self._bundles = layout.tensors, bundles
+
+    def compare(self, samples: Sequence[bytes], deviations: Sequence[Deviations]) -> list[str]:
+        """Take each host's fingerprints, and raise if a tensor's copies differ. Return warnings about plain values."""
+        if [8 * len(each) for each in self._bundles.is_planned] != list(map(len, samples)):
+            raise DataLossError("A host did not sample every box of its layout.")
+        by_host = [np.frombuffer(each, np.uint64) for each in samples]
+        planned = np.concatenate([each[rows] for each, rows in zip(by_host, self._bundles.is_planned, strict=True)])
+        # Each finding has pairs, a mask of those that differ, and for a bundle the ranks that hold this version.
+        findings = [(self.pairs, differ(planned[self.pairs.rows], planned[self.pairs.originals]), list[int]())]
+        for (contents, fingerprints), ranks in self._bundles.versions(by_host, deviations).items():
+            pairs = self._bundled[contents]
+            if (differs := differ(np.frombuffer(fingerprints, np.uint64), planned[pairs.originals])).any():
+                findings.append((pairs, differs, ranks))
+        is_differing = np.zeros(len(self._tensors), np.bool_)
+        for pairs, differs, _ in findings:
+            is_differing[pairs.tensor[differs]] = True
+        tensors, numbers = self._tensors, np.flatnonzero(is_differing).tolist()
+
+        def describe(number: int) -> str:
+            holders: set[int] = set()
+            for pairs, differs, ranks in findings:
+                if (chosen := differs & (pairs.tensor == number)).any():
+                    holders.update(pairs.original_rank[chosen].tolist(), ranks or pairs.rank[chosen].tolist())
+            name = tensors[number].name
+            return f"{name!r} differs between {name_ranks(holders)}, which hold it as copies of each other."
+
+        if arrays := [number for number in numbers if tensors[number].is_array]:
+            others = f" {len(arrays) - 1} more differ, up to {tensors[arrays[-1]].name!r}." if arrays[1:] else ""
+            raise InvalidInputError(
+                f"{describe(arrays[0])}{others} If one rank's copy will do, as for batch-norm statistics, name it in "
+                "the Checkpointer's option `may_differ`. If each rank needs its own back, put it in PerRank(...), or "
+                "give each pipeline stage's state a name of its own."
+            )
+        advice = "Only one copy was saved. State that differs by rank belongs in PerRank(...)."
+        return [f"{describe(number)} {advice}" for number in numbers[:_WARNINGS_MAX]]
+
+
+def _pair(boxes: Holdings, rows: Ints, originals: Ints) -> ReplicaPairs:
+    return ReplicaPairs(rows, originals[rows], boxes.tensor[rows], boxes.rank[rows], boxes.rank[originals[rows]])
