@@ -17,10 +17,11 @@ from layouts import Case, cases, tiling
 
 from shardline import Shard
 from shardline.agent.save.host_layout import HostLayout
+from shardline.coordinator.launch.planner import make_plan
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.strips import Cutter
-from shardline.format.tables import dump_columns, unpack_host_layouts
+from shardline.format.tables import dump_columns
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import Boxes, padded
 from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
@@ -45,9 +46,9 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     copies = [Stager(rank, len(states), COPY_THREAD).plan(state, step=1) for rank, state in enumerate(states)]
     hosts = [list(range(len(states)))[first : first + 2] for first in range(0, len(states), 2)]
     packings = [HostLayout(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
-    plan = plan_save(unpack_host_layouts(packing.layout for packing in packings))
+    plan = make_plan(b"", {packing.digest: packing.layout for packing in packings})
     segments, reports = {}, []
-    for ranks, packing, share in zip(hosts, packings, plan.assignments, strict=True):
+    for ranks, packing, share in zip(hosts, packings, plan.assignments.values(), strict=True):
         arenas = [copies[rank].arena for rank in ranks]
         found = packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
         uploads, hashes = (np.pad(each, (0, len(packing) - len(each))) for each in (share.uploads, share.hashes))
@@ -57,7 +58,7 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
         for number, spans in enumerate(packing.segments(arenas, uploads), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())
     assert plan.copy_check.compare(*zip(*reports, strict=True)) == []
-    return build_index(plan.tensors, plan.chunks), segments
+    return plan.page_index, segments
 
 
 def look_up(index: Index, readers: Sequence[Layout]) -> tuple[Lookup, Overlaps, list[int]]:

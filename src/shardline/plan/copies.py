@@ -7,10 +7,10 @@ import numpy as np
 
 from shardline.errors import DataLossError, InvalidInputError
 from shardline.plan.boxes import Ints, Mask, Table
-from shardline.plan.bundles import Deviations, DistinctBundles
 from shardline.plan.fingerprints import differ
 from shardline.plan.layout import Holdings, Layout
 from shardline.plan.ranks import name_ranks
+from shardline.plan.rows import Deviations, PlannedRows
 
 _WARNINGS_MAX = 8
 
@@ -29,26 +29,26 @@ class ReplicaPairs(Table):
 class CopyCheck:
     """Knows which copies of a plan must agree. It serves every save of that plan."""
 
-    def __init__(self, layout: Layout, rows: Ints, new_box: Mask, bundles: DistinctBundles) -> None:
+    def __init__(self, layout: Layout, rows: Ints, new_box: Mask, planned: PlannedRows) -> None:
         """In `rows`, identical boxes are adjacent, and `new_box` marks the first of each, which is the original."""
         boxes, copies = layout.boxes, rows[~new_box]
         originals = np.arange(len(boxes))
         originals[copies] = rows[new_box][np.cumsum(new_box)[~new_box] - 1]
         self.pairs = _pair(boxes, copies[boxes.may_differ[copies] == 0], originals)
-        self._bundled = {each: _pair(boxes, np.r_[rows], originals) for each, rows in bundles.rows.items()}
-        self._tensors, self._bundles = layout.tensors, bundles
+        self._bundled = {each: _pair(boxes, np.r_[rows], originals) for each, rows in planned.bundle_rows.items()}
+        self._tensors, self._planned = layout.tensors, planned
 
     def compare(self, samples: Sequence[bytes], deviations: Sequence[Deviations]) -> list[str]:
         """Take each host's fingerprints, and raise if a tensor's copies differ. Return warnings about plain values."""
-        if [8 * len(each) for each in self._bundles.is_planned] != list(map(len, samples)):
+        if [8 * len(each) for each in self._planned.is_planned] != list(map(len, samples)):
             raise DataLossError("A host did not sample every box of its layout.")
         by_host = [np.frombuffer(each, np.uint64) for each in samples]
-        planned = np.concatenate([each[rows] for each, rows in zip(by_host, self._bundles.is_planned, strict=True)])
+        found = np.concatenate([each[rows] for each, rows in zip(by_host, self._planned.is_planned, strict=True)])
         # Each finding has pairs, a mask of those that differ, and for a bundle the ranks that hold this version.
-        findings = [(self.pairs, differ(planned[self.pairs.rows], planned[self.pairs.originals]), list[int]())]
-        for (contents, fingerprints), ranks in self._bundles.versions(by_host, deviations).items():
+        findings = [(self.pairs, differ(found[self.pairs.rows], found[self.pairs.originals]), list[int]())]
+        for (contents, fingerprints), ranks in self._planned.versions(by_host, deviations).items():
             pairs = self._bundled[contents]
-            if (differs := differ(np.frombuffer(fingerprints, np.uint64), planned[pairs.originals])).any():
+            if (differs := differ(np.frombuffer(fingerprints, np.uint64), found[pairs.originals])).any():
                 findings.append((pairs, differs, ranks))
         is_differing = np.zeros(len(self._tensors), np.bool_)
         for pairs, differs, _ in findings:

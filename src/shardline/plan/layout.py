@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from shardline.limits import PIECE_BYTES_MIN
-from shardline.plan.boxes import Boxes, Ints, Tensor, starts_of
+from shardline.plan.boxes import Boxes, Ints, Mask, Tensor, starts_of
 
 _CACHE_LINE_BYTES = 64
 
@@ -89,8 +89,26 @@ def arena_offsets(sizes: Ints) -> tuple[Ints, int]:
     return starts_of(aligned), int(aligned.sum())
 
 
+def continues_previous(layout: Layout) -> Mask:
+    """Mark each box that carries on the one before it along the first axis. End to end, the two are one chunk."""
+    boxes, is_array = layout.boxes, np.array([tensor.is_array for tensor in layout.tensors], np.bool_)
+    may_join = is_array[boxes.tensor] & (boxes.replicas == 1) & (boxes.may_differ == 0) & (boxes.itemsize > 0)
+    continues = may_join.copy()
+    continues[:1] = False
+    continues[1:] &= may_join[:-1] & (boxes.lo[1:, 0] == boxes.hi[:-1, 0])
+    for column in (boxes.tensor, boxes.itemsize, *boxes.lo.T[1:], *boxes.hi.T[1:]):
+        continues[1:] &= column[1:] == column[:-1]
+    return continues
+
+
 def packing_order(layout: Layout) -> Ints:
-    """Order a host's boxes so that those which tend to be read together are stored together."""
+    """Order a host's boxes so that those which tend to be read together are stored together.
+
+    They are in order of dtype and then of rank, except that a box follows the one that it carries on.
+    """
     _, dtypes = np.unique([tensor.dtype for tensor in layout.tensors], return_inverse=True)
     boxes = layout.boxes
-    return np.lexsort((boxes.rank, boxes.replicas == 1, dtypes[boxes.tensor]))
+    by_place = np.lexsort((*boxes.lo.T, boxes.tensor))
+    is_first = ~continues_previous(Layout(layout.tensors, boxes[by_place]))
+    first = by_place[is_first][np.cumsum(is_first) - 1]
+    return by_place[np.lexsort((first, boxes.rank[first], boxes.replicas[first] == 1, dtypes[boxes.tensor[first]]))]

@@ -4,7 +4,7 @@ A save has one address space. Each host's uploads lie end to end in it, from the
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import NoReturn
@@ -14,10 +14,10 @@ import numpy as np
 from shardline.errors import InvalidInputError
 from shardline.limits import SECTION_BYTES, SEGMENT_SECTIONS_MAX, SEGMENTS_AT_ONCE, SMALL_COPY_BYTES
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, Boxes, Ints, Mask, Tensor, run_starts, shapes_of, starts_of
-from shardline.plan.bundles import DistinctBundles
 from shardline.plan.copies import CopyCheck
 from shardline.plan.layout import Holdings, Layout, combine, owned_parts, sizes_of
 from shardline.plan.ranks import name_ranks
+from shardline.plan.rows import PlannedRows
 from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
 
 BOXES_AT_ONCE = 1 << 15
@@ -53,12 +53,16 @@ class SavePlan:
     copy_check: CopyCheck
 
 
-def plan_save(hosts: Iterable[Layout]) -> SavePlan:
-    """Raise `InvalidInputError` unless the hosts together hold every item of every tensor."""
-    bundles = DistinctBundles()
-    layout, counted = _agree_on_tensors(combine(part for host in hosts for part in bundles.add(host)), bundles)
+def plan_save(hosts: Iterable[Layout], joins: bool = False) -> SavePlan:
+    """Raise `InvalidInputError` unless the hosts together hold every item of every tensor.
+
+    With `joins`, a host's neighbouring slices are planned as one box. If those boxes cover each item once, so do the
+    slices. But an error then proves nothing, since hosts may have joined their copies of a slice differently.
+    """
+    planned = PlannedRows(joins)
+    layout, counted = _agree_on_tensors(combine(part for host in hosts for part in planned.add(host)), planned)
     shapes = _shapes_that_hold(layout, counted)
-    _agree_on_may_differ(layout, counted, bundles)
+    _agree_on_may_differ(layout, counted, planned)
     rows, new_box = _group_identical(layout.boxes, shapes, np.flatnonzero(counted))
     chosen = _choose_uploaders(layout, rows, new_box)
     _check_tiling(layout, shapes, rows[new_box])
@@ -67,16 +71,18 @@ def plan_save(hosts: Iterable[Layout]) -> SavePlan:
     sizes = sizes_of(owned)
     uploads = np.zeros(len(owned), np.bool_)
     uploads[chosen] = sizes[chosen] > 0
-    copy_check = CopyCheck(layout, rows, new_box, bundles)
+    copy_check = CopyCheck(layout, rows, new_box, planned)
     hashes = np.zeros(len(owned), np.bool_)
     hashes[copy_check.pairs.rows] = hashes[copy_check.pairs.originals] = True
+    if (hashes & planned.are_joined()).any():
+        raise InvalidInputError("A box that has copies cannot be joined, since they are compared one by one.")
     hashes &= layout.boxes.replicas == 1
-    addresses, assignments = _assign_addresses(sizes * uploads, hashes, bundles.is_planned)
+    addresses, assignments = _assign_addresses(sizes * uploads, hashes, planned)
     chunks = Chunks(owned.tensor, owned.lo, owned.hi, owned.itemsize, addresses)
     return SavePlan(layout.tensors, chunks if uploads.all() else chunks[uploads], assignments, copy_check)
 
 
-def _agree_on_tensors(layout: Layout, bundles: DistinctBundles) -> tuple[Layout, Mask]:
+def _agree_on_tensors(layout: Layout, planned: PlannedRows) -> tuple[Layout, Mask]:
     """Leave one tensor for each name, in order of name. Also mark the boxes that are of that tensor."""
     agreed: dict[str, Tensor] = {}
     for tensor in layout.tensors:
@@ -84,7 +90,7 @@ def _agree_on_tensors(layout: Layout, bundles: DistinctBundles) -> tuple[Layout,
         if other is None or other.dtype == EMPTY_LIST:
             agreed[tensor.name] = tensor
         elif tensor.dtype != EMPTY_LIST:
-            views = (f"{each.describe()} on {_holders(layout, each, bundles)}" for each in (other, tensor))
+            views = (f"{each.describe()} on {_holders(layout, each, planned)}" for each in (other, tensor))
             raise InvalidInputError(f"The ranks disagree on {tensor.name!r}: it is {', but '.join(views)}.")
     if sum(math.prod(tensor.shape) for tensor in agreed.values()) >= 1 << 62:
         raise InvalidInputError("The tensors' global shapes add up to more than 2**62 items.")
@@ -105,7 +111,7 @@ def _shapes_that_hold(layout: Layout, counted: Mask) -> Ints:
     raise InvalidInputError("A box does not fit in its tensor.")
 
 
-def _agree_on_may_differ(layout: Layout, counted: Mask, bundles: DistinctBundles) -> None:
+def _agree_on_may_differ(layout: Layout, counted: Mask, planned: PlannedRows) -> None:
     """Replicas that disagreed on this would cut a box differently, and leave some of it unwritten."""
     boxes = layout.boxes
     is_named = np.zeros(len(layout.tensors), np.bool_)
@@ -114,14 +120,14 @@ def _agree_on_may_differ(layout: Layout, counted: Mask, bundles: DistinctBundles
         is_held = (boxes.tensor == boxes.tensor[row]) & counted
         raise InvalidInputError(
             f"The option `may_differ` names {layout.tensors[boxes.tensor[row]].name!r} on "
-            f"{name_ranks(bundles.holders(boxes, is_held & (boxes.may_differ > 0)))}, but not on "
-            f"{name_ranks(bundles.holders(boxes, is_held & (boxes.may_differ == 0)))}. "
+            f"{name_ranks(planned.holders(boxes, is_held & (boxes.may_differ > 0)))}, but not on "
+            f"{name_ranks(planned.holders(boxes, is_held & (boxes.may_differ == 0)))}. "
             "Give every rank the same patterns."
         )
 
 
-def _holders(layout: Layout, tensor: Tensor, bundles: DistinctBundles) -> str:
-    ranks = bundles.holders(layout.boxes, layout.boxes.tensor == layout.tensors.index(tensor))
+def _holders(layout: Layout, tensor: Tensor, planned: PlannedRows) -> str:
+    ranks = planned.holders(layout.boxes, layout.boxes.tensor == layout.tensors.index(tensor))
     return name_ranks(ranks) if len(ranks) else "a rank whose box is empty"
 
 
@@ -195,12 +201,13 @@ def segment_starts(share_size: int) -> range:
     return range(0, share_size, -(-sections // (waves * SEGMENTS_AT_ONCE)) * SECTION_BYTES)
 
 
-def _assign_addresses(sizes: Ints, hashes: Mask, is_planned: Sequence[Mask]) -> tuple[Ints, list[UploadAssignment]]:
+def _assign_addresses(sizes: Ints, hashes: Mask, planned: PlannedRows) -> tuple[Ints, list[UploadAssignment]]:
     addresses, assignments, section, segment = [], [], 0, 0
-    edges = pairwise(np.cumsum([0, *map(np.count_nonzero, is_planned)]).tolist())
-    for planned, (start, stop) in zip(is_planned, edges, strict=True):
-        host_sizes, uploads, host_hashes = sizes[start:stop], planned.copy(), planned.copy()
-        uploads[planned], host_hashes[planned] = host_sizes > 0, hashes[start:stop]
+    edges = pairwise(np.cumsum([0, *map(np.count_nonzero, planned.is_planned)]).tolist())
+    for is_planned, is_joined, (start, stop) in zip(planned.is_planned, planned.is_joined, edges, strict=True):
+        # A joined box has no copies, so its host uploads all of it and hashes none of it.
+        host_sizes, uploads, host_hashes = sizes[start:stop], is_joined.copy(), np.zeros_like(is_joined)
+        uploads[is_planned], host_hashes[is_planned] = host_sizes > 0, hashes[start:stop]
         addresses.append(section * SECTION_BYTES + starts_of(host_sizes))
         assignments.append(share := UploadAssignment(uploads, host_hashes, segment, int(host_sizes.sum())))
         section += -(-share.size // SECTION_BYTES)

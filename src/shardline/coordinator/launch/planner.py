@@ -1,8 +1,10 @@
 """Keeps the layouts that a launch's hosts have sent, and the plan that was last made from them."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave
+from shardline.errors import InvalidInputError
 from shardline.format.manifest import build_index
 from shardline.format.tables import unpack_host_layouts
 from shardline.plan.save import plan_save
@@ -35,6 +37,10 @@ class Planner:
 
 
 def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
-    plan = plan_save(unpack_host_layouts(layouts.values()))
+    plan = None
+    with suppress(InvalidInputError):
+        plan = plan_save(unpack_host_layouts(layouts.values()), joins=True)
+    # Only the boxes as the ranks hold them can tell a mistake from a copy, and say which ranks have made it.
+    plan = plan or plan_save(unpack_host_layouts(layouts.values()))
     assignments = dict(zip(layouts, plan.assignments, strict=True))
     return CachedPlan(digest, assignments, plan.copy_check, build_index(plan.tensors, plan.chunks))
