@@ -93,7 +93,7 @@ def continues_previous(layout: Layout) -> Mask:
     """Mark each box that carries on the one before it along the first axis. End to end, the two are one chunk."""
     boxes, is_array = layout.boxes, np.array([tensor.is_array for tensor in layout.tensors], np.bool_)
     may_join = is_array[boxes.tensor] & (boxes.replicas == 1) & (boxes.may_differ == 0) & (boxes.itemsize > 0)
-    continues = may_join.copy()
+    continues: Mask = may_join.copy()
     continues[:1] = False
     continues[1:] &= may_join[:-1] & (boxes.lo[1:, 0] == boxes.hi[:-1, 0])
     for column in (boxes.tensor, boxes.itemsize, *boxes.lo.T[1:], *boxes.hi.T[1:]):

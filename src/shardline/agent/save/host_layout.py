@@ -33,7 +33,7 @@ class HostLayout:
         packing = packing_order(host)
         told, boxes, matrices = bundle_up(Layout(host.tensors, host.boxes[packing]))
         firsts, others = [each[0] for each in matrices], [each[1:].ravel() for each in matrices]
-        self._order = packing[np.concatenate([boxes, *firsts, *others])]
+        self._order: Ints = packing[np.concatenate([boxes, *firsts, *others])]
         self._bundles = [(ranks, len(contents.tensors)) for ranks, contents in told.bundles]
         self.is_bundled = np.arange(len(self._order)) >= len(boxes)
         """These rows are always hashed, since the leader does not look at every copy of them."""
