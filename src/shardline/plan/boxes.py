@@ -22,7 +22,7 @@ EMPTY_LIST = "an empty list"
 """Either a plain value or no boxes of a tensor: only the other ranks can tell which."""
 
 
-class Tensor(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Tensor(msgspec.Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
     name: str
     dtype: str
     shape: Annotated[

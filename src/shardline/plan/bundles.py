@@ -5,10 +5,10 @@ agent gathers them into bundles, and hosts that hold the same ones make the same
 bundle once, and only compares the fingerprints of its other copies.
 """
 
-import zlib
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from hashlib import blake2b
 from typing import NamedTuple
 
 import msgspec
@@ -57,8 +57,7 @@ def bundle_up(host: Layout) -> tuple[BundledLayout, Ints, list[Ints]]:
     bundles, matrices = [], []
     for (_, holders), members in sorted(alike.items()):
         names, rows_by_name = zip(*sorted(members), strict=True)
-        # The names choose the cuts, so a name that only this host has changes one bundle and leaves the others equal.
-        cuts = [at for at, name in enumerate(names) if at and zlib.crc32(name.encode()) % _MEAN_BUNDLE_LENGTH == 0]
+        cuts = [at for at, name in enumerate(names) if at and _begins_bundle(name)]
         for matrix in np.split(np.array(rows_by_name).T, cuts, axis=1):
             tensors = [host.tensors[number] for number in boxes.tensor[matrix[0]].tolist()]
             bundles.append(Bundle(list(holders), Contents(tensors, boxes.itemsize[matrix[0]].tolist())))
@@ -70,3 +69,8 @@ def bundle_up(host: Layout) -> tuple[BundledLayout, Ints, list[Ints]]:
     listed = [host.tensors[number] for number in np.flatnonzero(is_listed).tolist()]
     rest = replace(rest, tensor=(np.cumsum(is_listed) - 1)[rest.tensor])
     return BundledLayout(listed, rest, bundles), np.flatnonzero(~is_bundled), matrices
+
+
+def _begins_bundle(name: str) -> bool:
+    """The names choose the cuts, so a name that only one host has changes one bundle and leaves the others equal."""
+    return blake2b(name.encode(), digest_size=1).digest()[0] % _MEAN_BUNDLE_LENGTH == 0

@@ -35,10 +35,9 @@ class Layout:
 def combine(layouts: Iterable[Layout]) -> Layout:
     """Join layouts, keeping the order of their boxes. Tensors that disagree stay apart."""
     numbers: defaultdict[Tensor, int] = defaultdict(itertools.count().__next__)
-    tables, last, renumbered = [], None, np.zeros(0, np.int64)
+    tables = []
     for layout in layouts:
-        if layout.tensors is not last:  # neighbouring hosts mostly share one list
-            last, renumbered = layout.tensors, np.fromiter(map(numbers.__getitem__, layout.tensors), np.int64)
+        renumbered = np.fromiter(map(numbers.__getitem__, layout.tensors), np.int64, len(layout.tensors))
         tables.append(replace(layout.boxes, tensor=renumbered[layout.boxes.tensor]).narrowed())
     joined = Holdings.concatenate(tables)
     tables.clear()
