@@ -18,7 +18,7 @@ from shardline.limits import SMALL_COPY_BYTES
 from shardline.plan.boxes import Ints, Tensor, shapes_of
 from shardline.plan.layout import Layout, sizes_of
 
-_MEAN_BUNDLE_LENGTH = 64
+_MEAN_BUNDLE_LENGTH = 128
 
 
 class Contents(msgspec.Struct, array_like=True, eq=False):
