@@ -1,8 +1,9 @@
 """The leader plans what many ranks have in common only once, and still finds every mistake that they can make."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -16,7 +17,7 @@ from shardline.errors import DataLossError, InvalidInputError
 from shardline.format.tables import pack_host_layout, unpack_host_layouts, unpack_layout
 from shardline.plan.boxes import Tensor
 from shardline.plan.bundles import Bundle, BundledLayout, Contents
-from shardline.plan.layout import combine
+from shardline.plan.layout import THIN_SLICES, combine
 from shardline.plan.rows import PlannedRows
 from shardline.plan.save import plan_save
 from shardline.worker.copy_thread import CopyThread
@@ -25,6 +26,12 @@ from shardline.worker.state import layout_of
 
 COPY_THREAD = CopyThread()
 WHOLE = np.arange(12 * 5).reshape(12, 5)
+
+
+@pytest.fixture(autouse=True, scope="module")
+def every_slice_is_thin() -> Iterator[None]:
+    with mock.patch("shardline.plan.layout.THIN_SLICES", 1):
+        yield
 
 
 def stage(states: Sequence[Any], may_differ: Sequence[Sequence[str]] = ()) -> list[Copy]:
@@ -102,13 +109,20 @@ def titan(rank: int, stage_number: int = 0) -> dict[str, Any]:
     return settings | {f"{stage_number}.w": rows(rank, rank + 1), f"{stage_number}.step": np.ones(())}
 
 
-def planned_rows(job: Sequence[Any]) -> int:
-    planned, hosts = PlannedRows(joins=True), unpack_host_layouts(host.layout for host in pack(stage(job), 4))
+def planned_rows(job: Sequence[Any], per_host: int = 4) -> int:
+    planned, hosts = PlannedRows(joins=True), unpack_host_layouts(host.layout for host in pack(stage(job), per_host))
     return len(combine(part for host in hosts for part in planned.add(host)).boxes)
 
 
 def test_each_stage_s_tiny_entries_are_planned_once_and_each_host_s_slices_as_one() -> None:
     assert planned_rows([titan(rank % 12, rank // 12) for rank in range(24)]) == 2 * (2001 + 3)
+
+
+@pytest.mark.parametrize(("ranks", "rows_left"), [(64, 16), (128, 2)])
+def test_only_thin_slices_are_stored_next_to_their_neighbours(ranks: int, rows_left: int) -> None:
+    job = [dict.fromkeys("ab", Shard(np.zeros(2), (2 * ranks,), (2 * rank,))) for rank in range(8)]
+    with mock.patch("shardline.plan.layout.THIN_SLICES", THIN_SLICES):
+        assert planned_rows(job, per_host=8) == rows_left
 
 
 def test_a_name_that_only_one_host_has_leaves_most_of_its_bundles_in_common() -> None:

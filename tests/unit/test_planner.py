@@ -24,7 +24,7 @@ from shardline.format.strips import Cutter
 from shardline.format.tables import dump_columns
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import Boxes, padded
-from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
+from shardline.plan.layout import THIN_SLICES, Layout, combine, owned_parts, sizes_of
 from shardline.plan.restore import overlaps, owners
 from shardline.plan.restore.fetches import by_section, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
@@ -100,9 +100,10 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
 
 
 @settings(max_examples=400)
-@given(cases(), st.sampled_from([1, 5, overlaps.PIECES_AT_ONCE]), st.booleans())
-def test_any_layout_restores_any_other(case: Case, pieces_at_once: int, from_peers: bool) -> None:
-    index, segments = save_in_memory(case.writers)
+@given(cases(), st.sampled_from([1, 5, overlaps.PIECES_AT_ONCE]), st.booleans(), st.sampled_from([1, THIN_SLICES]))
+def test_any_layout_restores_any_other(case: Case, pieces_at_once: int, from_peers: bool, thin_slices: int) -> None:
+    with mock.patch("shardline.plan.layout.THIN_SLICES", thin_slices):
+        index, segments = save_in_memory(case.writers)
     assert sum(map(len, segments.values())) == sum(whole.nbytes for whole in case.tensors.values())
     with mock.patch.object(overlaps, "PIECES_AT_ONCE", pieces_at_once):
         restore_in_memory(index, segments, case.readers, from_peers)

@@ -9,9 +9,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from shardline.limits import PIECE_BYTES_MIN
-from shardline.plan.boxes import Boxes, Ints, Mask, Tensor, starts_of
+from shardline.plan.boxes import Boxes, Ints, Mask, Tensor, shapes_of, starts_of
 
 _CACHE_LINE_BYTES = 64
+THIN_SLICES = 128
+"""A box is thin if its tensor has room for this many of it along the first axis."""
 
 
 @dataclass(frozen=True)
@@ -103,11 +105,15 @@ def continues_previous(layout: Layout) -> Mask:
 def packing_order(layout: Layout) -> Ints:
     """Order a host's boxes so that those which tend to be read together are stored together.
 
-    They are in order of dtype and then of rank, except that a box follows the one that it carries on.
+    They are in order of dtype and then of rank, except that a thin box follows the one that it carries on, so that the
+    leader can plan them as one. A small job does not need that, and restores faster with each rank's bytes together.
     """
     _, dtypes = np.unique([tensor.dtype for tensor in layout.tensors], return_inverse=True)
     boxes = layout.boxes
     by_place = np.lexsort((*boxes.lo.T, boxes.tensor))
     is_first = ~continues_previous(Layout(layout.tensors, boxes[by_place]))
+    lengths = shapes_of(layout.tensors, boxes.dimensions)[boxes.tensor, 0]
+    is_thin = boxes.hi[:, 0] - boxes.lo[:, 0] <= lengths // THIN_SLICES
+    is_first |= ~is_thin[by_place]
     first = by_place[is_first][np.cumsum(is_first) - 1]
     return by_place[np.lexsort((first, boxes.rank[first], boxes.replicas[first] == 1, dtypes[boxes.tensor[first]]))]
