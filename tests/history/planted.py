@@ -74,7 +74,7 @@ BUGS = {
     "restore-leaves-partial-save": Bug(
         "rollback", "agent/calls.py", {"not launch.has_unaccepted_save(worker)": "True"}
     ),
-    "copies-only-warn": Bug("copies", "plan/save.py", {"if arrays := [": "if arrays := [] and ["}),
+    "copies-only-warn": Bug("copies", "plan/copies.py", {"if arrays := [": "if arrays := [] and ["}),
     "fence-at-joining": Bug(
         "bystander",
         "coordinator/records/rules.py",
