@@ -51,6 +51,6 @@ With 256 writers a slice is under 3 KB and a block 64 KiB, which is the worst ca
 - **A snapshot that must be planned still misses its limit of 0.3 s.** With 300 tensors, a launch's first went from 1.15 s to between 0.72 and 0.80, and one after a changed layout from 1.04 s to between 0.49 and 0.54.
   An unchanged one cost 0.21 to 0.25 s in the same runs. The leader still decodes all 256 layouts when one has changed.
 - Boxes that declare replicas are neither bundled nor joined, and one undeclared copy of a joined box turns joining off for the whole job. Such jobs plan their slices as before.
-- With real workers as threads of four processes, 256 ranks took 43 s to make a first save with the tiny entries and 10 s without, and the leader used 1.76 and 0.78 s. That is more than double. A later save,
-  which is not planned, cost 0.76 s in 22 s, so much of it seems to be the leader's upkeep while it waits. Without workers the tiny entries added 0.06 to 0.30 s.
+- With real workers as threads of four processes, 256 ranks took 43 s to make a first save with the tiny entries and 10 s without, and the leader used 1.76 and 0.78 s. That is more than double. Another run
+  was sampled each second. Of its 1.27 s, the leader spent 0.03 s a second for 31 s while it waited for the workers, and 0.4 s on the save itself. Without workers the tiny entries added 0.06 to 0.30 s.
 - Planning the restore on 3,072 ranks cost the leader 4.5 to 5.5 s, spread over about 40 s in which four processes played 384 hosts. One host's lookup takes 0.2 to 0.3 s.
