@@ -17,18 +17,19 @@ from layouts import Case, cases, tiling
 
 from shardline import Shard
 from shardline.agent.save.host_layout import HostLayout
+from shardline.coordinator.launch.planner import make_plan
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
 from shardline.format.strips import Cutter
-from shardline.format.tables import dump_columns, unpack_layout
+from shardline.format.tables import dump_columns
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import Boxes, padded
-from shardline.plan.layout import Layout, combine, owned_parts, sizes_of
+from shardline.plan.layout import THIN_SLICES, Layout, combine, owned_parts, sizes_of
 from shardline.plan.restore import overlaps, owners
 from shardline.plan.restore.fetches import by_section, plan_fetches
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.owners import no_partitions, share_out
-from shardline.plan.save import compare_copies, plan_save
+from shardline.plan.save import plan_save
 from shardline.plan.tiling import find_flaw
 from shardline.protocol.agent_api import BlocksReady, Placed, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
@@ -45,17 +46,19 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     copies = [Stager(rank, len(states), COPY_THREAD).plan(state, step=1) for rank, state in enumerate(states)]
     hosts = [list(range(len(states)))[first : first + 2] for first in range(0, len(states), 2)]
     packings = [HostLayout(ranks, [copies[rank].layout for rank in ranks]) for ranks in hosts]
-    plan = plan_save([unpack_layout(packing.layout) for packing in packings])
-    segments, samples = {}, b""
-    for ranks, packing, share in zip(hosts, packings, plan.assignments, strict=True):
+    plan = make_plan(b"", {packing.digest: packing.layout for packing in packings})
+    segments, reports = {}, []
+    for ranks, packing, share in zip(hosts, packings, plan.assignments.values(), strict=True):
         arenas = [copies[rank].arena for rank in ranks]
         found = packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
-        found[share.hashes] = packing.fingerprints(arenas, np.flatnonzero(share.hashes), step=1)
-        samples += found.tobytes()
-        for number, spans in enumerate(packing.segments(arenas, share.uploads), share.first_segment):
+        uploads, hashes = (np.pad(each, (0, len(packing) - len(each))) for each in (share.uploads, share.hashes))
+        hashed = np.flatnonzero(hashes | packing.is_bundled)
+        found[hashed] = packing.fingerprints(arenas, hashed, step=1)
+        reports.append(packing.report(found))
+        for number, spans in enumerate(packing.segments(arenas, uploads), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())
-    assert compare_copies(plan.tensors, plan.replica_pairs, np.frombuffer(samples, np.uint64)) == []
-    return build_index(plan.tensors, plan.chunks), segments
+    assert plan.copy_check.compare(*zip(*reports, strict=True)) == []
+    return plan.page_index, segments
 
 
 def look_up(index: Index, readers: Sequence[Layout]) -> tuple[Lookup, Overlaps, list[int]]:
@@ -97,9 +100,10 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
 
 
 @settings(max_examples=400)
-@given(cases(), st.sampled_from([1, 5, overlaps.PIECES_AT_ONCE]), st.booleans())
-def test_any_layout_restores_any_other(case: Case, pieces_at_once: int, from_peers: bool) -> None:
-    index, segments = save_in_memory(case.writers)
+@given(cases(), st.sampled_from([1, 5, overlaps.PIECES_AT_ONCE]), st.booleans(), st.sampled_from([1, THIN_SLICES]))
+def test_any_layout_restores_any_other(case: Case, pieces_at_once: int, from_peers: bool, thin_slices: int) -> None:
+    with mock.patch("shardline.plan.layout.THIN_SLICES", thin_slices):
+        index, segments = save_in_memory(case.writers)
     assert sum(map(len, segments.values())) == sum(whole.nbytes for whole in case.tensors.values())
     with mock.patch.object(overlaps, "PIECES_AT_ONCE", pieces_at_once):
         restore_in_memory(index, segments, case.readers, from_peers)
