@@ -20,7 +20,8 @@ A coordinator reads that record just before it claims the leader key, which adds
 operator has run `recover --move-catalog`. A passed probe is written to the catalog, as a key that names both lists of URLs. Without that key, two coordinators with different URLs for one etcd could
 not start alone after both had been down. The key names both lists so that it does not vouch for an old URL after the store has moved.
 
-The price is that a store whose etcd gets wholly new URLs needs `recover --move-catalog` once. Two slips can still make two leaders, and [the limits](../docs/limits.md#misconfigured-processes) name them:
+At first, a store whose etcd got wholly new URLs needed `recover --move-catalog`, and one of our own tests stopped on that. Now a coordinator also leads if every other one answers and has the same URLs, since none is then left on the old etcd.
+The command is needed only if some coordinator is silent. Two slips can still make two leaders, and [the limits](../docs/limits.md#misconfigured-processes) name them:
 one URL that leads to different etcds on different machines, and a move while an old coordinator is only paused. Only the first option above would cover those.
 
 The first test of the copy that is loaded later passed without the fix. Both simulated etcds had given the leader key the same revision, so the standby never noticed that its term on the blank catalog was over.

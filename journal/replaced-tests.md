@@ -262,8 +262,8 @@ The command now tries until its timeout, so the test uses the verb's default of 
 
 ## Tests that put a proxy before etcd
 
-`before_etcd` and `test_the_store_serves_though_every_write_is_slow` restarted the coordinators with a proxy's URL for their etcd. That now [looks like a copy](a-catalog-that-may-be-a-copy.md), so both first do what `recover --move-catalog` does.
-`before_etcd` also waits until the standby's probe has passed. The slow etcd's test still starts both coordinators while writes are slow. No fault, limit or assertion has changed.
+`before_etcd` restarts the leader alone with a proxy's URL for its etcd. That now [looks like a copy](a-catalog-that-may-be-a-copy.md), so it first does what `recover --move-catalog` does.
+It also waits until the standby's probe has passed. No fault, limit or assertion has changed.
 ## Snapshots whose copies differ, and restores that raise
 
 `test_snapshots_whose_copies_differ_stop_the_job_and_close_says_so` and a test in `test_monitoring.py` took a snapshot of nine items that differed, and expected it to be whole and its commit to fail.

@@ -54,6 +54,8 @@ class Diagnosis(Message):
     leader: str
     """The leader that the catalog last named. Empty if this coordinator has never read that entry."""
     problems: list[Problem]
+    catalog: tuple[str, ...] = ()
+    """The URLs that this coordinator has for its etcd, or the place of its embedded catalog."""
 
 
 class GetStatus(Message):

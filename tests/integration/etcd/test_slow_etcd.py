@@ -8,7 +8,7 @@ from unittest import mock
 
 import pytest
 from harness import Cluster, tensor_of
-from proxy import Proxy, accept_new_etcd_url
+from proxy import Proxy
 
 from shardline.catalog import Entry
 from shardline.coordinator.election import leadership
@@ -19,16 +19,11 @@ from shardline.errors import UnavailableError
 def test_the_store_serves_though_every_write_is_slow(tmp_path: Path, least: float, most: float) -> None:
     with Cluster(tmp_path, nodes=3, etcd=1) as cluster:
         proxy = cluster.closing(Proxy(cluster.local.process("etcd-0").port))
+        proxy.seconds_per_write = partial(Random(0).uniform, least, most)
         for coordinator in cluster.processes("coordinator"):
             cluster.local.kill(coordinator.name)
         for coordinator in cluster.processes("coordinator"):
             coordinator.argv += ["--etcd", f"http://{proxy.address}"]
-            cluster.local.start(coordinator.name)
-        accept_new_etcd_url(cluster)
-        for coordinator in cluster.processes("coordinator"):
-            cluster.local.kill(coordinator.name)
-        proxy.seconds_per_write = partial(Random(0).uniform, least, most)
-        for coordinator in cluster.processes("coordinator"):
             cluster.local.start(coordinator.name)
         with cluster.launch("run", 2) as job:
             job.commit(1)

@@ -117,8 +117,10 @@ def test_an_operator_moves_the_store_to_an_etcd_at_another_url(new_etcd: str) ->
         old = copy_etcd(cluster)
         await commit(cluster, history)
         etcd = {"up to date": copy_etcd(cluster), "old": old, "blank": Etcd(cluster.network)}[new_etcd]
-        for name in cluster.coordinators:
-            restart(cluster, name, etcd)
+        moved, *others = cluster.coordinators
+        restart(cluster, moved, etcd)
+        for name in others:  # The operator stops them, and only later starts them on the new etcd.
+            cluster.kill(name)
         await asyncio.sleep(5)
         with pytest.raises(UnavailableError, match="--move-catalog"):
             await call(cluster, Recover(force=False), Recovered)
@@ -131,6 +133,16 @@ def test_an_operator_moves_the_store_to_an_etcd_at_another_url(new_etcd: str) ->
 
     cluster = Cluster(Loop(0), PAIR)  # the auditor would watch the wrong etcd
     cluster.loop.run(script(cluster, History()))
+
+
+def test_a_store_goes_on_by_itself_once_all_its_coordinators_have_a_new_url() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await first_commit(cluster, history)
+        for name in cluster.coordinators:
+            restart(cluster, name, cluster.etcd, "a new name")
+        await commit(cluster, history, 8)
+
+    play(script, PAIR)
 
 
 def test_the_only_coordinator_of_a_store_recovers_into_a_blank_etcd_at_another_url_without_the_flag() -> None:

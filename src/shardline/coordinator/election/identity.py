@@ -10,8 +10,8 @@ record. A coordinator refuses itself in five cases:
 - Its catalog is blank or behind, and most nodes name another.
 - It has no etcd, and most nodes list several coordinators and do not name its catalog.
 - Most nodes name another catalog, and the leader does not see what it writes to its own, which is then a copy.
-- The store's record in its etcd was written under other URLs, and nothing has shown that they name the same etcd. A
-  leader on a copy would not depose the real one, which would then give an old step as the latest.
+- The store's record in its etcd was written under other URLs, nothing has shown that they name the same etcd, and some
+  coordinator may still use them. A leader on a copy would not depose the real one, which would then give an old step.
 """
 
 import asyncio
@@ -31,7 +31,7 @@ from shardline.errors import RefusedError, ShardlineError
 from shardline.format.checksums import without_crc
 from shardline.format.records import STORE_KEY, RecordCopy, Store
 from shardline.protocol.coordinator_api import NodeHeartbeat
-from shardline.protocol.operator_api import GetStatus, Status
+from shardline.protocol.operator_api import Diagnose, Diagnosis, GetStatus, Status
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread
@@ -87,7 +87,7 @@ class IdentityCheck:
         self._wrong_catalog = ""
         """The last result of `why_wrong_catalog`, which is too slow to call for every request in a large store."""
         self._is_shared: bool | None = None
-        """Whether the leader saw our probe, or True if an operator has moved the store to this catalog."""
+        """Whether the leader saw our probe, or True if the store has moved to this catalog."""
         self._other_urls: tuple[str, ...] = ()
         """The etcd that the store's record names, unless that is known to be ours."""
         self.set_leader(None)
@@ -178,6 +178,8 @@ class IdentityCheck:
                 pause /= 4
             self._count_votes()
             await self._probe(client, known_leader())
+            if self._may_be_a_copy() and await self._have_all_moved(client, known_leader().address):
+                self.trust_catalog()
             if (refusal := self.refusal()) != logged:
                 log.warning("This coordinator is %s", f"refused: {refusal}" if refusal else "no longer refused")
                 logged = refusal
@@ -196,6 +198,21 @@ class IdentityCheck:
                     await in_thread(self._catalog.transact, {}, {self._alias_key(other_urls): b"probed"})
                     log.info("This coordinator shares its catalog with the leader, under another URL")
 
+    async def _have_all_moved(self, client: Client, last_leader: str) -> bool:
+        """Whether every coordinator answers, and has our etcd. None is then left to lead on the old one."""
+
+        async def has_moved(address: str) -> bool:
+            with contextlib.suppress(ShardlineError):
+                diagnosis = await client.call(address, Diagnose(), Diagnosis, silence_seconds=_LOOK_SECONDS)
+                return set(diagnosis.catalog) == set(self._settings.catalog)
+            return False
+
+        everyone = {*self._listed_coordinators(), last_leader} - {""}
+        return bool(self._calls) and self._may_probe() and all(await asyncio.gather(*map(has_moved, sorted(everyone))))
+
+    def _listed_coordinators(self) -> list[str]:
+        return sorted({address for _, call in self._calls.values() for address in call.coordinators})
+
     async def _require_that_no_other_serves(self, client: Client) -> None:
         """The operator may have named only this coordinator. A move beside a serving leader would make two leaders."""
 
@@ -205,7 +222,7 @@ class IdentityCheck:
                 return True
             return False
 
-        listed = sorted({address for _, call in self._calls.values() for address in call.coordinators})
+        listed = self._listed_coordinators()
         for address, is_serving in zip(listed, await asyncio.gather(*map(serves, listed)), strict=True):
             if is_serving:
                 raise RefusedError(
