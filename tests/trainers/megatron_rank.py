@@ -1,0 +1,132 @@
+"""One rank of a `MegatronJob`."""
+
+import logging
+import logging.handlers
+import sys
+import traceback
+from dataclasses import replace
+from datetime import timedelta
+from multiprocessing.connection import Connection
+from typing import Any
+
+from trainers.megatron_gpt import Gpt, Options
+
+# isort: split
+import torch
+import torch.distributed as dist
+from megatron.core import dist_checkpointing
+from megatron.core.dist_checkpointing.dict_utils import nested_values
+
+from shardline import Save
+from shardline.megatron import Checkpointer
+
+
+class Rank:
+    gpt: Gpt
+    ckpt: Checkpointer
+    last_save: Save
+
+    def __init__(self) -> None:
+        self._log = logging.handlers.BufferingHandler(1000)
+        self._log.setLevel(logging.WARNING)
+        logging.getLogger("shardline").addHandler(self._log)
+
+    def build(self, **options: Any) -> None:
+        self.gpt = Gpt(Options(**options))
+
+    def join(self, store: str, run: str, hosts: list[str], **options: Any) -> None:
+        if hasattr(self, "ckpt"):
+            self.ckpt.close()
+        host = hosts[dist.get_rank() * len(hosts) // dist.get_world_size()]
+        self.ckpt = Checkpointer(store, run, host=host, **options)
+
+    def train(self, step: int) -> float:
+        loss = self.gpt.backward(step)
+        if hasattr(self, "ckpt"):
+            self.ckpt.wait_staged()
+        self.gpt.optimizer.step()
+        return loss
+
+    def begin(self, verb: str, step: int, overlap: bool = False) -> None:
+        self.last_save = getattr(self.ckpt, verb)(step, self._state(step), overlap=overlap)
+
+    def status(self, waits: bool = True) -> str | None:
+        return self.last_save.wait().status if waits else self.last_save.status
+
+    def commit(self, step: int) -> None:
+        self.ckpt.commit(step, self._state(step))
+
+    def load(self, without: tuple[str, ...] = ()) -> int | None:
+        state = {key: value for key, value in self._state(0, is_loading=True).items() if key not in without}
+        if (loaded := self.ckpt.load(state)) is None:
+            return None
+        assert vars(loaded["args"]) == vars(self.gpt.arguments()) | {"rank": 0}
+        assert self.ckpt.load({})["args"] == loaded["args"]  # type: ignore[index]
+        self.gpt.take({key: value for key, value in loaded.items() if key not in without})
+        return int(loaded["iteration"])
+
+    def save_with_megatron(self, folder: str, step: int, sharding: str) -> None:
+        dist_checkpointing.save(self.gpt.state(step, stock={"distrib_optim_sharding_type": sharding}), folder)
+
+    def digest(self) -> str:
+        return self.gpt.digest()
+
+    def warnings(self) -> list[str]:
+        messages = [record.getMessage() for record in self._log.buffer]
+        self._log.flush()
+        return messages
+
+    def embeddings(self) -> list[Any]:
+        """The whole embedding's weights, main copy and moments, as Megatron itself gathers them. It needs DP alone."""
+        state = self.gpt.state(stock={"distrib_optim_sharding_type": "fully_reshardable"})
+        items = [item for item in nested_values(state) if getattr(item, "key", "").endswith("word_embeddings.weight")]
+        return [item.data.detach().float().numpy() for item in sorted(items, key=lambda item: item.key)]
+
+    def count_collectives_in_save(self, step: int) -> int:
+        state = self._state(step)
+        with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CPU]) as profile:
+            self.last_save = self.ckpt.save(step, state)
+        return sum(event.name.startswith("c10d::") for event in profile.events() or [])
+
+    def staged_bytes(self) -> int:
+        return int(self.ckpt._stager.staged_bytes)
+
+    def save_unsupported(self, what: str) -> None:
+        state = self._state(1)
+        name = "decoder.layers.0.mlp.linear_fc1.weight"
+        factory, config = state["model"][name], self.gpt.optimizer.config
+        if what == "gathered":
+            state = self.gpt.state(1, stock={"distrib_optim_sharding_type": "dp_reshardable"})
+        elif what == "absent parameter":
+            del state["model"][name]
+        elif what == "copying factory":
+            state["model"][name] = replace(
+                factory, build_fn=lambda key, data, *others: factory.build_fn(key, data.clone(), *others)
+            )
+        elif what != "fresh":
+            setattr(config, what, True)
+        try:
+            self.ckpt.prepare(state)
+        finally:
+            setattr(config, what, False)
+
+    def _state(self, step: int, is_loading: bool = False) -> dict[str, Any]:
+        stock: Any = None if self.gpt.options.distributed_optimizer else {}
+        return self.gpt.state(step, stock=stock, is_loading=is_loading)
+
+
+def main(pipe: Connection, folder: str, rank: int, world_size: int) -> None:
+    dist.init_process_group("gloo", f"file://{folder}/group", timedelta(seconds=100), world_size, rank)
+    this = Rank()
+    while True:
+        method, arguments, options = pipe.recv()
+        try:
+            result = getattr(this, method)(*arguments, **options)
+        except Exception as error:
+            result = RuntimeError(f"{type(error).__name__}: {error}")
+            result.add_note(traceback.format_exc())
+        pipe.send(result)
+
+
+if __name__ == "__main__":  # Megatron's own save starts a process, which imports this file.
+    main(Connection(int(sys.argv[1])), sys.argv[2], int(sys.argv[3]), int(sys.argv[4]))

@@ -1,0 +1,180 @@
+"""Megatron Core trains, is killed, and resumes from the store. A job that resumes begins with other weights."""
+
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from commands import shardline
+from harness import Cluster, eventually
+
+from trainers.megatron_job import MegatronJob
+
+SPLIT = {"tp": 2, "pp": 2}
+LATER_STEPS = 4, 5, 6
+"""These follow the checkpoint. The optimizer's state shows in the loss only from the second of them."""
+
+
+def start(job: MegatronJob, cluster: Cluster, run: str, site: str = "host", **model: Any) -> MegatronJob:
+    job.call("build", **model)
+    job.call("join", cluster.store, run, [cluster.host(f"{site}-{number}") for number in range(2)])
+    return job
+
+
+def resume(job: MegatronJob, cluster: Cluster, run: str, **model: Any) -> list[float]:
+    assert set(start(job, cluster, run, site="restart", seed=2, **model).call("load")) == {3}
+    return job.train(*LATER_STEPS)
+
+
+def close_to(losses: list[float], tolerance: float = 1e-5) -> object:
+    return pytest.approx(losses, rel=tolerance, abs=0)
+
+
+@pytest.fixture(scope="module")
+def four(shared_cluster: Cluster) -> Iterator[MegatronJob]:
+    """Importing Megatron takes longer than these tests do, so those that kill nothing share their processes."""
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in shared_cluster.env.items():
+            patch.setenv(name, value)
+        job = MegatronJob(4)
+    with job:
+        yield job
+
+
+def assert_resumes_on_both_layouts(cluster: Cluster, losses: list[float], digests: list[str]) -> None:
+    with MegatronJob(4) as same, MegatronJob(3) as other:
+        assert resume(same, cluster, "run", **SPLIT) == losses
+        assert same.call("digest") == digests
+        assert not any(same.call("warnings"))
+        assert resume(other, cluster, "run") == close_to(losses)
+        assert other.call("warnings")[0] == ["'rng_state' is not loaded, since step 3 was saved on another layout."]
+        other.call("commit", 6)
+
+
+def test_a_job_that_is_killed_during_a_save_resumes_from_the_save_before(cluster: Cluster) -> None:
+    with MegatronJob(4) as job:
+        assert set(start(job, cluster, "run", **SPLIT).call("load")) == {None}
+        job.train(1, 2, 3)
+        job.call("commit", 3)
+        losses, digests = job.train(*LATER_STEPS), job.call("digest")
+        # One host uploads its part of step 6, while the other's agent is paused, so the save stays open.
+        agents = [cluster.agent("host-0"), cluster.agent("host-1")]
+        nodes = [node.name for node in cluster.processes("node")]
+        with cluster.frozen(*nodes):
+            job.call("begin", "save", 6)
+            eventually(lambda: [save.step for save in cluster.status().saves] == [6])
+            os.kill(agents[1], signal.SIGSTOP)
+        eventually(lambda: len(cluster.stored_serials("run")) == 2)
+        assert [save.step for save in cluster.status().saves] == [6]
+        job.kill()
+        for agent in agents:
+            os.kill(agent, signal.SIGKILL)
+    assert_resumes_on_both_layouts(cluster, losses, digests)
+
+
+def test_a_job_that_is_killed_with_one_of_its_hosts_resumes_from_its_snapshot(cluster: Cluster) -> None:
+    with MegatronJob(4) as job:
+        start(job, cluster, "run", **SPLIT)
+        for step in range(1, 7):
+            loss = job.train(step)
+            losses = loss if step <= 4 else losses + loss
+            if step in (2, 3, 4):  # The copy has run beside this step's forward and backward pass.
+                assert set(job.call("status")) == {"held"}
+            if step <= 3:
+                job.call("begin", "snapshot", step, overlap=True)
+        digests, agent = job.call("digest"), cluster.agent("host-1")
+        assert cluster.steps("run") == []
+        os.kill(agent, signal.SIGSTOP)
+        job.kill()
+        os.kill(agent, signal.SIGKILL)
+    assert_resumes_on_both_layouts(cluster, losses, digests)
+    assert [(each.step, each.rescued) for each in cluster.listing("run")] == [(3, True), (6, False)]
+
+
+def test_a_checkpoint_of_megatron_is_imported_and_resumes(healthy: Cluster, four: MegatronJob, tmp_path: Path) -> None:
+    four.call("build", **SPLIT)
+    four.train(1, 2, 3)
+    for sharding in "fully_reshardable", "dp_reshardable":
+        (folder := tmp_path / sharding).mkdir()
+        four.call("save_with_megatron", str(folder), 3, sharding)
+        shardline(healthy, "import", folder, sharding, "--step", 3, "--trust-pickle")
+    losses, digests = four.train(*LATER_STEPS), four.call("digest")
+    assert resume(four, healthy, "fully_reshardable", **SPLIT) == losses
+    assert four.call("digest") == digests
+    with MegatronJob(3) as other:
+        assert resume(other, healthy, "fully_reshardable") == close_to(losses)
+    with pytest.raises(RuntimeError, match="no optimizer state that fits any layout"):
+        resume(four, healthy, "dp_reshardable", **SPLIT)
+
+
+@pytest.mark.parametrize(
+    ("name", "model", "saved_on", "resumed_on", "tolerance"),
+    [
+        ("biases", {"bias": True}, {"tp": 2}, {"pp": 4}, 1e-5),
+        ("flat-ranges", {}, {}, {"pp": 2}, 1e-5),
+        ("bf16", {"bf16": True}, {"pp": 2}, {"tp": 2}, 2e-3),
+        ("dropout", {"dropout": 0.1}, {"pp": 2}, None, 0),
+        ("experts", {"experts": 4}, {"ep": 2}, {"ep": 2, "pp": 2}, 1e-5),
+        ("plain-optimizer", {"distributed_optimizer": False}, {"tp": 2}, {"pp": 2}, 1e-5),
+    ],
+)
+def test_other_models_and_splits_resume(
+    healthy: Cluster, four: MegatronJob, name: str, model: Any, saved_on: Any, resumed_on: Any, tolerance: float
+) -> None:
+    start(four, healthy, name, **model, **saved_on).train(1, 2, 3)
+    four.call("commit", 3)
+    losses, digests = four.train(*LATER_STEPS), four.call("digest")
+    assert resume(four, healthy, name, **model, **saved_on) == losses
+    assert four.call("digest") == digests
+    if resumed_on:
+        assert resume(four, healthy, name, **model, **resumed_on) == close_to(losses, tolerance)
+
+
+def test_losses_differ_without_the_optimizer_and_the_load_says_so(healthy: Cluster, four: MegatronJob) -> None:
+    start(four, healthy, "weights-only", **SPLIT).train(1, 2, 3)
+    four.call("commit", 3)
+    losses = four.train(*LATER_STEPS)
+    start(four, healthy, "weights-only", seed=2, **SPLIT).call("warnings")
+    four.call("load", without=("optimizer",))
+    (warning,) = four.call("warnings")[0]
+    assert warning.startswith("'optimizer.state.") and "no rank has loaded them" in warning
+    resumed = four.train(*LATER_STEPS)
+    assert resumed[0] == losses[0] and resumed[1:] != close_to(losses[1:], 1e-3)
+
+
+@pytest.mark.parametrize("rows", [104, 256])
+def test_the_vocabulary_may_be_padded_differently(healthy: Cluster, four: MegatronJob, rows: int) -> None:
+    start(four, healthy, f"padded-{rows}", bf16=True).train(1, 2, 3)
+    four.call("commit", 3)
+    saved = four.call("embeddings")[0]
+    start(four, healthy, f"padded-{rows}", bf16=True, vocabulary=rows, seed=2).train(1)
+    four.call("load")
+    assert len(saved) == 4 and all(each.any() for each in saved)
+    for old, new in zip(saved, four.call("embeddings")[0], strict=True):
+        assert len(new) == rows and np.array_equal(new[:128], old[:rows]) and not new[128:].any()
+
+
+def test_a_save_gathers_nothing_and_all_ranks_share_it(healthy: Cluster, four: MegatronJob) -> None:
+    start(four, healthy, "shared", hidden=512, layers=2).train(1)
+    assert set(four.call("count_collectives_in_save", 1)) == {0}
+    assert set(four.call("status")) == {"committed"}
+    staged = four.call("staged_bytes")
+    assert max(staged) < 1.1 * min(staged)
+
+
+def test_what_cannot_be_saved_in_place_is_refused(healthy: Cluster, four: MegatronJob) -> None:
+    start(four, healthy, "refused")
+    for what, complaint in {
+        "fresh": "after its first step",
+        "gathered": "Put the optimizer itself in the state",
+        "absent parameter": "is not in the state",
+        "copying factory": "copies or reorders its parameter",
+        "use_precision_aware_optimizer": "with `use_precision_aware_optimizer`",
+        "optimizer_cpu_offload": "with `optimizer_cpu_offload`",
+    }.items():
+        with pytest.raises(RuntimeError, match=f"InvalidInputError: .*{complaint}"):
+            four.call("save_unsupported", what)
+        four.train(1)
