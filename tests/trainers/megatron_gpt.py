@@ -39,6 +39,7 @@ class Options:
     bf16: bool = False
     dropout: float = 0.0
     distributed_optimizer: bool = True
+    instances: int = 1
     seed: int = 1
 
 
@@ -46,7 +47,10 @@ class Gpt:
     def __init__(self, options: Options) -> None:
         self.options = options
         parallel_state.destroy_model_parallel()
-        parallel_state.initialize_model_parallel(options.tp, options.pp, expert_model_parallel_size=options.ep)
+        instances = {"num_distributed_optimizer_instances": options.instances}
+        parallel_state.initialize_model_parallel(
+            options.tp, options.pp, expert_model_parallel_size=options.ep, **instances
+        )
         tensor_parallel.model_parallel_cuda_manual_seed(options.seed)
         torch.manual_seed(options.seed)
         random.seed(options.seed)
@@ -82,7 +86,7 @@ class Gpt:
             share_embeddings_and_output_weights=True,
         ).to(self.dtype)
         shared = {"use_distributed_optimizer": options.distributed_optimizer}
-        ddp_config = DistributedDataParallelConfig(grad_reduce_in_fp32=True, **shared)
+        ddp_config = DistributedDataParallelConfig(grad_reduce_in_fp32=True, **instances, **shared)
         self.model = DistributedDataParallel(config, ddp_config, self.module)
         optimizer_config = OptimizerConfig(lr=3e-3, clip_grad=0, bf16=options.bf16, params_dtype=self.dtype, **shared)
         self.optimizer = get_megatron_optimizer(optimizer_config, [self.model])

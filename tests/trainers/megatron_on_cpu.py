@@ -1,5 +1,6 @@
 """What Megatron Core needs in order to train on the CPU. Import this before Megatron. None of it concerns Shardline."""
 
+import contextlib
 import logging
 import sys
 from typing import Any
@@ -20,6 +21,7 @@ def _patch_torch(torch: Any) -> None:
     cuda.current_device, cuda.synchronize = lambda: "cpu", lambda *_: None
     cuda.current_stream, cuda.manual_seed = torch.cpu.current_stream, torch.default_generator.manual_seed
     cuda.get_rng_state = cuda.random.get_rng_state = lambda *_, **__: torch.get_rng_state()
+    cuda.Stream, cuda.stream = lambda **_: torch.cpu.Stream(), lambda _: contextlib.nullcontext()
     cuda.set_rng_state = lambda state, *_, **__: torch.set_rng_state(state)
 
     def type_on_cuda(tensor: Any, *arguments: Any, **options: Any) -> Any:
@@ -35,7 +37,9 @@ def _patch_megatron() -> None:
     sys.modules["megatron.core.transformer.moe.ops.paged_stash"] = MagicMock()  # In 0.19 it insists on triton.
     from megatron.core.optimizer.distrib_optimizer import DistributedOptimizer
     from megatron.core.tensor_parallel import random
+    from megatron.core.transformer.moe import moe_utils
 
+    moe_utils.te_general_gemm = None  # 0.16 leaves it undefined without Transformer Engine.
     random._set_cuda_rng_state = torch.cuda.set_rng_state
     logging.getLogger(random.__name__).setLevel(logging.ERROR)  # It warns that the CPU's generator is the device's.
 

@@ -50,8 +50,8 @@ class Rank:
     def begin(self, verb: str, step: int, overlap: bool = False) -> None:
         self.last_save = getattr(self.ckpt, verb)(step, self._state(step), overlap=overlap)
 
-    def status(self, waits: bool = True) -> str | None:
-        return self.last_save.wait().status if waits else self.last_save.status
+    def status(self) -> str:
+        return self.last_save.wait().status
 
     def commit(self, step: int) -> None:
         self.ckpt.commit(step, self._state(step))
@@ -89,7 +89,8 @@ class Rank:
         return sum(event.name.startswith("c10d::") for event in profile.events() or [])
 
     def staged_bytes(self) -> int:
-        return int(self.ckpt._stager.staged_bytes)
+        assert (plan := self.ckpt._stager._copy_plan)
+        return plan.size
 
     def save_unsupported(self, what: str) -> None:
         state = self._state(1)

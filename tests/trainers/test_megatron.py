@@ -60,31 +60,26 @@ def test_a_job_that_is_killed_during_a_save_resumes_from_the_save_before(cluster
         job.train(1, 2, 3)
         job.call("commit", 3)
         losses, digests = job.train(*LATER_STEPS), job.call("digest")
-        # One host uploads its part of step 6, while the other's agent is paused, so the save stays open.
         agents = [cluster.agent("host-0"), cluster.agent("host-1")]
-        nodes = [node.name for node in cluster.processes("node")]
-        with cluster.frozen(*nodes):
+        # While the nodes are paused, the save that the leader has opened can be neither uploaded nor committed.
+        with cluster.frozen(*(node.name for node in cluster.processes("node"))):
             job.call("begin", "save", 6)
             eventually(lambda: [save.step for save in cluster.status().saves] == [6])
-            os.kill(agents[1], signal.SIGSTOP)
-        eventually(lambda: len(cluster.stored_serials("run")) == 2)
-        assert [save.step for save in cluster.status().saves] == [6]
-        job.kill()
-        for agent in agents:
-            os.kill(agent, signal.SIGKILL)
+            job.kill()
+            for agent in agents:
+                os.kill(agent, signal.SIGKILL)
     assert_resumes_on_both_layouts(cluster, losses, digests)
 
 
 def test_a_job_that_is_killed_with_one_of_its_hosts_resumes_from_its_snapshot(cluster: Cluster) -> None:
     with MegatronJob(4) as job:
         start(job, cluster, "run", **SPLIT)
-        for step in range(1, 7):
-            loss = job.train(step)
-            losses = loss if step <= 4 else losses + loss
-            if step in (2, 3, 4):  # The copy has run beside this step's forward and backward pass.
-                assert set(job.call("status")) == {"held"}
-            if step <= 3:
-                job.call("begin", "snapshot", step, overlap=True)
+        job.train(1)
+        for step in 1, 2, 3:  # Each copy runs beside the next step's forward and backward pass.
+            job.call("begin", "snapshot", step, overlap=True)
+            losses = job.train(step + 1)
+            assert set(job.call("status")) == {"held"}
+        losses += job.train(5, 6)
         digests, agent = job.call("digest"), cluster.agent("host-1")
         assert cluster.steps("run") == []
         os.kill(agent, signal.SIGSTOP)
@@ -117,7 +112,8 @@ def test_a_checkpoint_of_megatron_is_imported_and_resumes(healthy: Cluster, four
         ("flat-ranges", {}, {}, {"pp": 2}, 1e-5),
         ("bf16", {"bf16": True}, {"pp": 2}, {"tp": 2}, 2e-3),
         ("dropout", {"dropout": 0.1}, {"pp": 2}, None, 0),
-        ("experts", {"experts": 4}, {"ep": 2}, {"ep": 2, "pp": 2}, 1e-5),
+        ("experts", {"experts": 4}, {"ep": 4}, {"ep": 2, "pp": 2}, 1e-5),
+        ("optimizer-instances", {}, {"instances": 2}, {"tp": 2}, 1e-5),
         ("plain-optimizer", {"distributed_optimizer": False}, {"tp": 2}, {"pp": 2}, 1e-5),
     ],
 )

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 from functools import partial
+from importlib import import_module
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
@@ -57,6 +59,8 @@ def _read(source: Path, trust_pickle: bool, exclude: list[str]) -> list[Incoming
         )
     from shardline.torch.dcp.folders import read_folder
 
+    if (source / "metadata.json").is_file() and find_spec("megatron"):
+        import_module("shardline.megatron")  # Megatron writes that file, and its `args` hold enums of its own.
     return read_folder(source, partial(_without, exclude))
 
 

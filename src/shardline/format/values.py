@@ -4,6 +4,7 @@ import struct
 from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
+from enum import Enum
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -51,6 +52,10 @@ def register_type(cls: type[T], name: str, encode: Callable[[T], Any], decode: C
     if name in _BY_NAME and repr(other := _BY_NAME[name].cls) != repr(cls):
         raise InvalidInputError(f"The name {name!r} is already registered for {other!r}. Give {cls!r} another.")
     _BY_CLASS[cls] = _BY_NAME[name] = _Registered(cls, name, encode, decode)
+
+
+def registered_enums() -> list[type]:
+    return [cls for cls in _BY_CLASS if issubclass(cls, Enum)]
 
 
 register_type(Namespace, "argparse.Namespace", vars, lambda attributes: Namespace(**attributes))

@@ -122,7 +122,9 @@ class Checkpointer(shardline.torch.Checkpointer):
         dist.all_reduce(asked, dist.ReduceOp.MAX, self._process_group)
         unloaded = [name for name, is_asked in zip(names, asked.tolist(), strict=True) if not is_asked]
         if unloaded and self.rank == 0:
-            log.warning("%r and %d more tensors were saved, but no rank has loaded them.", unloaded[0], len(unloaded) - 1)
+            log.warning(
+                "%r and %d more tensors were saved, but no rank has loaded them.", unloaded[0], len(unloaded) - 1
+            )
 
 
 def _is_object(item: object) -> bool:

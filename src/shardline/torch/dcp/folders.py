@@ -22,12 +22,20 @@ from shardline.torch.tensors import bytes_of, dtype_named, name_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker.state import Box
 
+_MEGATRON_COMMON = "common_state/shard_0_1"
+
 
 def read_folder(folder: Path, choose: Callable[[Iterable[str]], Container[str]] = set) -> list[Incoming]:
     """List the contents of a DCP folder. `choose` gets all its names, and returns those to read."""
     with _naming_damage(str(folder / ".metadata")), (folder / ".metadata").open("rb") as file:
         metadata = unpickling.load(file)
-    found, chosen = [], choose(metadata.state_dict_metadata)
+    # Megatron Core 0.16 keeps what is not sharded in a file of its own. It gets the name that later versions give it.
+    beside = [_MEGATRON_COMMON] if (folder / "common.pt").is_file() else []
+    found, chosen = [], choose([*metadata.state_dict_metadata, *beside])
+    if beside and _MEGATRON_COMMON in chosen:
+        with _naming_damage(str(folder / "common.pt")):
+            value = torch.load(folder / "common.pt", "cpu", pickle_module=unpickling, weights_only=False)
+        found.append(incoming_value(_MEGATRON_COMMON, to_plain(_MEGATRON_COMMON, [value])))
     for name, saved in metadata.state_dict_metadata.items():
         if name not in chosen:
             continue

@@ -8,6 +8,8 @@ from typing import Any
 
 import torch
 
+from shardline.format.values import registered_enums
+
 _ALLOWED = {
     "_codecs": "encode",
     "_io": "BytesIO",
@@ -19,6 +21,8 @@ _ALLOWED = {
     "numpy._core.multiarray": "_reconstruct scalar",
     "numpy.core.multiarray": "_reconstruct scalar",
     "ml_dtypes": "bfloat16 float8_e4m3fn float8_e5m2",
+    "pathlib": "PosixPath",
+    "types": "SimpleNamespace",
     "torch": "Size device",
     "torch._utils": "_rebuild_parameter _rebuild_tensor_v2 _rebuild_tensor_v3",
     "torch.serialization": "_get_layout",
@@ -48,6 +52,9 @@ class Unpickler(pickle.Unpickler):
             return super().find_class(module, name)
         if module == "torch" and isinstance(dtype := vars(torch).get(name), torch.dtype):
             return dtype
+        for kind in registered_enums():  # Calling an enum only looks up one of its members.
+            if (kind.__module__, kind.__qualname__) == (module, name):
+                return kind
         return type(f"{module}.{name}", (_Unknown,), {})
 
 
