@@ -20,6 +20,7 @@ from megatron.core.models.gpt import GPTModel
 from megatron.core.models.gpt.gpt_layer_specs import get_gpt_layer_local_spec
 from megatron.core.optimizer import OptimizerConfig, get_megatron_optimizer
 from megatron.core.pipeline_parallel import get_forward_backward_func
+from megatron.core.rerun_state_machine import RerunMode
 from megatron.core.transformer import TransformerConfig
 from megatron.core.transformer.enums import AttnBackend
 
@@ -147,7 +148,11 @@ class Gpt:
     def arguments(self) -> argparse.Namespace:
         """These have the kinds of values that Megatron-LM's have."""
         return argparse.Namespace(
-            rank=dist.get_rank(), params_dtype=self.dtype, backend=AttnBackend.auto, exit_signal=signal.SIGTERM
+            rank=dist.get_rank(),
+            params_dtype=self.dtype,
+            backend=AttnBackend.auto,
+            exit_signal=signal.SIGTERM,
+            rerun_mode=RerunMode.DISABLED,
         )
 
     def take(self, loaded: dict[str, Any]) -> None:

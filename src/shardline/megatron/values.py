@@ -16,4 +16,4 @@ def register_types() -> None:
     register_type(SimpleNamespace, "types.SimpleNamespace", vars, lambda attributes: SimpleNamespace(**attributes))
     for kind in SAFE_GLOBALS:
         if isinstance(kind, type) and issubclass(kind, Enum):
-            register_type(kind, f"megatron.{kind.__name__}", attrgetter("name"), kind.__getitem__)
+            register_type(kind, f"megatron.{kind.__name__}", attrgetter("name"), kind.__members__.__getitem__)
