@@ -16,6 +16,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from statistics import mean, median
 from tempfile import TemporaryDirectory
@@ -45,7 +46,7 @@ class Ours:
     def __init__(self, gpt: Any, store: str) -> None:
         from shardline.megatron import Checkpointer
 
-        self._gpt, self._store, self._join = gpt, store, lambda: Checkpointer(store, "run", keep_last=1)
+        self._gpt, self._store, self._join = gpt, store, partial(Checkpointer, store, "run", keep_last=1)
         self._ckpt = self._join()
 
     def save(self, step: int) -> Finish:
@@ -116,7 +117,7 @@ class Theirs:
 
 def step_with_random_gradients(gpt: Any, step: int) -> None:
     """Copies of a parameter on several ranks get equal gradients, as they do in training."""
-    for parameter in gpt.module.parameters():
+    for parameter in gpt.parameters():
         parameter.main_grad.uniform_(-1, 1, generator=torch.Generator().manual_seed(step))
     gpt.optimizer.step()
 

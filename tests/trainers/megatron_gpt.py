@@ -31,6 +31,7 @@ SAMPLES, LENGTH = 12, 16
 class Options:
     tp: int = 1
     pp: int = 1
+    chunks: int | None = None
     ep: int = 1
     experts: int | None = None
     vocabulary: int = 128
@@ -50,7 +51,7 @@ class Gpt:
         parallel_state.destroy_model_parallel()
         instances = {"num_distributed_optimizer_instances": options.instances}
         parallel_state.initialize_model_parallel(
-            options.tp, options.pp, expert_model_parallel_size=options.ep, **instances
+            options.tp, options.pp, options.chunks, expert_model_parallel_size=options.ep, **instances
         )
         tensor_parallel.model_parallel_cuda_manual_seed(options.seed)
         torch.manual_seed(options.seed)
@@ -72,25 +73,30 @@ class Gpt:
             pipeline_dtype=self.dtype,
             tensor_model_parallel_size=options.tp,
             pipeline_model_parallel_size=options.pp,
+            virtual_pipeline_model_parallel_size=options.chunks,
             expert_model_parallel_size=options.ep,
             num_moe_experts=options.experts,
             moe_router_load_balancing_type="none",
             finalize_model_grads_func=finalize_model_grads,
         )
-        self.module = GPTModel(
-            config,
-            get_gpt_layer_local_spec(options.experts),
-            options.vocabulary,
-            LENGTH,
-            pre_process=parallel_state.is_pipeline_first_stage(),
-            post_process=parallel_state.is_pipeline_last_stage(),
-            share_embeddings_and_output_weights=True,
-        ).to(self.dtype)
+        self.modules = {
+            f"model{'' if stage is None else stage}": GPTModel(
+                config,
+                get_gpt_layer_local_spec(options.experts),
+                options.vocabulary,
+                LENGTH,
+                pre_process=parallel_state.is_pipeline_first_stage(ignore_virtual=False, vp_stage=stage),
+                post_process=parallel_state.is_pipeline_last_stage(ignore_virtual=False, vp_stage=stage),
+                share_embeddings_and_output_weights=True,
+                vp_stage=stage,
+            ).to(self.dtype)
+            for stage in (range(options.chunks) if options.chunks else [None])
+        }
         shared = {"use_distributed_optimizer": options.distributed_optimizer}
         ddp_config = DistributedDataParallelConfig(grad_reduce_in_fp32=True, **instances, **shared)
-        self.model = DistributedDataParallel(config, ddp_config, self.module)
+        self.chunks = [DistributedDataParallel(config, ddp_config, module) for module in self.modules.values()]
         optimizer_config = OptimizerConfig(lr=3e-3, clip_grad=0, bf16=options.bf16, params_dtype=self.dtype, **shared)
-        self.optimizer = get_megatron_optimizer(optimizer_config, [self.model])
+        self.optimizer = get_megatron_optimizer(optimizer_config, self.chunks)
 
     def backward(self, step: int) -> float:
         """Return the loss. A sample depends only on its number, so every layout sees the same global batch."""
@@ -102,12 +108,14 @@ class Gpt:
 
         replicas = parallel_state.get_data_parallel_group()
         numbers = range(step * SAMPLES, (step + 1) * SAMPLES)[replicas.rank() :: replicas.size()]
-        self.model.zero_grad_buffer()
+        samples = [(number * 7 + torch.arange(LENGTH + 1)[None] * 3) % 97 for number in numbers]
+        for chunk in self.chunks:
+            chunk.zero_grad_buffer()
         self.optimizer.zero_grad()
         results = get_forward_backward_func()(
             forward_step_func=forward,
-            data_iterator=((number * 7 + torch.arange(LENGTH + 1)[None] * 3) % 97 for number in numbers),
-            model=[self.model],
+            data_iterator=[iter(samples) for _ in self.chunks],
+            model=self.chunks,
             num_microbatches=len(numbers),
             seq_length=LENGTH,
             micro_batch_size=1,
@@ -136,7 +144,7 @@ class Gpt:
         state = {
             "args": self.arguments(),
             "iteration": step,
-            "model": self.module.sharded_state_dict(metadata=metadata),
+            **{key: module.sharded_state_dict(metadata=metadata) for key, module in self.modules.items()},
             "rng_state": ShardedObject(
                 "rng_state", [generators], (self.options.pp, self.options.tp), place, replica_id=group.rank()
             ),
@@ -156,7 +164,8 @@ class Gpt:
         )
 
     def take(self, loaded: dict[str, Any]) -> None:
-        self.module.load_state_dict(loaded["model"])
+        for key, module in self.modules.items():
+            module.load_state_dict(loaded[key])
         if "optimizer" in loaded:
             self.optimizer.load_state_dict(loaded["optimizer"])
         for generators in loaded.get("rng_state", []):
@@ -165,9 +174,12 @@ class Gpt:
             torch.set_rng_state(generators["torch"])
             tensor_parallel.get_cuda_rng_tracker().set_states(generators["tracker"])
 
+    def parameters(self) -> list[Any]:
+        return [parameter for module in self.modules.values() for parameter in module.parameters()]
+
     def tensors(self) -> list[torch.Tensor]:
         """This rank's weights, main parameters, moments and step counters, found without the code under test."""
-        found = list(self.module.parameters())
+        found = self.parameters()
         for adam in (each.optimizer for each in self.optimizer.chained_optimizers):
             for main in (main for group in adam.param_groups for main in group["params"]):
                 found += [main, *(tensor for _, tensor in sorted(adam.state[main].items()))]

@@ -89,7 +89,8 @@ class Rank:
         return sum(event.name.startswith("c10d::") for event in profile.events() or [])
 
     def staged_bytes(self) -> int:
-        assert (plan := self.ckpt._stager._copy_plan)
+        plan = self.ckpt._stager._copy_plan
+        assert plan
         return plan.size
 
     def save_unsupported(self, what: str) -> None:

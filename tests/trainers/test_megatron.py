@@ -13,7 +13,7 @@ from harness import Cluster, eventually
 
 from trainers.megatron_job import MegatronJob
 
-SPLIT = {"tp": 2, "pp": 2}
+SPLIT: dict[str, Any] = {"tp": 2, "pp": 2}
 LATER_STEPS = 4, 5, 6
 """These follow the checkpoint. The optimizer's state shows in the loss only from the second of them."""
 
@@ -110,6 +110,7 @@ def test_a_checkpoint_of_megatron_is_imported_and_resumes(healthy: Cluster, four
     [
         ("biases", {"bias": True}, {"tp": 2}, {"pp": 4}, 1e-5),
         ("flat-ranges", {}, {}, {"pp": 2}, 1e-5),
+        ("interleaved", {"layers": 8}, {"pp": 4, "chunks": 2}, {"tp": 2}, 1e-5),
         ("bf16", {"bf16": True}, {"pp": 2}, {"tp": 2}, 2e-3),
         ("dropout", {"dropout": 0.1}, {"pp": 2}, None, 0),
         ("experts", {"experts": 4}, {"ep": 4}, {"ep": 2, "pp": 2}, 1e-5),
