@@ -185,7 +185,7 @@ def summarize(seconds: dict[str, dict[str, list[float]]]) -> dict[str, Any]:
     }
 
 
-def main(ranks: int = 4, tp: int = 2, hidden: int = 1024, layers: int = 4, saves: int = 5, restores: int = 2) -> None:
+def main(ranks: int = 4, tp: int = 2, hidden: int = 1024, layers: int = 4, saves: int = 4, restores: int = 3) -> None:
     unwind_on_signals()
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     model = {"tp": tp, "hidden": hidden, "layers": layers}

@@ -158,8 +158,8 @@ def test_a_save_gathers_nothing_and_all_ranks_share_it(healthy: Cluster, four: M
     start(four, healthy, "shared", hidden=512, layers=2).train(1)
     assert set(four.call("count_collectives_in_save", 1)) == {0}
     assert set(four.call("status")) == {"committed"}
-    staged = four.call("staged_bytes")
-    assert max(staged) < 1.1 * min(staged)
+    (checkpoint,) = healthy.listing("shared")
+    assert max(four.call("staged_bytes")) < 1.05 * checkpoint.bytes / 4
 
 
 def test_what_cannot_be_saved_in_place_is_refused(healthy: Cluster, four: MegatronJob) -> None:
