@@ -41,7 +41,7 @@ def register_type(cls: type[T], name: str, encode: Callable[[T], Any], decode: C
     must call this first.
 
         register_type(Moments, "my.Moments", tuple, Moments._make)  # a namedtuple
-        register_type(Mode, "my.Mode", lambda mode: mode.name, Mode.__getitem__)  # an enum
+        register_type(Mode, "my.Mode", lambda mode: mode.name, lambda name: Mode[name])  # an enum
 
     `encode` returns a plain value, and `decode` makes an instance from that. Checkpoints store `name`, so keep it when
     the class moves. A class that is registered under several names is read under each, and saved under the last.
