@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -24,7 +25,8 @@ class MegatronJob:
             ours, theirs = Pipe()
             words = [sys.executable, "-m", "trainers.megatron_rank", theirs.fileno(), folder, rank, world_size]
             with theirs:
-                self._processes.append(subprocess.Popen(list(map(str, words)), env=env, pass_fds=[theirs.fileno()]))
+                process = subprocess.Popen(list(map(str, words)), env=env, pass_fds=[theirs.fileno()], process_group=0)
+            self._processes.append(process)
             self._pipes.append(self._cleanup.enter_context(ours))
 
     def call(self, method: str, *arguments: Any, **options: Any) -> list[Any]:
@@ -44,10 +46,11 @@ class MegatronJob:
         return [self.call("train", step)[0] for step in steps]
 
     def kill(self) -> None:
+        """Kill each rank's whole group, since Megatron's own save starts processes that would outlive the rank."""
         for process in self._processes:
-            process.kill()
-        for process in self._processes:
-            process.wait()
+            os.killpg(process.pid, signal.SIGKILL)
+        while self._processes:
+            self._processes.pop().wait()
 
     def __enter__(self) -> Self:
         return self
