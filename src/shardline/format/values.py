@@ -4,6 +4,7 @@ import struct
 from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
+from enum import Enum
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -40,7 +41,7 @@ def register_type(cls: type[T], name: str, encode: Callable[[T], Any], decode: C
     must call this first.
 
         register_type(Moments, "my.Moments", tuple, Moments._make)  # a namedtuple
-        register_type(Mode, "my.Mode", lambda mode: mode.name, Mode.__getitem__)  # an enum
+        register_type(Mode, "my.Mode", lambda mode: mode.name, lambda name: Mode[name])  # an enum
 
     `encode` returns a plain value, and `decode` makes an instance from that. Checkpoints store `name`, so keep it when
     the class moves. A class that is registered under several names is read under each, and saved under the last.
@@ -51,6 +52,10 @@ def register_type(cls: type[T], name: str, encode: Callable[[T], Any], decode: C
     if name in _BY_NAME and repr(other := _BY_NAME[name].cls) != repr(cls):
         raise InvalidInputError(f"The name {name!r} is already registered for {other!r}. Give {cls!r} another.")
     _BY_CLASS[cls] = _BY_NAME[name] = _Registered(cls, name, encode, decode)
+
+
+def registered_enums() -> list[type]:
+    return [cls for cls in _BY_CLASS if issubclass(cls, Enum)]
 
 
 register_type(Namespace, "argparse.Namespace", vars, lambda attributes: Namespace(**attributes))
