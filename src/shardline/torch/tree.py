@@ -36,11 +36,11 @@ from shardline.torch.tensors import Sharder, data_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.worker import Keyed, PerRank, Shard
 from shardline.worker.pinned import Contents
-from shardline.worker.state import AnyCopy, State, by_full_name, gains_keys, require_saved_keys
+from shardline.worker.scalars import SCALAR_TYPES
+from shardline.worker.state import AnyCopy, State, by_full_name, gains_keys, require_saved_keys, same_name_error
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
 _PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
-_SCALARS = frozenset((bool, int, float, str, type(None)))
 
 
 class Tree:
@@ -58,8 +58,7 @@ class Tree:
         self._numbered: dict[str, tuple[Any, Any]] = {}
         """Optimizers that number their parameters, with their state. They are visited last, when names are known."""
         self._sharder = sharder
-        for key, value in _items(state):
-            self._visit(f"{key}", value)
+        self._visit_entries("", state)
         self._visit_optimizers(dict(self.tensors))
 
     def _visit(self, name: str, value: Any) -> None:
@@ -103,12 +102,15 @@ class Tree:
         return isinstance(value, Mapping)
 
     def _enter(self, name: str, branch: Any) -> None:
+        self._visit_entries(f"{name}.", branch)
+
+    def _visit_entries(self, prefix: str, branch: Any) -> None:
         for key, item in _items(branch):
-            self._visit(f"{name}.{key}", item)
+            self._visit(f"{prefix}{key}", item)
 
     def _add(self, name: str, leaf: object) -> None:
         if name in self.flat:
-            raise InvalidInputError(f"Two entries of the state are both named {name!r}.")
+            raise same_name_error(name)
         self.flat[name] = leaf
 
     def _state_of(self, name: str, stateful: Any) -> Any:
@@ -353,7 +355,7 @@ def _is_array(value: object) -> bool:
 
 def _holds_leaves(value: Any) -> bool:
     """Whether a list or a dict has something in it, at any depth, that cannot be part of a plain value."""
-    if type(value) in _SCALARS:
+    if type(value) in SCALAR_TYPES:
         return False
     if isinstance(value, list) or type(value) in _PLAIN_MAPPINGS:
         return any(map(_holds_leaves, value.values() if isinstance(value, dict) else value))

@@ -1,13 +1,19 @@
 """Where the bytes of a state are at the moment of a save."""
 
 from collections.abc import Callable, Mapping
+from ctypes import c_size_t
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
 from shardline.worker.devices import DeviceArray
-from shardline.worker.state import Array, Box, FlatState
+from shardline.worker.scalars import PackedScalars
+from shardline.worker.state import Array, Box
+
+_DATA_FIELD = object.__basicsize__
+"""Where an array object has the address of its first item. NumPy's binary interface fixes that, since `PyArray_DATA`
+is compiled into every extension. `array.ctypes.data` gives the same, but takes several times as long."""
 
 
 @dataclass
@@ -16,7 +22,7 @@ class Sources:
 
     boxes: list[Box] = field(default_factory=list)
     pointers: list[int] = field(default_factory=list)
-    """The address of each box's first item, or 0 for a box on a device."""
+    """The address of each box's first item. That of a box on a device is not used."""
     strides: list[tuple[int, ...]] = field(default_factory=list)
     """In bytes. A box on a device has none."""
     on_devices: dict[int, DeviceArray] = field(default_factory=dict)
@@ -24,35 +30,29 @@ class Sources:
     keep_alive: list[object] = field(default_factory=list)
     """What owns the memory. The copy holds this until it ends, since it knows only addresses."""
 
-    def add(self, box: Box, array: Array | DeviceArray) -> None:
-        if isinstance(array, np.ndarray):
-            self.add_on_host(box, array.ctypes.data, array.strides, array)
-        else:
-            self.add_on_device(box, array, None)
-
-    def add_on_host(self, box: Box, pointer: int, strides: tuple[int, ...], owner: object) -> None:
-        self.boxes.append(box)
-        self.pointers.append(pointer)
-        self.strides.append(strides)
-        self.keep_alive.append(owner)
-
-    def add_on_device(self, box: Box, array: DeviceArray, owner: object) -> None:
-        self.on_devices[len(self.boxes)] = array
-        self.add_on_host(box, 0, (), owner)
-
-    def add_arrays_of(self, flat: FlatState) -> None:
-        for box, array in zip(flat.boxes, flat.arrays, strict=True):
-            self.add(box, array)
+    def add(self, boxes: list[Box], arrays: list[Array | DeviceArray]) -> None:
+        # A new tuple for each array would set off garbage collections, so equal strides share one.
+        shared: dict[tuple[int, ...], tuple[int, ...]] = {}
+        for position, array in enumerate(arrays, len(self.boxes)):
+            if isinstance(array, np.ndarray):
+                self.pointers.append(c_size_t.from_address(id(array) + _DATA_FIELD).value)
+                self.strides.append(shared.setdefault(strides := array.strides, strides))
+            else:
+                self.on_devices[position] = array
+                self.pointers.append(0)
+                self.strides.append(())
+        self.boxes += boxes
+        self.keep_alive += arrays
 
     def copy(self) -> "Sources":
         return Sources(*(column.copy() for column in vars(self).values()))
 
 
 class LocatedState(dict[str, Any]):
-    """A state from an adapter that has found its arrays itself. The dict has only the plain values."""
+    """A state from an adapter that has found its arrays itself. The dict has the plain values that it left."""
 
-    def __init__(self, values: Mapping[str, Any], sources: Sources) -> None:
+    def __init__(self, values: Mapping[str, Any], sources: Sources, scalars: PackedScalars) -> None:
         super().__init__(values)
-        self.sources = sources
+        self.sources, self.scalars = sources, scalars
         self.require_unchanged: Callable[[], None] | None = None
         """Set by an adapter that can tell whether the arrays have changed. The local copy calls it when it is done."""

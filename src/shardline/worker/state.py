@@ -152,7 +152,9 @@ class Box(NamedTuple):
 class FlatState:
     """A state's leaves, under dotted names. `arrays[i]` holds the bytes of `boxes[i]`."""
 
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, last_boxes: Iterable[Box] = ()) -> None:
+        """Where one of `last_boxes` is equal, it is used again. Thousands of new ones would start a full collection."""
+        self._last_boxes = iter(last_boxes)
         self.boxes: list[Box] = []
         self.arrays: list[Array | DeviceArray] = []
         self.slots: list[ValueRef] = []
@@ -160,7 +162,7 @@ class FlatState:
         """The mappings for which `gains_keys` holds, by name."""
         self.short: list[str] = []
         """The names of the lists and the empty dicts. They may have had more entries when they were saved."""
-        self._names: set[str] = set()
+        self.names: set[str] = set()
         if not isinstance(state, Mapping):
             raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
         self._descend("", state)
@@ -194,15 +196,17 @@ class FlatState:
             self._claim(name)
 
     def _claim(self, name: str) -> None:
-        if name in self._names:
-            raise InvalidInputError(f"Two entries of the state are both named {name!r}.")
-        self._names.add(name)
+        if name in self.names:
+            raise same_name_error(name)
+        self.names.add(name)
 
     def _add(self, name: str, shard: Shard) -> None:
         data = shard.data
-        if isinstance(data, Typed):
+        if type(data) is np.ndarray and not data.dtype.hasobject:  # The usual case skips the slower tests below.
+            dtype = _name_of(data.dtype)
+        elif isinstance(data, Typed):
             data, dtype = data
-        elif type(data) is not np.ndarray and isinstance(data, np.ma.MaskedArray):
+        elif isinstance(data, np.ma.MaskedArray):
             raise InvalidInputError(f"{name!r} is a masked array, and would lose its mask. Give data and mask apart.")
         elif isinstance(data, np.ndarray | np.generic) and not data.dtype.hasobject:
             data, dtype = data if isinstance(data, np.ndarray) else _as_read_only_array(data), _name_of(data.dtype)
@@ -211,11 +215,17 @@ class FlatState:
         else:
             raise InvalidInputError(f"The data of {name!r} must be a NumPy array with items of a fixed size.")
         try:
-            place = tuple(shard.global_shape), tuple(shard.offset)
+            whole, offset = tuple(shard.global_shape), tuple(shard.offset)
         except TypeError:
             raise InvalidInputError(f"The global shape and offset of {name!r} must be tuples.") from None
-        self.boxes.append(Box(name, dtype, *place, data.shape, data.itemsize, shard.replica, shard.replicas))
+        fields = name, dtype, whole, offset, data.shape, data.itemsize, shard.replica, shard.replicas
+        last = next(self._last_boxes, None)
+        self.boxes.append(last if last is not None and last[: len(fields)] == fields else Box(*fields))
         self.arrays.append(data)
+
+
+def same_name_error(name: str) -> InvalidInputError:
+    return InvalidInputError(f"Two entries of the state are both named {name!r}.")
 
 
 def gains_keys(value: object) -> bool:

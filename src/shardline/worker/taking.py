@@ -4,21 +4,24 @@ Each is one native copy for all the boxes together, so its cost hardly grows wit
 """
 
 import math
+import weakref
 from collections.abc import Set
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.limits import DIMENSIONS_MAX
+from shardline.limits import DIMENSIONS_MAX, MIB
 from shardline.native.copy import Copies
 from shardline.plan.boxes import Ints, c_strides, expand, padded, product, starts_of
 from shardline.worker.sources import Sources
 
 _SAMPLED_ITEMS = 16
+_REUSED_BYTES_MAX = 32 * MIB
+"""Memory up to this size is kept for the next save, since the first write to each new page costs more than the copy."""
 
 
 class ClonesAndSamples:
-    """Says which items to clone and to sample. It keeps no address, so later saves can reuse it while it `fits`."""
+    """Says which items to clone and to sample. It keeps no box's address, so later saves reuse it while it `fits`."""
 
     def __init__(self, sources: Sources, cloned_names: Set[str]) -> None:
         self._made_for = sources.boxes, sources.strides.copy(), set(sources.on_devices), cloned_names
@@ -60,16 +63,23 @@ class ClonesAndSamples:
 
 
 class _Gather:
-    """Copies parts of boxes end to end into new memory. A part begins at its offset, in the box at its position."""
+    """Copies parts of boxes end to end into one array. A part begins at its offset, in the box at its position."""
 
     def __init__(self, positions: Ints, offsets: Ints, itemsizes: Ints, counts: Ints, strides: Ints) -> None:
         sizes = product(counts) * itemsizes
         self.positions, self.starts, self.target_strides = positions, starts_of(sizes), c_strides(counts, itemsizes)
         self._size = int(sizes.sum())
+        self._spare: list[NDArray[np.uint8]] = []
         self._copies = Copies.of(offsets, self.starts, itemsizes, counts, strides, self.target_strides)
 
     def run(self, pointers: Ints) -> NDArray[np.uint8]:
-        memory = np.empty(self._size, np.uint8)
+        try:
+            whole = self._spare.pop()
+        except IndexError:
+            whole = np.empty(self._size, np.uint8)
+        memory = whole[:]
+        if self._size <= _REUSED_BYTES_MAX:  # It is spare again once nothing refers to the result.
+            weakref.finalize(memory, self._spare.append, whole).atexit = False
         self._copies.moved(pointers[self.positions], memory.ctypes.data).run(math.inf)
         return memory
 

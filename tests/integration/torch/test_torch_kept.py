@@ -7,6 +7,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import numpy as np
 import pytest
 import torch
 from harness import PATIENCE, Cluster
@@ -169,3 +170,45 @@ def test_a_save_in_flight_holds_no_new_object_for_each_tensor(ckpt: Checkpointer
         may_copy.set()
     assert save.wait(PATIENCE) == Outcome("committed")
     assert new_objects < 150
+
+
+@pytest.mark.parametrize("other", [1, torch.ones(1), np.ones(1), [1]], ids=["scalar", "tensor", "array", "list"])
+def test_a_tensor_and_another_entry_of_its_name_are_refused(ckpt: Checkpointer, other: Any) -> None:
+    for step, (inner, outer) in enumerate([(torch.ones(1), other), (other, torch.ones(1))]):
+        with pytest.raises(InvalidInputError, match=r"both named 'a\.b'"):
+            ckpt.save(step, {"a": {"b": inner}, "a.b": outer})
+
+
+def test_a_parameter_that_becomes_a_buffer_is_cloned_from_then_on(
+    ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(overlap, "UNKNOWN_BYTES_MAX", 0)
+    model = nn.Linear(4, 4, bias=False)
+    weight = model.weight.data
+    assert_failed_for(save_around(ckpt, {"model": model}, lambda: weight.add_(1)), "'model.weight'")
+    del model.weight
+    model.register_buffer("weight", weight)
+    assert save_around(ckpt, {"model": model}, lambda: weight.add_(1), 2) == Outcome("committed")
+
+
+def test_a_name_that_passes_from_a_parameter_to_a_buffer_is_cloned_from_then_on(
+    ckpt: Checkpointer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(overlap, "UNKNOWN_BYTES_MAX", 0)
+    norm = nn.BatchNorm1d(4)
+    weight, mean = norm.state_dict()["weight"], norm.state_dict()["running_mean"]
+    assert_failed_for(save_around(ckpt, {"x": weight}, lambda: weight.add_(1)), "'x'")
+    assert save_around(ckpt, {"x": mean}, lambda: mean.add_(1), 2) == Outcome("committed")
+
+
+def replace_the_local_tensor_during_the_copy(store: str, run: str) -> None:
+    """FSDP does this in the first forward pass after the weights were loaded."""
+    weight: Any = nn.Parameter(DTensor.from_local(torch.ones(4).add_(1), mesh_of(-1), [Shard(0)]))
+    weight._local_tensor.add_(1)
+    with Checkpointer(store, run) as ckpt:
+        outcome = save_around(ckpt, {"w": weight}, lambda: setattr(weight, "_local_tensor", torch.full((4,), 3.0)))
+        assert outcome == Outcome("committed")
+
+
+def test_a_new_local_tensor_with_the_same_items_does_not_fail_the_save(healthy: Cluster) -> None:
+    on_ranks(healthy, 1, replace_the_local_tensor_during_the_copy, secrets.token_hex(8))
