@@ -66,3 +66,5 @@ the walk and the guard took 0.8 to 0.9 ms of CPU and under one page fault, again
 
 **The commit was removed again.** It added 130 lines to the code that decides which bytes are saved, and showed no gain on 16 ranks. Using the clones' memory again helps only tensors that have no owner and are in host memory,
 since a device's allocator already does that. The next try should begin with the wait for a core, which is the largest item.
+
+[A state with 14,400 names](a-call-with-many-names.md) later brought parts of that commit back, and the guard now keeps its verdict on what to clone.
