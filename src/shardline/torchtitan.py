@@ -1,0 +1,239 @@
+"""Shardline as torchtitan's checkpoint manager. Needs the `torchtitan` extra, and no change to torchtitan:
+
+    --override.imports 'shardline.torchtitan.checkpointer={"run": "llama-405b", "snapshot_interval": 1}'
+
+A checkpoint has the names that torchtitan's own manager gives, so it can be imported and exported.
+"""
+
+import os
+import re
+import time
+from dataclasses import dataclass, field, replace
+from typing import Annotated, Any
+
+import torch
+import torch.distributed as dist
+import tyro
+from torch.distributed.checkpoint.stateful import Stateful
+from torchtitan.components import checkpointer as stock
+from torchtitan.components.checkpointer import DATALOADER, MODEL
+from torchtitan.components.dataloader import ParallelAwareDataloader
+from torchtitan.config.override import derive, override
+from torchtitan.tools.logging import logger
+
+from shardline import Description, InvalidInputError, NotFoundError
+from shardline.torch import Checkpointer
+
+__all__ = ["CheckpointManager", "checkpointer"]
+
+_KEEP_ALL = (1 << 63) - 1
+_SET_ELSEWHERE = {"keep_last": "keep_latest_k", "read_only": "load_only"}
+"""The options of `Checkpointer` for which torchtitan has its own."""
+_ADDRESS = re.compile(r"(?P<store>shardline://[^/]+)/(?P<run>[^/]+)(?:/step-(?P<step>\d+))?/?")
+
+
+class CheckpointManager(stock.CheckpointManager):
+    """Saves to a run in a store, and resumes from it. docs/torchtitan.md says what each of torchtitan's options does."""
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(stock.CheckpointManager.Config):
+        run: str = ""
+        """The run's name in the store. It must be given, and stay the same when the job restarts."""
+
+        store: str = ""
+        """The coordinators, as shardline://host:port,... The default is $SHARDLINE_STORE."""
+
+        snapshot_interval: int = 0
+        """Take a snapshot every so many steps between saves. 0 takes none."""
+
+        restart_data_on_resize: bool = False
+        """If the data-parallel size has changed, read the data from its beginning again instead of stopping."""
+
+        options: Annotated[dict[str, Any], tyro.conf.Suppress] = field(default_factory=dict)
+        """More options of `shardline.Checkpointer`, such as `keep_daily` or `mirror`."""
+
+    def __init__(self, config: Config, **parts: Any) -> None:
+        self._checkpointer: Checkpointer | None = None
+        # The base class starts a process group for the first option, and a thread that deletes folders for the second.
+        super().__init__(replace(config, async_mode="disabled", keep_latest_k=0), **parts)
+        if not self.enable:
+            return
+        store = config.store or os.environ.get("SHARDLINE_STORE", "")
+        _check(config, store)
+        self._config = config
+        self._is_prepared = False
+        self._saves_loader = _is_first_with_its_data(loader := self.states[DATALOADER])
+        if isinstance(loader, ParallelAwareDataloader):
+            # torchtitan has the loader's workers note their positions only once in an interval. In between, the state
+            # is a count of batches to pass over, which would skip or repeat data under another batch size.
+            loader.snapshot_every_n_steps = 1
+        keep_last = config.keep_latest_k or _KEEP_ALL
+        self._checkpointer = Checkpointer(
+            store, config.run, read_only=config.load_only, keep_last=keep_last, **config.options
+        )
+        logger.info(
+            f"Shardline replaces that folder with run {config.run!r} at {store}. Saves go on in the background, "
+            "whatever checkpoint.async_mode says, and one that comes while another is in flight is skipped."
+        )
+
+    @property
+    def checkpointer(self) -> Checkpointer:
+        """This rank's handle on the run, for example to read `last_commit`."""
+        if self._checkpointer is None:
+            raise InvalidInputError("Checkpoints are turned off. Set checkpoint.enable.")
+        return self._checkpointer
+
+    @torch.no_grad()
+    def _load(self, step: int = -1) -> bool:
+        try:
+            saved = self.checkpointer.describe(None if step == -1 else step)
+        except NotFoundError:
+            if self.checkpointer.steps():
+                raise
+            saved = None
+        if saved is None:
+            return self._load_initial(step)
+        if step == -1 and (in_folder := self._find_load_step()) > saved.step:
+            logger.warning(f"Step {in_folder} in {self.folder} is passed over, since the run has step {saved.step}.")
+        # Without the rewind, the store would refuse to let the job go on from a step that is several commits old.
+        self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=step != -1 and not self.load_only)
+        return True
+
+    def _load_initial(self, step: int) -> bool:
+        """The run has no checkpoint, so look where torchtitan would: in its folder, and then at `initial_load_path`."""
+        logger.info(f"Run {self._config.run!r} has no checkpoint yet.")
+        address = _ADDRESS.fullmatch(self.initial_load_path or "")
+        if not address or step != -1 or self._find_load_step() != -1:
+            has_loaded = bool(super()._load(step))
+            if has_loaded and DATALOADER in self.exclude_from_loading:
+                _warn_of_excluded_loader()
+            return has_loaded
+        with Checkpointer(address["store"], address["run"], read_only=True) as source:
+            if (saved := source.describe(int(address["step"]) if address["step"] else None)) is None:
+                raise NotFoundError(f"checkpoint.initial_load_path names a run with no checkpoint: {address[0]}")
+            self._restore(source, saved, model_only=self.initial_load_model_only)
+        return True
+
+    def _restore(self, source: Checkpointer, saved: Description, model_only: bool, rewind: bool = False) -> None:
+        began, parts = time.monotonic(), dict(self._states_to_load(model_only))
+        if DATALOADER in parts and not self._loader_can_resume(saved):
+            del parts[DATALOADER]
+        elif DATALOADER not in parts and not model_only:
+            _warn_of_excluded_loader()
+        # Given the objects themselves, a restore would warn of the entries that only other ranks have.
+        state = {name: part.state_dict() if isinstance(part, Stateful) else part for name, part in parts.items()}
+        source.restore(state, saved.step, rewind=rewind, cast=True)
+        for name, part in parts.items():
+            if isinstance(part, Stateful):
+                part.load_state_dict(state[name])
+        # Some entries are only copies, such as those cut from a fused attention weight. This puts them in the model.
+        self.states[MODEL].load_state_dict(state)
+        what = "the model of step" if model_only else "step"
+        logger.info(f"Restored {what} {saved.step} of run {source.run!r} in {time.monotonic() - began:.2f} seconds.")
+
+    def _loader_can_resume(self, saved: Description) -> bool:
+        """Raise if it cannot, unless the user has agreed to read the data again."""
+        loader = self.states[DATALOADER]
+        saved_size = sum(name.startswith(f"{DATALOADER}.dp_rank_") for name in saved.values)
+        if not isinstance(loader, ParallelAwareDataloader) or saved_size in (0, loader.dp_world_size):
+            return True
+        change = (
+            f"Step {saved.step} was saved with a data-parallel size of {saved_size}, and this job has "
+            f"{loader.dp_world_size}. torchtitan's data loader cannot carry its position over to another size."
+        )
+        if not self._config.restart_data_on_resize:
+            raise InvalidInputError(
+                f"{change} Keep the data-parallel size and change the other degrees, or use a loader whose state is "
+                "the same on all ranks, or set restart_data_on_resize to read the data from its beginning again."
+            )
+        logger.warning(f"{change} It starts from the beginning, so the job repeats data that it has trained on.")
+        return False
+
+    @torch.no_grad()
+    def _save(self, curr_step: int, last_step: bool = False) -> bool:
+        if self.load_only:
+            return False
+        was_prepared, self._is_prepared = self._is_prepared, True
+        every = self._config.snapshot_interval
+        if last_step:
+            self._commit_last(curr_step)
+        elif self._should_save(curr_step):
+            self.save_future = self.checkpointer.save(curr_step, self._state(), overlap=True)
+        elif every and curr_step % every == 0:
+            self.save_future = self.checkpointer.snapshot(curr_step, self._state(), overlap=True)
+        else:
+            if not was_prepared:  # Before its first step the optimizer had no state, and asking would have stepped it.
+                self.checkpointer.prepare(self._state())
+            return False
+        return True
+
+    def _commit_last(self, step: int) -> None:
+        """The run's latest step must be one that a restart can resume, so the final weights alone go to the folder."""
+        is_seed = step == 0
+        self.checkpointer.commit(step, self._seed() if is_seed else self._state())
+        logger.info(f"Committed step {step} of run {self._config.run!r}.")
+        if self.last_save_in_hf or (self.last_save_model_only and not is_seed):
+            self._save_last_step(step)
+
+    def _state(self) -> dict[str, Any]:
+        state: dict[str, Any] = self._flattened_model_states_sd()
+        if not self._saves_loader:
+            del state[DATALOADER]
+        return state
+
+    def _seed(self) -> dict[str, Any]:
+        weights: dict[str, Any] = self.states[MODEL].state_dict()
+        floats = [name for name, each in weights.items() if torch.is_tensor(each) and each.is_floating_point()]
+        return weights | {name: weights[name].to(self.export_dtype) for name in floats if self.last_save_model_only}
+
+    def _maybe_wait_for_staging(self) -> None:
+        self.checkpointer.wait_staged()
+
+    def _wait_for_saving(self) -> None:
+        self.checkpointer.wait()
+
+    def _close(self) -> None:
+        if self._checkpointer:  # torchtitan also closes a manager whose constructor has raised.
+            self._checkpointer.close()
+
+
+@override(target=stock.BaseCheckpointManager.Config, description="Keep checkpoints in Shardline")
+def checkpointer(config: Any, **fields: Any) -> Any:
+    """Name this in `--override.imports`, with the fields that `CheckpointManager.Config` adds to torchtitan's."""
+    if type(config) not in (stock.CheckpointManager.Config, CheckpointManager.Config):
+        raise InvalidInputError(f"Shardline cannot take the place of {type(config).__qualname__}.")
+    if not config.enable:
+        raise InvalidInputError("Shardline is chosen, but nothing would be saved or loaded. Add --checkpoint.enable.")
+    return derive(config, CheckpointManager.Config, **fields)
+
+
+def _check(config: CheckpointManager.Config, store: str) -> None:
+    if not config.run or not store:
+        raise InvalidInputError("Shardline needs a `run`, and either a `store` or the variable SHARDLINE_STORE.")
+    if type(config.snapshot_interval) is not int or config.snapshot_interval < 0:
+        raise InvalidInputError(f"`snapshot_interval` must be a number of steps, and is {config.snapshot_interval!r}.")
+    if type(config.restart_data_on_resize) is not bool:  # The string "false" would count as consent.
+        raise InvalidInputError("`restart_data_on_resize` must be true or false.")
+    for ours, theirs in _SET_ELSEWHERE.items():
+        if ours in config.options:
+            raise InvalidInputError(f"Set checkpoint.{theirs} instead of the option `{ours}`.")
+    if (path := config.initial_load_path or "").startswith("shardline:") and not _ADDRESS.fullmatch(path):
+        raise InvalidInputError(f"Write initial_load_path as shardline://HOST:PORT/RUN[/step-N], and not as {path}.")
+
+
+def _is_first_with_its_data(loader: object) -> bool:
+    """Whether this rank saves its loader's state. All ranks call this.
+
+    The stages of a pipeline read the same data, but their pickled states differ in a seed, and a save would warn.
+    """
+    if not isinstance(loader, ParallelAwareDataloader):
+        return True
+    dist.all_gather_object(dp_ranks := [None] * dist.get_world_size(), loader.dp_rank)
+    return dp_ranks.index(loader.dp_rank) == dist.get_rank()
+
+
+def _warn_of_excluded_loader() -> None:
+    logger.warning(
+        "The data loader is in checkpoint.exclude_from_loading, so it starts from the beginning. Every restart will "
+        "repeat data until you take it out. Unlike it, restart_data_on_resize acts only when the size has changed."
+    )
