@@ -32,10 +32,10 @@ INTERVAL = 2
 def instrument(width: int, layers: int, last_step: int) -> None:
     """Each rank calls this before torchtitan's `main()`."""
     import torch.distributed as dist
-    from trainers import torchtitan_on_cpu
     from torchtitan.components.checkpointer import BaseCheckpointManager, ModelWrapper
     from torchtitan.components.optimizer import OptimizersContainer
     from torchtitan.trainer import Trainer
+    from trainers import torchtitan_on_cpu
 
     current = {"step": 0}
 
@@ -106,7 +106,9 @@ def measure(name: str, chosen: list[object], folder: Path, make_cold: Callable[[
     job = run("training", steps[-1] + 1)
     assert "was skipped" not in job.log and "failed:" not in job.log, job.log
     first, *later = (slowest(job, "stall", step) for step in steps)
-    own, training = (statistics.mean(slowest(job, kind, step) for step in steps[1:]) for kind in ("state_dict", "training"))
+    own, training = (
+        statistics.mean(slowest(job, kind, step) for step in steps[1:]) for kind in ("state_dict", "training")
+    )
     restores = []
     for part in ("warm", "cold"):
         if part == "cold":
@@ -126,8 +128,12 @@ def main() -> None:
     parser.add_argument("--layers", type=int, default=4)
     parser.add_argument("--saves", type=int, default=6, help="at least 2")
     asked = parser.parse_args()
-    print(f"About {12e-6 * asked.width * (13 * asked.width * asked.layers + 4096):.0f} MB on {asked.ranks} ranks, in ms.")
-    print("| | After step 1 | First stall | Later: mean | worst | in `state_dict()` | Next step | Warm | Cold restore |")
+    print(
+        f"About {12e-6 * asked.width * (13 * asked.width * asked.layers + 4096):.0f} MB on {asked.ranks} ranks, in ms."
+    )
+    print(
+        "| | After step 1 | First stall | Later: mean | worst | in `state_dict()` | Next step | Warm | Cold restore |"
+    )
     print("|---" * 9 + "|")
     with tempfile.TemporaryDirectory() as temporary, LocalStore((folder := Path(temporary)) / "store") as local:
         os.environ.update(local.env)
@@ -141,7 +147,9 @@ def main() -> None:
         try:
             for mode in ("async", "async_with_pinned_mem"):
                 chosen: list[object] = ["--checkpoint.async_mode", mode, "--checkpoint.folder", folder / mode]
-                theirs.append(measure(f"DCP {mode}", [*chosen, "--checkpoint.interval", INTERVAL], folder, make_cold, asked))
+                theirs.append(
+                    measure(f"DCP {mode}", [*chosen, "--checkpoint.interval", INTERVAL], folder, make_cold, asked)
+                )
             for kind, interval, snapshot_interval in (("saves", INTERVAL, 0), ("snapshots", 10_000, INTERVAL)):
                 fields = json.dumps({"store": local.store, "run": kind, "snapshot_interval": snapshot_interval})
                 chosen = ["--checkpoint.interval", interval, "--override.imports"]

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import socket
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -13,8 +14,11 @@ import pytest
 import torch
 from commands import shardline
 from harness import Cluster, eventually
+from proxy import PUT, before_nodes, holding
 from safetensors.torch import load_file
 from torch.distributed.checkpoint import FileSystemReader
+
+from shardline.worker.staging import Copy
 from trainers.torchtitan_jobs import Job
 
 Start = Callable[..., Job]
@@ -73,12 +77,14 @@ def test_a_job_killed_during_a_save_resumes_exactly_and_on_another_layout(cluste
     layout = *COUNTING, *TP_2, *PP_2, "--training.steps", 7
     reference = start(8, *layout, NO_CHECKPOINTS).finish()
 
+    nodes = before_nodes(cluster)
     killed = start(8, *layout, *use(cluster, "run"), pause_after=[5, 6])
     killed.until_paused(5)
     eventually(lambda: cluster.steps("run") == [3])
     committed = cluster.stored_serials("run")
-    with cluster.frozen(*(node.name for node in cluster.processes("node")[1:])):
+    with holding(nodes[1:], PUT) as puts:
         killed.go_on(5)
+        puts.wait()
         # One node has bytes of step 6, and the save waits for the others. The agent dies too, or it would finish it.
         eventually(lambda: cluster.stored_serials("run") > committed)
         assert [save.step for save in cluster.status().saves] == [6]
@@ -130,11 +136,22 @@ def test_a_stock_checkpoint_is_imported_and_resumes(healthy: Cluster, start: Sta
 def test_an_export_has_the_stock_names_and_resumes_in_stock_torchtitan(
     healthy: Cluster, start: Start, stock: Job, tmp_path: Path
 ) -> None:
-    ours = start(2, *TEXT, *use(healthy, "exported")).finish()
+    ours = start(2, *TEXT, *use(healthy, "exported"), setup=copy_slowly).finish()
     assert_resumes_exactly(ours, stock, 0)
     shardline(healthy, "export", "exported", folder := tmp_path / "out" / "step-3", "--format", "dcp", "--step", 3)
     assert saved_in(folder).keys() == saved_in(stock.checkpoint_folder / "step-3").keys()
     assert_resumes_exactly(start(2, *TEXT, "--checkpoint.folder", folder.parent, *OTHER_WEIGHTS).finish(), stock, 3)
+
+
+def copy_slowly() -> None:
+    """The optimizer would now step before the local copy has begun, if it did not wait."""
+    make = Copy.make
+
+    def make_later(*arguments: Any) -> Any:
+        time.sleep(1)
+        return make(*arguments)
+
+    setattr(Copy, "make", make_later)  # noqa: B010
 
 
 def saved_in(folder: Path) -> dict[str, Any]:
@@ -181,7 +198,9 @@ def test_initial_load_path_names_a_folder_or_a_run_and_a_restart_ignores_it(
     assert_resumes_exactly(start(2, *TEXT, *use(healthy, "from-folder"), path, folder).finish(), reference, 0)
     assert_resumes_exactly(start(2, *TEXT, *use(healthy, "from-run"), path, address).finish(), reference, 0)
     assert_resumes_exactly(start(2, *TEXT, *use(healthy, "from-run"), path, address).finish(), reference, 9)
-    assert_resumes_exactly(start(2, *TEXT, *use(healthy, "fork"), path, f"{healthy.store}/base", whole).finish(), stock, 6)
+    assert_resumes_exactly(
+        start(2, *TEXT, *use(healthy, "fork"), path, f"{healthy.store}/base", whole).finish(), stock, 6
+    )
     assert "no checkpoint" in start(1, *TEXT, *use(healthy, "none"), path, f"{healthy.store}/typo").finish(True).log
 
 
@@ -236,7 +255,13 @@ def test_the_final_weights_go_to_the_folder_and_the_run_can_still_resume(
 def test_torchtitans_options_choose_the_steps_that_are_saved_and_kept(
     healthy: Cluster, start: Start, keep: int, kept: list[int]
 ) -> None:
-    options = "--checkpoint.interval", 2, "--checkpoint.enable_first_step_checkpoint", "--checkpoint.keep_latest_k", keep
+    options = (
+        "--checkpoint.interval",
+        2,
+        "--checkpoint.enable_first_step_checkpoint",
+        "--checkpoint.keep_latest_k",
+        keep,
+    )
     start(1, *TEXT, *use(healthy, f"keep-{keep}"), *options, setup=wait_for_each_save).finish()
     assert healthy.steps(f"keep-{keep}") == kept
 
@@ -248,16 +273,17 @@ def wait_for_each_save() -> None:
     Trainer.train_step = lambda self, data: (self.checkpointer.maybe_wait_for_saving(), step(self, data))
 
 
-def test_a_config_function_can_choose_shardline(healthy: Cluster, start: Start, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_config_function_can_choose_shardline(
+    healthy: Cluster, start: Start, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setenv("SHARDLINE_STORE", healthy.store)
     start(1, *TEXT, "--checkpoint.run", "in-python", setup=choose_in_python).finish()
     assert healthy.steps("in-python")[-1] == 9
 
 
 def choose_in_python() -> None:
-    from trainers import torchtitan_on_cpu
-
     from shardline.torchtitan import CheckpointManager
+    from trainers import torchtitan_on_cpu
 
     config = torchtitan_on_cpu.text()
     config.checkpoint = CheckpointManager.Config(enable=True, options={"keep_daily": 7})
