@@ -37,6 +37,8 @@ def instrument(width: int, layers: int, last_step: int) -> None:
     from torchtitan.trainer import Trainer
     from trainers import torchtitan_on_cpu
 
+    from shardline.torchtitan.weights import Weights
+
     current = {"step": 0}
 
     def timed(kind: str, method: Callable[..., Any], together: bool = False) -> Callable[..., Any]:
@@ -74,6 +76,7 @@ def instrument(width: int, layers: int, last_step: int) -> None:
     BaseCheckpointManager.maybe_wait_for_staging = timed("stall", BaseCheckpointManager.maybe_wait_for_staging)
     BaseCheckpointManager.load = timed("load", BaseCheckpointManager.load, together=True)
     ModelWrapper.state_dict = timed("state_dict", ModelWrapper.state_dict)
+    setattr(Weights, "to_save", timed("state_dict", Weights.to_save))  # noqa: B010
     OptimizersContainer.state_dict = timed("state_dict", OptimizersContainer.state_dict)
 
 
@@ -97,7 +100,8 @@ def drop_from_page_cache(folder: Path) -> None:
 def measure(name: str, chosen: list[object], folder: Path, make_cold: Callable[[], None], asked: Any) -> float:
     """Print a row of the table, and return the mean of the later stalls."""
     steps = range(INTERVAL, INTERVAL * asked.saves + 1, INTERVAL)
-    arguments = ["--config", "counting", "--training.steps", 10_000, "--checkpoint.keep_latest_k", 2, *chosen]
+    arguments = ["--config", "counting", "--training.steps", 10_000, "--training.local_batch_size", 1]
+    arguments += ["--checkpoint.keep_latest_k", 2, *chosen]
 
     def run(part: str, last_step: int) -> Job:
         setup = partial(instrument, asked.width, asked.layers, last_step)
@@ -126,14 +130,11 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=4, help="the size of the FSDP group")
     parser.add_argument("--width", type=int, default=1024, help="the model's dimension, a multiple of 16")
     parser.add_argument("--layers", type=int, default=4)
-    parser.add_argument("--saves", type=int, default=6, help="at least 2")
+    parser.add_argument("--saves", type=int, default=5, help="at least 2")
     asked = parser.parse_args()
-    print(
-        f"About {12e-6 * asked.width * (13 * asked.width * asked.layers + 4096):.0f} MB on {asked.ranks} ranks, in ms."
-    )
-    print(
-        "| | After step 1 | First stall | Later: mean | worst | in `state_dict()` | Next step | Warm | Cold restore |"
-    )
+    parameters = asked.width * (11.5 * asked.width * asked.layers + 4096)
+    print(f"The state has about {12e-6 * parameters:.0f} MB, on {asked.ranks} ranks. Times are in milliseconds.")
+    print("| | At step 1 | First stall | Later: mean | worst | in `state_dict()` | Next step | Restore: warm | cold |")
     print("|---" * 9 + "|")
     with tempfile.TemporaryDirectory() as temporary, LocalStore((folder := Path(temporary)) / "store") as local:
         os.environ.update(local.env)

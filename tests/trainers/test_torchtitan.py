@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 import torch
@@ -17,6 +18,7 @@ from harness import Cluster, eventually
 from proxy import PUT, before_nodes, holding
 from safetensors.torch import load_file
 from torch.distributed.checkpoint import FileSystemReader
+from torch.distributed.tensor import DTensor
 
 from shardline.worker.staging import Copy
 from trainers.torchtitan_jobs import Job
@@ -158,6 +160,32 @@ def saved_in(folder: Path) -> dict[str, Any]:
     return FileSystemReader(folder).read_metadata().state_dict_metadata
 
 
+@pytest.mark.parametrize(
+    ("ranks", "layout"),
+    [(5, ()), (4, TP_2), (4, ("--parallelism.data_parallel_replicate_degree", 2))],
+    ids=["uneven", "tensor-parallel", "replicated"],
+)
+def test_fused_attention_weights_are_saved_with_no_gather(
+    healthy: Cluster, start: Start, ranks: int, layout: tuple[object, ...], request: pytest.FixtureRequest
+) -> None:
+    """The restore goes through torchtitan's own hook, so it would not undo a wrong cut."""
+    chosen = *TEXT, *layout, "--training.steps", 2, *use(healthy, request.node.name)
+    saved = start(ranks, *chosen, setup=add_bias_and_forbid_gathers).finish()
+    assert start(ranks, *chosen, setup=add_bias_and_forbid_gathers).finish().digests == {2: saved.digests[2]}
+
+
+def add_bias_and_forbid_gathers() -> None:
+    from shardline.torchtitan import CheckpointManager
+    from trainers import torchtitan_on_cpu
+
+    config = torchtitan_on_cpu.text()
+    fused = config.model_spec.model.layers[0].attention.qkv_linear.wqkv
+    fused.bias, fused.param_init = True, fused.param_init | {"bias": torch.nn.init.normal_}
+    vars(torchtitan_on_cpu)["text"] = lambda: config
+    forbidding = mock.patch.object(DTensor, "redistribute", mock.Mock(side_effect=AssertionError("it has gathered")))
+    setattr(CheckpointManager, "_save", forbidding(CheckpointManager._save))  # noqa: B010
+
+
 def test_another_data_parallel_size_never_repeats_data_in_silence(healthy: Cluster, start: Start, stock: Job) -> None:
     shardline(healthy, "import", stock.checkpoint_folder / "step-3", "resized", "--step", 3, "--trust-pickle")
     for ranks in (1, 3):
@@ -223,8 +251,8 @@ def test_load_step_rewinds_the_run_once(healthy: Cluster, start: Start, stock: J
 
 @pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
 def test_a_seed_checkpoint_gives_the_weights_that_stock_gives(healthy: Cluster, start: Start, dtype: str) -> None:
-    seed = *TEXT, "--checkpoint.create_seed_checkpoint", "--checkpoint.last_save_model_only", *OTHER_WEIGHTS
-    seed += "--checkpoint.export_dtype", dtype
+    exported = "--checkpoint.last_save_model_only", "--checkpoint.export_dtype", dtype
+    seed = *TEXT, "--checkpoint.create_seed_checkpoint", *exported, *OTHER_WEIGHTS
     reference = start(2, *TEXT, "--checkpoint.folder", start(1, *seed).finish().checkpoint_folder).finish()
     chosen = use(healthy, f"seed-{dtype}")
     start(1, *seed, *chosen).finish()

@@ -3,6 +3,8 @@
 Nothing here knows of Shardline, and torchtitan's checkpoint code is left as it is, except that it pins no memory.
 """
 
+# ruff: noqa: E402 (some patches must come before the imports)
+
 import sys
 import types
 from collections.abc import Iterator
@@ -47,6 +49,7 @@ from torchtitan.models.llama3.config_registry import llama3_debugmodel
 
 del sys.modules["triton"], sys.modules["triton.language"]
 
+_NO_ACCELERATOR = {"use_pinned_memory": False, "use_non_blocking_copy": False}
 _set_divide_factor = FSDPModule.set_gradient_divide_factor
 
 
@@ -77,7 +80,6 @@ for owner, name, replacement in [
     (torchtitan.trainer, "time", types.SimpleNamespace(**vars(torchtitan.trainer.time) | {"sleep": lambda _: None})),
 ]:
     setattr(owner, name, replacement)
-_NO_ACCELERATOR = {"use_pinned_memory": False, "use_non_blocking_copy": False}
 
 
 class CountingLoader(BaseDataLoader):
@@ -115,7 +117,14 @@ def text(width: int = 64, layers: int = 4) -> Any:
     model.dim = model.tok_embeddings.embedding_dim = model.norm.normalized_shape = model.lm_head.in_features = width
     rope = llama3.ComplexRoPE.Config(dim=width // 8, max_seq_len=64, theta=500000)
     model.layers = llama3._build_llama3_layers(
-        fuse_qkv=True, n_layers=layers, dim=width, n_heads=8, hidden_dim=3 * width, rope=rope, attn_backend="flex"
+        fuse_qkv=True,
+        n_layers=layers,
+        dim=width,
+        n_heads=8,
+        n_kv_heads=2,
+        hidden_dim=3 * width,
+        rope=rope,
+        attn_backend="flex",
     )
     config.hf_assets_path, config.dataloader.dataset_path = "assets", "assets/data"
     config.training.seq_len, config.training.local_batch_size, config.training.steps = 16, 4, 9

@@ -1,14 +1,9 @@
-"""Shardline as torchtitan's checkpoint manager. Needs the `torchtitan` extra, and no change to torchtitan:
-
-    --override.imports 'shardline.torchtitan.checkpointer={"run": "llama-405b", "snapshot_interval": 1}'
-
-A checkpoint has the names that torchtitan's own manager gives, so it can be imported and exported.
-"""
+"""The checkpoint manager that takes the place of torchtitan's own."""
 
 import os
 import re
 import time
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Annotated, Any
 
 import torch
@@ -18,13 +13,12 @@ from torch.distributed.checkpoint.stateful import Stateful
 from torchtitan.components import checkpointer as stock
 from torchtitan.components.checkpointer import DATALOADER, MODEL
 from torchtitan.components.dataloader import ParallelAwareDataloader
-from torchtitan.config.override import derive, override
+from torchtitan.config.override import derive
 from torchtitan.tools.logging import logger
 
 from shardline import Description, InvalidInputError, NotFoundError
 from shardline.torch import Checkpointer
-
-__all__ = ["CheckpointManager", "checkpointer"]
+from shardline.torchtitan.weights import Weights
 
 _KEEP_ALL = (1 << 63) - 1
 _SET_ELSEWHERE = {"keep_last": "keep_latest_k", "read_only": "load_only"}
@@ -33,7 +27,7 @@ _ADDRESS = re.compile(r"(?P<store>shardline://[^/]+)/(?P<run>[^/]+)(?:/step-(?P<
 
 
 class CheckpointManager(stock.CheckpointManager):
-    """Saves to a run in a store, and resumes from it. docs/torchtitan.md says what each of torchtitan's options does."""
+    """Saves to a run in a store, and resumes from it. docs/torchtitan.md says what torchtitan's options do here."""
 
     @dataclass(kw_only=True, slots=True)
     class Config(stock.CheckpointManager.Config):
@@ -54,13 +48,15 @@ class CheckpointManager(stock.CheckpointManager):
 
     def __init__(self, config: Config, **parts: Any) -> None:
         self._checkpointer: Checkpointer | None = None
-        # The base class starts a process group for the first option, and a thread that deletes folders for the second.
-        super().__init__(replace(config, async_mode="disabled", keep_latest_k=0), **parts)
+        # For these two options, the base class would start a process group and a thread that deletes folders.
+        for_base = derive(config, stock.CheckpointManager.Config, async_mode="disabled", keep_latest_k=0)
+        super().__init__(for_base, **parts)
         if not self.enable:
             return
         store = config.store or os.environ.get("SHARDLINE_STORE", "")
         _check(config, store)
         self._config = config
+        self._weights = Weights(parts["model_parts"])
         self._is_prepared = False
         self._saves_loader = _is_first_with_its_data(loader := self.states[DATALOADER])
         if isinstance(loader, ParallelAwareDataloader):
@@ -176,10 +172,8 @@ class CheckpointManager(stock.CheckpointManager):
             self._save_last_step(step)
 
     def _state(self) -> dict[str, Any]:
-        state: dict[str, Any] = self._flattened_model_states_sd()
-        if not self._saves_loader:
-            del state[DATALOADER]
-        return state
+        left_out = (MODEL,) if self._saves_loader else (MODEL, DATALOADER)
+        return {name: part for name, part in self.states.items() if name not in left_out} | self._weights.to_save()
 
     def _seed(self) -> dict[str, Any]:
         weights: dict[str, Any] = self.states[MODEL].state_dict()
@@ -195,16 +189,6 @@ class CheckpointManager(stock.CheckpointManager):
     def _close(self) -> None:
         if self._checkpointer:  # torchtitan also closes a manager whose constructor has raised.
             self._checkpointer.close()
-
-
-@override(target=stock.BaseCheckpointManager.Config, description="Keep checkpoints in Shardline")
-def checkpointer(config: Any, **fields: Any) -> Any:
-    """Name this in `--override.imports`, with the fields that `CheckpointManager.Config` adds to torchtitan's."""
-    if type(config) not in (stock.CheckpointManager.Config, CheckpointManager.Config):
-        raise InvalidInputError(f"Shardline cannot take the place of {type(config).__qualname__}.")
-    if not config.enable:
-        raise InvalidInputError("Shardline is chosen, but nothing would be saved or loaded. Add --checkpoint.enable.")
-    return derive(config, CheckpointManager.Config, **fields)
 
 
 def _check(config: CheckpointManager.Config, store: str) -> None:
