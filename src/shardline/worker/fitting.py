@@ -151,7 +151,8 @@ def as_saved(box: Box, array: Array | DeviceArray, saved: Tensor) -> tuple[Box, 
 
 def numpy_dtype(name: str) -> Any:
     """Return the dtype of that name, or the name itself if only the library that saved it knows it."""
-    import ml_dtypes  # noqa: F401 (It teaches NumPy bfloat16 and float8, and most workers never need it.)
+    if name not in np.sctypeDict:
+        import ml_dtypes  # noqa: F401 (It teaches NumPy bfloat16 and float8, but takes most of a second to load.)
 
     try:
         return np.dtype(name)
