@@ -7,16 +7,14 @@ from dataclasses import dataclass, field
 from typing import Annotated, Any
 
 import torch
-import torch.distributed as dist
 import tyro
-from torch.distributed.checkpoint.stateful import Stateful
 from torchtitan.components import checkpointer as stock
-from torchtitan.components.checkpointer import DATALOADER, MODEL
+from torchtitan.components.checkpointer import DATALOADER, MODEL, OPTIMIZER
 from torchtitan.components.dataloader import ParallelAwareDataloader
 from torchtitan.config.override import derive
 from torchtitan.tools.logging import logger
 
-from shardline import Description, InvalidInputError, NotFoundError
+from shardline import Description, InvalidInputError, Keyed, NotFoundError
 from shardline.torch import Checkpointer
 from shardline.torchtitan.weights import Weights
 
@@ -58,8 +56,7 @@ class CheckpointManager(stock.CheckpointManager):
         self._config = config
         self._weights = Weights(parts["model_parts"])
         self._is_prepared = False
-        self._saves_loader = _is_first_with_its_data(loader := self.states[DATALOADER])
-        if isinstance(loader, ParallelAwareDataloader):
+        if isinstance(loader := self.states[DATALOADER], ParallelAwareDataloader):
             # torchtitan has the loader's workers note their positions only once in an interval. In between, the state
             # is a count of batches to pass over, which would skip or repeat data under another batch size.
             loader.snapshot_every_n_steps = 1
@@ -111,17 +108,16 @@ class CheckpointManager(stock.CheckpointManager):
         return True
 
     def _restore(self, source: Checkpointer, saved: Description, model_only: bool, rewind: bool = False) -> None:
-        began, parts = time.monotonic(), dict(self._states_to_load(model_only))
-        if DATALOADER in parts and not self._loader_can_resume(saved):
-            del parts[DATALOADER]
-        elif DATALOADER not in parts and not model_only:
+        began, state = time.monotonic(), _with_keyed_loader(self._states_to_load(model_only))
+        if DATALOADER in state and not self._loader_can_resume(saved):
+            del state[DATALOADER]
+        elif DATALOADER not in state and not model_only:
             _warn_of_excluded_loader()
-        # Given the objects themselves, a restore would warn of the entries that only other ranks have.
-        state = {name: part.state_dict() if isinstance(part, Stateful) else part for name, part in parts.items()}
+        if OPTIMIZER in state:  # Given the object itself, a restore would warn of other pipeline stages' entries.
+            state[OPTIMIZER] = self.states[OPTIMIZER].state_dict()
         source.restore(state, saved.step, rewind=rewind, cast=True)
-        for name, part in parts.items():
-            if isinstance(part, Stateful):
-                part.load_state_dict(state[name])
+        if OPTIMIZER in state:
+            self.states[OPTIMIZER].load_state_dict(state[OPTIMIZER])
         # Some entries are only copies, such as those cut from a fused attention weight. This puts them in the model.
         self.states[MODEL].load_state_dict(state)
         what = "the model of step" if model_only else "step"
@@ -172,8 +168,8 @@ class CheckpointManager(stock.CheckpointManager):
             self._save_last_step(step)
 
     def _state(self) -> dict[str, Any]:
-        left_out = (MODEL,) if self._saves_loader else (MODEL, DATALOADER)
-        return {name: part for name, part in self.states.items() if name not in left_out} | self._weights.to_save()
+        others = {name: part for name, part in self.states.items() if name != MODEL}
+        return _with_keyed_loader(others) | self._weights.to_save()
 
     def _seed(self) -> dict[str, Any]:
         weights: dict[str, Any] = self.states[MODEL].state_dict()
@@ -205,15 +201,27 @@ def _check(config: CheckpointManager.Config, store: str) -> None:
         raise InvalidInputError(f"Write initial_load_path as shardline://HOST:PORT/RUN[/step-N], and not as {path}.")
 
 
-def _is_first_with_its_data(loader: object) -> bool:
-    """Whether this rank saves its loader's state. All ranks call this.
+class _KeyedLoader:
+    """Stands for torchtitan's loader, and keeps its names.
 
-    The stages of a pipeline read the same data, but their pickled states differ in a seed, and a save would warn.
+    The stages of a pipeline read the same data, but their pickled states differ in a seed, so a save would warn.
+    That state's length also changes with each step, and as an ordinary value it would make the leader plan again.
     """
-    if not isinstance(loader, ParallelAwareDataloader):
-        return True
-    dist.all_gather_object(dp_ranks := [None] * dist.get_world_size(), loader.dp_rank)
-    return dp_ranks.index(loader.dp_rank) == dist.get_rank()
+
+    def __init__(self, loader: Any) -> None:
+        self._loader = loader
+
+    def state_dict(self) -> list[Keyed]:
+        return [Keyed(key, value) for key, value in self._loader.state_dict().items()]
+
+    def load_state_dict(self, entries: list[Keyed]) -> None:
+        self._loader.load_state_dict({each.key: each.value for each in entries})
+
+
+def _with_keyed_loader(state: dict[str, Any]) -> dict[str, Any]:
+    """A loader that has a `state_dict` of its own is saved as any other object."""
+    is_stock = getattr(type(state.get(DATALOADER)), "state_dict", None) is ParallelAwareDataloader.state_dict
+    return state | {DATALOADER: _KeyedLoader(state[DATALOADER])} if is_stock else dict(state)
 
 
 def _warn_of_excluded_loader() -> None:
