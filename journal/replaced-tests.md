@@ -271,3 +271,9 @@ Such a snapshot [now fails at once](comparing-snapshots.md). Both tests keep the
 
 The simulator called any commit of a snapshot after an answered restore a violation. It now leaves out the restores that were [answered with an error](restores-that-raise.md). It reads those from the pins, and not from the rule's own count.
 The two planted bugs that name the changed lines plant the same faults. No second reader has checked these changes yet.
+
+## Killing torchtitan during a save
+
+The first version of this test paused five of six nodes, let the job train one more step and save, and waited for the sixth node to have fragments of that save. It never had any.
+The step took longer than the 3 s after which the leader takes a silent node for down, so the store rightly failed the save at once, and there was no save in flight to kill.
+The test now holds back the fragments for those five nodes in a proxy, so the fault begins with the upload. Its workload, limits and assertions are the same. No second reader has checked this yet.

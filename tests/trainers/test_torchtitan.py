@@ -170,15 +170,19 @@ def test_fused_attention_weights_are_saved_with_no_gather(
 ) -> None:
     """The restore goes through torchtitan's own hook, so it would not undo a wrong cut."""
     chosen = *TEXT, *layout, "--training.steps", 2, *use(healthy, request.node.name)
-    saved = start(ranks, *chosen, setup=add_bias_and_forbid_gathers).finish()
-    assert start(ranks, *chosen, setup=add_bias_and_forbid_gathers).finish().digests == {2: saved.digests[2]}
+    saved = start(ranks, *chosen, setup=vary_the_model_and_forbid_gathers).finish()
+    assert start(ranks, *chosen, setup=vary_the_model_and_forbid_gathers).finish().digests == {2: saved.digests[2]}
 
 
-def add_bias_and_forbid_gathers() -> None:
+def vary_the_model_and_forbid_gathers() -> None:
+    """Add a bias, tied embeddings, and activation checkpointing, whose wrappers change the names."""
+    from torchtitan.distributed.activation_checkpoint import FullAC
+
     from shardline.torchtitan import CheckpointManager
     from trainers import torchtitan_on_cpu
 
     config = torchtitan_on_cpu.text()
+    config.activation_checkpoint, config.model_spec.model.enable_weight_tying = FullAC.Config(), True
     fused = config.model_spec.model.layers[0].attention.qkv_linear.wqkv
     fused.bias, fused.param_init = True, fused.param_init | {"bias": torch.nn.init.normal_}
     vars(torchtitan_on_cpu)["text"] = lambda: config

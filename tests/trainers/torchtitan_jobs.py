@@ -71,8 +71,9 @@ class Job:
     def kill(self) -> None:
         """SIGKILL the ranks and their loaders' workers. An agent is in a session of its own, and lives on."""
         for each in self._ranks:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(each.pid or 0, signal.SIGKILL)
+            if each.pid and each.is_alive():  # The id of a rank that has ended may be another process's by now.
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(each.pid, signal.SIGKILL)
             each.kill()
             each.join()
 

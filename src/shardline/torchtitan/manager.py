@@ -89,7 +89,9 @@ class CheckpointManager(stock.CheckpointManager):
         if step == -1 and (in_folder := self._find_load_step()) > saved.step:
             logger.warning(f"Step {in_folder} in {self.folder} is passed over, since the run has step {saved.step}.")
         # Without the rewind, the store would refuse to let the job go on from a step that is several commits old.
-        self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=step != -1 and not self.load_only)
+        if rewind := step != -1 and not self.load_only:
+            logger.warning(f"checkpoint.load_step rewinds the run to step {step}. Take it out before the next restart.")
+        self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=rewind)
         return True
 
     def _load_initial(self, step: int) -> bool:
@@ -101,7 +103,7 @@ class CheckpointManager(stock.CheckpointManager):
             if has_loaded and DATALOADER in self.exclude_from_loading:
                 _warn_of_excluded_loader()
             return has_loaded
-        with Checkpointer(address["store"], address["run"], read_only=True) as source:
+        with Checkpointer(address["store"], address["run"], read_only=True, **self._config.options) as source:
             if (saved := source.describe(int(address["step"]) if address["step"] else None)) is None:
                 raise NotFoundError(f"checkpoint.initial_load_path names a run with no checkpoint: {address[0]}")
             self._restore(source, saved, model_only=self.initial_load_model_only)
