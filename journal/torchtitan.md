@@ -44,6 +44,10 @@ torchtitan's way out, `exclude_from_loading`, is easily left in the script, and 
 Turning pipeline parallelism off changes the loader's batch size, so that number then means other data. In the test, losses were off by up to 1%, with no error.
 The workers now note their position at every batch, which is torchdata's own default. What that costs with a large shuffle buffer was not measured.
 
+**Workers that read ahead.** A trial with two workers, an imported checkpoint and an odd step gave other losses from the third step on. The suspect was the change above,
+but torchtitan alone did the same when it resumed from its own checkpoint. Its dataset's `state_dict()` returns the buffers themselves. A worker hands them to its queue's thread and reads on,
+so a buffer can gain a document that the saved position does not count. The adapter now has the dataset return a copy. The test delays that thread, and fails without the copy.
+
 ## Options that had more than one reading
 
 | Option | Chosen | Rejected, and not built |
@@ -59,6 +63,6 @@ Importing torchtitan takes longer than a short job, so the ranks are forked from
 `tokenizers` 1.0 has no `Tokenizer.encode`, which torchtitan calls, so the tests pin 0.23.3.
 
 Each of these faults was put into the adapter, and made a test fail: no `load_state_dict` of the model (losses off by 1.5e-3) or of the optimizer (2.4e-3), no wait for the local copy,
-asking only the folder, the workers' positions as torchtitan sets them, no `Keyed`, no rewind, no cast, `wk` and `wv` swapped, the gather left in, and `keep_latest_k=0` not passed on.
+asking only the folder, the workers' positions as torchtitan sets them, no copy of their state, no `Keyed`, no rewind, no cast, `wk` and `wv` swapped, the gather left in, and `keep_latest_k=0` not passed on.
 
 The first test of a kill during a save [was wrong](replaced-tests.md#killing-torchtitan-during-a-save).

@@ -7,6 +7,7 @@ import signal
 import socket
 import time
 from collections.abc import Callable, Iterator
+from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -19,6 +20,7 @@ from proxy import PUT, before_nodes, holding
 from safetensors.torch import load_file
 from torch.distributed.checkpoint import FileSystemReader
 from torch.distributed.tensor import DTensor
+from torch.utils.data import get_worker_info
 
 from shardline.worker.staging import Copy
 from trainers.torchtitan_jobs import Job
@@ -126,6 +128,25 @@ def test_a_killed_job_resumes_from_its_snapshot_exactly_and_on_another_layout(he
 
 def held_step(cluster: Cluster, run: str) -> int | None:
     return next((each.held_step for each in cluster.status().runs if each.run == run), None)
+
+
+def test_a_loaders_workers_resume_where_they_were_although_they_read_ahead(healthy: Cluster, start: Start) -> None:
+    chosen = *TEXT, "--dataloader.num_workers", 2, *use(healthy, "workers"), "--checkpoint.interval", 1
+    whole = start(1, *chosen, setup=send_late).finish()
+    for step in (1, 2, 3):
+        assert_resumes_exactly(start(1, *chosen, LOAD_ONLY, "--checkpoint.load_step", step).finish(), whole, step)
+
+
+def send_late() -> None:
+    """A worker now reads its next batch before its queue's thread has pickled the last, as it often does anyway."""
+    dumps = ForkingPickler.dumps
+
+    def dumps_later(*arguments: Any) -> Any:
+        time.sleep(0.05 if get_worker_info() else 0)
+        return dumps(*arguments)
+
+    setattr(ForkingPickler, "dumps", dumps_later)  # noqa: B010
+    wait_for_each_save()
 
 
 def test_a_stock_checkpoint_is_imported_and_resumes(healthy: Cluster, start: Start, stock: Job) -> None:

@@ -14,8 +14,9 @@ from torchtitan.components.dataloader import ParallelAwareDataloader
 from torchtitan.config.override import derive
 from torchtitan.tools.logging import logger
 
-from shardline import Description, InvalidInputError, Keyed, NotFoundError
+from shardline import Description, InvalidInputError, NotFoundError
 from shardline.torch import Checkpointer
+from shardline.torchtitan.loader import make_position_exact, with_keyed_loader
 from shardline.torchtitan.weights import Weights
 
 _KEEP_ALL = (1 << 63) - 1
@@ -56,10 +57,7 @@ class CheckpointManager(stock.CheckpointManager):
         self._config = config
         self._weights = Weights(parts["model_parts"])
         self._is_prepared = False
-        if isinstance(loader := self.states[DATALOADER], ParallelAwareDataloader):
-            # torchtitan has the loader's workers note their positions only once in an interval. In between, the state
-            # is a count of batches to pass over, which would skip or repeat data under another batch size.
-            loader.snapshot_every_n_steps = 1
+        make_position_exact(self.states[DATALOADER])
         keep_last = config.keep_latest_k or _KEEP_ALL
         self._checkpointer = Checkpointer(
             store, config.run, read_only=config.load_only, keep_last=keep_last, **config.options
@@ -110,7 +108,7 @@ class CheckpointManager(stock.CheckpointManager):
         return True
 
     def _restore(self, source: Checkpointer, saved: Description, model_only: bool, rewind: bool = False) -> None:
-        began, state = time.monotonic(), _with_keyed_loader(self._states_to_load(model_only))
+        began, state = time.monotonic(), with_keyed_loader(self._states_to_load(model_only))
         if DATALOADER in state and not self._loader_can_resume(saved):
             del state[DATALOADER]
         elif DATALOADER not in state and not model_only:
@@ -171,7 +169,7 @@ class CheckpointManager(stock.CheckpointManager):
 
     def _state(self) -> dict[str, Any]:
         others = {name: part for name, part in self.states.items() if name != MODEL}
-        return _with_keyed_loader(others) | self._weights.to_save()
+        return with_keyed_loader(others) | self._weights.to_save()
 
     def _seed(self) -> dict[str, Any]:
         weights: dict[str, Any] = self.states[MODEL].state_dict()
@@ -201,29 +199,6 @@ def _check(config: CheckpointManager.Config, store: str) -> None:
             raise InvalidInputError(f"Set checkpoint.{theirs} instead of the option `{ours}`.")
     if (path := config.initial_load_path or "").startswith("shardline:") and not _ADDRESS.fullmatch(path):
         raise InvalidInputError(f"Write initial_load_path as shardline://HOST:PORT/RUN[/step-N], and not as {path}.")
-
-
-class _KeyedLoader:
-    """Stands for torchtitan's loader, and keeps its names.
-
-    The stages of a pipeline read the same data, but their pickled states differ in a seed, so a save would warn.
-    That state's length also changes with each step, and as an ordinary value it would make the leader plan again.
-    """
-
-    def __init__(self, loader: Any) -> None:
-        self._loader = loader
-
-    def state_dict(self) -> list[Keyed]:
-        return [Keyed(key, value) for key, value in self._loader.state_dict().items()]
-
-    def load_state_dict(self, entries: list[Keyed]) -> None:
-        self._loader.load_state_dict({each.key: each.value for each in entries})
-
-
-def _with_keyed_loader(state: dict[str, Any]) -> dict[str, Any]:
-    """A loader that has a `state_dict` of its own is saved as any other object."""
-    is_stock = getattr(type(state.get(DATALOADER)), "state_dict", None) is ParallelAwareDataloader.state_dict
-    return state | {DATALOADER: _KeyedLoader(state[DATALOADER])} if is_stock else dict(state)
 
 
 def _warn_of_excluded_loader() -> None:
