@@ -1,0 +1,208 @@
+"""The checkpoint manager that takes the place of torchtitan's own."""
+
+import os
+import re
+import time
+from dataclasses import dataclass, field
+from typing import Annotated, Any
+
+import torch
+import tyro
+from torchtitan.components import checkpointer as stock
+from torchtitan.components.checkpointer import DATALOADER, MODEL, OPTIMIZER
+from torchtitan.components.dataloader import ParallelAwareDataloader
+from torchtitan.config.override import derive
+from torchtitan.tools.logging import logger
+
+from shardline import Description, InvalidInputError, NotFoundError
+from shardline.torch import Checkpointer
+from shardline.torchtitan.loader import make_position_exact, with_keyed_loader
+from shardline.torchtitan.weights import Weights
+
+_KEEP_ALL = (1 << 63) - 1
+_SET_ELSEWHERE = {"keep_last": "keep_latest_k", "read_only": "load_only"}
+"""The options of `Checkpointer` for which torchtitan has its own."""
+_ADDRESS = re.compile(r"(?P<store>shardline://[^/]+)/(?P<run>[^/]+)(?:/step-(?P<step>\d+))?/?")
+
+
+class CheckpointManager(stock.CheckpointManager):
+    """Saves to a run in a store, and resumes from it. docs/torchtitan.md says what torchtitan's options do here."""
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(stock.CheckpointManager.Config):
+        run: str = ""
+        """The run's name in the store. It must be given, and stay the same when the job restarts."""
+
+        store: str = ""
+        """The coordinators, as shardline://host:port,... The default is $SHARDLINE_STORE."""
+
+        snapshot_interval: int = 0
+        """Take a snapshot every so many steps between saves. 0 takes none."""
+
+        restart_data_on_resize: bool = False
+        """If the data-parallel size has changed, read the data from its beginning again instead of stopping."""
+
+        options: Annotated[dict[str, Any], tyro.conf.Suppress] = field(default_factory=dict)
+        """More options of `shardline.Checkpointer`, such as `keep_daily` or `mirror`."""
+
+    def __init__(self, config: Config, **parts: Any) -> None:
+        self._checkpointer: Checkpointer | None = None
+        # For these two options, the base class would start a process group and a thread that deletes folders.
+        for_base = derive(config, stock.CheckpointManager.Config, async_mode="disabled", keep_latest_k=0)
+        super().__init__(for_base, **parts)
+        if not self.enable:
+            return
+        store = config.store or os.environ.get("SHARDLINE_STORE", "")
+        _check(config, store)
+        self._config = config
+        self._weights = Weights(parts["model_parts"])
+        self._is_prepared = False
+        make_position_exact(self.states[DATALOADER])
+        keep_last = config.keep_latest_k or _KEEP_ALL
+        self._checkpointer = Checkpointer(
+            store, config.run, read_only=config.load_only, keep_last=keep_last, **config.options
+        )
+        logger.info(
+            f"Shardline replaces that folder with run {config.run!r} at {store}. Saves go on in the background, "
+            "whatever checkpoint.async_mode says, and one that comes while another is in flight is skipped."
+        )
+
+    @property
+    def checkpointer(self) -> Checkpointer:
+        """This rank's handle on the run, for example to read `last_commit`."""
+        if self._checkpointer is None:
+            raise InvalidInputError("Checkpoints are turned off. Set checkpoint.enable.")
+        return self._checkpointer
+
+    @torch.no_grad()
+    def _load(self, step: int = -1) -> bool:
+        try:
+            saved = self.checkpointer.describe(None if step == -1 else step)
+        except NotFoundError:
+            if self.checkpointer.steps():
+                raise
+            saved = None
+        if saved is None:
+            return self._load_initial(step)
+        if step == -1 and (in_folder := self._find_load_step()) > saved.step:
+            logger.warning(f"Step {in_folder} in {self.folder} is passed over, since the run has step {saved.step}.")
+        # Without the rewind, the store would refuse to let the job go on from a step that is several commits old.
+        if rewind := step != -1 and not self.load_only:
+            logger.warning(f"checkpoint.load_step rewinds the run to step {step}. Take it out before the next restart.")
+        self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=rewind)
+        return True
+
+    def _load_initial(self, step: int) -> bool:
+        """The run has no checkpoint, so look where torchtitan would: in its folder, and then at `initial_load_path`."""
+        logger.info(f"Run {self._config.run!r} has no checkpoint yet.")
+        address = _ADDRESS.fullmatch(self.initial_load_path or "")
+        if not address or step != -1 or self._find_load_step() != -1:
+            has_loaded = bool(super()._load(step))
+            if has_loaded and DATALOADER in self.exclude_from_loading:
+                _warn_of_excluded_loader()
+            return has_loaded
+        with Checkpointer(address["store"], address["run"], read_only=True, **self._config.options) as source:
+            if (saved := source.describe(int(address["step"]) if address["step"] else None)) is None:
+                raise NotFoundError(f"checkpoint.initial_load_path names a run with no checkpoint: {address[0]}")
+            self._restore(source, saved, model_only=self.initial_load_model_only)
+        return True
+
+    def _restore(self, source: Checkpointer, saved: Description, model_only: bool, rewind: bool = False) -> None:
+        began, state = time.monotonic(), with_keyed_loader(self._states_to_load(model_only))
+        if DATALOADER in state and not self._loader_can_resume(saved):
+            del state[DATALOADER]
+        elif DATALOADER not in state and not model_only:
+            _warn_of_excluded_loader()
+        if OPTIMIZER in state:  # Given the object itself, a restore would warn of other pipeline stages' entries.
+            state[OPTIMIZER] = self.states[OPTIMIZER].state_dict()
+        source.restore(state, saved.step, rewind=rewind, cast=True)
+        if OPTIMIZER in state:
+            self.states[OPTIMIZER].load_state_dict(state[OPTIMIZER])
+        # Some entries are only copies, such as those cut from a fused attention weight. This puts them in the model.
+        self.states[MODEL].load_state_dict(state)
+        what = "the model of step" if model_only else "step"
+        logger.info(f"Restored {what} {saved.step} of run {source.run!r} in {time.monotonic() - began:.2f} seconds.")
+
+    def _loader_can_resume(self, saved: Description) -> bool:
+        """Raise if it cannot, unless the user has agreed to read the data again."""
+        loader = self.states[DATALOADER]
+        saved_size = sum(name.startswith(f"{DATALOADER}.dp_rank_") for name in saved.values)
+        if not isinstance(loader, ParallelAwareDataloader) or saved_size in (0, loader.dp_world_size):
+            return True
+        change = (
+            f"Step {saved.step} was saved with a data-parallel size of {saved_size}, and this job has "
+            f"{loader.dp_world_size}. torchtitan's data loader cannot carry its position over to another size."
+        )
+        if not self._config.restart_data_on_resize:
+            raise InvalidInputError(
+                f"{change} Keep the data-parallel size and change the other degrees, or use a loader whose state is "
+                "the same on all ranks, or set restart_data_on_resize to read the data from its beginning again."
+            )
+        logger.warning(f"{change} It starts from the beginning, so the job repeats data that it has trained on.")
+        return False
+
+    @torch.no_grad()
+    def _save(self, curr_step: int, last_step: bool = False) -> bool:
+        if self.load_only:
+            return False
+        was_prepared, self._is_prepared = self._is_prepared, True
+        every = self._config.snapshot_interval
+        if last_step:
+            self._commit_last(curr_step)
+        elif self._should_save(curr_step):
+            self.save_future = self.checkpointer.save(curr_step, self._state(), overlap=True)
+        elif every and curr_step % every == 0:
+            self.save_future = self.checkpointer.snapshot(curr_step, self._state(), overlap=True)
+        else:
+            if not was_prepared:  # Before its first step the optimizer had no state, and asking would have stepped it.
+                self.checkpointer.prepare(self._state())
+            return False
+        return True
+
+    def _commit_last(self, step: int) -> None:
+        """The run's latest step must be one that a restart can resume, so the final weights alone go to the folder."""
+        is_seed = step == 0
+        self.checkpointer.commit(step, self._seed() if is_seed else self._state())
+        logger.info(f"Committed step {step} of run {self._config.run!r}.")
+        if self.last_save_in_hf or (self.last_save_model_only and not is_seed):
+            self._save_last_step(step)
+
+    def _state(self) -> dict[str, Any]:
+        others = {name: part for name, part in self.states.items() if name != MODEL}
+        return with_keyed_loader(others) | self._weights.to_save()
+
+    def _seed(self) -> dict[str, Any]:
+        weights: dict[str, Any] = self.states[MODEL].state_dict()
+        floats = [name for name, each in weights.items() if torch.is_tensor(each) and each.is_floating_point()]
+        return weights | {name: weights[name].to(self.export_dtype) for name in floats if self.last_save_model_only}
+
+    def _maybe_wait_for_staging(self) -> None:
+        self.checkpointer.wait_staged()
+
+    def _wait_for_saving(self) -> None:
+        self.checkpointer.wait()
+
+    def _close(self) -> None:
+        if self._checkpointer:  # torchtitan also closes a manager whose constructor has raised.
+            self._checkpointer.close()
+
+
+def _check(config: CheckpointManager.Config, store: str) -> None:
+    if not config.run or not store:
+        raise InvalidInputError("Shardline needs a `run`, and either a `store` or the variable SHARDLINE_STORE.")
+    if type(config.snapshot_interval) is not int or config.snapshot_interval < 0:
+        raise InvalidInputError(f"`snapshot_interval` must be a number of steps, and is {config.snapshot_interval!r}.")
+    if type(config.restart_data_on_resize) is not bool:  # The string "false" would count as consent.
+        raise InvalidInputError("`restart_data_on_resize` must be true or false.")
+    for ours, theirs in _SET_ELSEWHERE.items():
+        if ours in config.options:
+            raise InvalidInputError(f"Set checkpoint.{theirs} instead of the option `{ours}`.")
+    if (path := config.initial_load_path or "").startswith("shardline:") and not _ADDRESS.fullmatch(path):
+        raise InvalidInputError(f"Write initial_load_path as shardline://HOST:PORT/RUN[/step-N], and not as {path}.")
+
+
+def _warn_of_excluded_loader() -> None:
+    logger.warning(
+        "The data loader is in checkpoint.exclude_from_loading, so it starts from the beginning. Every restart will "
+        "repeat data until you take it out. Unlike it, restart_data_on_resize acts only when the size has changed."
+    )
