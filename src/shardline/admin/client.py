@@ -17,10 +17,11 @@ from shardline.admin.arguments import (
     check_timeout,
     refuse,
 )
-from shardline.errors import AuthenticationError, NotFoundError, NotSavedError, RefusedError
+from shardline.errors import AuthenticationError, NotFoundError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.records import Checkpoint, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
 from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
+from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import (
     CheckpointInfo,
     Checkpoints,
@@ -34,6 +35,7 @@ from shardline.protocol.coordinator_api import (
 )
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import (
+    AwaitRescue,
     Deletion,
     Drain,
     Flush,
@@ -48,7 +50,7 @@ from shardline.protocol.operator_api import (
 )
 from shardline.rpc.client import Client, LeaderClient, R
 from shardline.rpc.config import token_from_environment
-from shardline.rpc.manifests import look_at
+from shardline.rpc.manifests import list_tensors, look_at
 
 T = TypeVar("T")
 
@@ -106,6 +108,18 @@ class Admin:
         """Return a checkpoint's size and timings, and the tensors whose names are wanted."""
         step = check_step_if_named(step)
         return self.converse(lambda leader: description.describe(leader, check_run_name(run), step, is_wanted))
+
+    def contents(self, run: str, step: int | None = None) -> list[Tensor]:
+        """Return the name, dtype and shape of each tensor and plain value. Unlike `describe`, this reads no chunks."""
+        run, step = check_run_name(run), check_step_if_named(step)
+        return self.converse(lambda leader: look_at(leader, run, step, lambda _, save: list_tensors(leader, save)))
+
+    def await_rescue(self, run: str, step: int | None = None, seconds: float = 600) -> None:
+        """Return once the store has committed what a job that has failed left in its hosts' memory, if anything."""
+        request, deadline = AwaitRescue(check_run_name(run), check_step_if_named(step)), time.monotonic() + seconds
+        while not self._ask(request, Flushed).is_done:
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"The store is still committing the last step of run {run!r}. Try again.")
 
     def timeline(self, run: str, step: int | None = None) -> Timeline:
         """Return the timeline of the save that committed a step."""

@@ -3,8 +3,8 @@
 from collections.abc import Container, Mapping
 from typing import Any
 
+from shardline.adapter import one_object_error
 from shardline.torch.values import is_equal
-from shardline.worker.aliases import one_object_error
 
 
 def refuse_different_values(branches: Mapping[str, Any], values: Container[str], flat: Mapping[str, Any]) -> None:

@@ -19,8 +19,8 @@ from weakref import WeakKeyDictionary
 
 import torch
 
-from shardline.errors import InvalidInputError
-from shardline.plan.boxes import Tensor
+from shardline import InvalidInputError
+from shardline.adapter import Tensor
 from shardline.torch.optimizers import blank, blank_state, no_place, numbers_of, parameters_of, refuse_reordered
 from shardline.torch.tensors import identity_of
 from shardline.torch.values import is_equal

@@ -13,7 +13,7 @@ from functools import cache
 
 import torch
 
-from shardline.native.library import pointer_to
+from shardline.adapter import pointer_to
 
 log = logging.getLogger("shardline")
 

@@ -7,7 +7,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from shardline.errors import InvalidInputError
+from shardline import InvalidInputError
 
 
 def identity(group: dist.ProcessGroup | None) -> dict[str, Any]:

@@ -14,13 +14,11 @@ import numpy as np
 from torch import Tensor, UntypedStorage
 from torch.distributed.tensor import DTensor
 
+from shardline import State
+from shardline.adapter import Box, FlatState, LocatedState, Scalars, Sources, pack_plain, same_name_error
 from shardline.torch import tensors
 from shardline.torch.tensors import PLAIN_TYPES, InStorage, Sharder, parts_of, require_dense, version_of
 from shardline.torch.tree import Tree
-from shardline.worker.scalars import Scalars
-from shardline.worker.sources import LocatedState, Sources
-from shardline.worker.staging import pack_plain
-from shardline.worker.state import Box, FlatState, State, same_name_error
 
 
 @dataclass

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import torch
 from torch.distributed.tensor import DTensor
 
-from shardline.errors import InvalidInputError
+from shardline import InvalidInputError
 from shardline.torch.placements import Placing
 
 

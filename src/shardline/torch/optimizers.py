@@ -5,8 +5,8 @@ from typing import Any
 
 import torch
 
-from shardline.errors import InvalidInputError
-from shardline.plan.boxes import Tensor
+from shardline import InvalidInputError
+from shardline.adapter import Tensor
 from shardline.torch.low_bit import blank_low_bit
 from shardline.torch.tensors import dtype_named, identity_of
 

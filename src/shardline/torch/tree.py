@@ -14,8 +14,17 @@ import numpy as np
 import torch
 from torch.nn.parameter import is_lazy
 
-from shardline.errors import InvalidInputError
-from shardline.plan.boxes import Tensor
+from shardline import InvalidInputError, Keyed, PerRank, Shard, State
+from shardline.adapter import (
+    SCALAR_TYPES,
+    AnyCopy,
+    Contents,
+    Tensor,
+    by_full_name,
+    gains_keys,
+    require_saved_keys,
+    same_name_error,
+)
 from shardline.torch.aliases import refuse_different_values
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
@@ -34,10 +43,6 @@ from shardline.torch.optimizers import (
 )
 from shardline.torch.tensors import Sharder, data_of
 from shardline.torch.values import from_plain, to_plain
-from shardline.worker import Keyed, PerRank, Shard
-from shardline.worker.pinned import Contents
-from shardline.worker.scalars import SCALAR_TYPES
-from shardline.worker.state import AnyCopy, State, by_full_name, gains_keys, require_saved_keys, same_name_error
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
 _PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict

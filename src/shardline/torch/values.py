@@ -10,10 +10,9 @@ import torch
 from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.tensor import DTensor
 
-from shardline.errors import InvalidInputError
-from shardline.format.values import pack_value, register_type
+from shardline import InvalidInputError, Keyed, PerRank, Shard, register_type
+from shardline.adapter import pack_value
 from shardline.torch.tensors import bytes_of, dtype_named, name_of, require_dense
-from shardline.worker import Keyed, PerRank, Shard
 
 _TAG = "\0shardline.torch"
 """The first item of each tuple that encodes a PyTorch object or a buffer."""

@@ -16,6 +16,7 @@ from typing import NamedTuple, Self, Unpack
 
 from shardline.errors import (
     InvalidInputError,
+    LaunchError,
     NotFoundError,
     NotSavedError,
     ShardlineError,
@@ -244,7 +245,7 @@ class Checkpointer:
         if self._protocol.has_taken_snapshots:
             # This launch's own pin would roll its snapshots back, so a read-only launch of the same ranks looks.
             self._readers_opened += 1
-            with self._open_reader(launch=f"describe-{self._protocol.member.epoch}-{self._readers_opened}") as reader:
+            with self._open_reader(launch=f"describe-{self.epoch}-{self._readers_opened}") as reader:
                 description = reader.describe(step)
             self._described = _Described(description.step, None) if description else None
             return description
@@ -368,6 +369,19 @@ class Checkpointer:
     def let_differ(self, names: frozenset[str]) -> None:
         """Treat these tensors as if `may_differ` named them, in place of those of the last call."""
         self._stager.let_differ(names)
+
+    def error_for(self, outcome: Outcome) -> ShardlineError:
+        """Return the error to raise for a save that did not commit, for a trainer whose saves return no outcome."""
+        if self._protocol.fenced:
+            return LaunchError(self._protocol.fenced)
+        return self._protocol.continuity.not_saved(
+            f"Step {outcome.step} is not saved ({outcome.status}). {outcome.reason}"
+        )
+
+    @property
+    def epoch(self) -> int:
+        """The number that the store has given this launch. A later launch of the run has a higher one."""
+        return self._protocol.member.epoch
 
     def _resolve(self, step: int | None, rewind: bool) -> Pin:
         """Begin a restore, and have the leader choose and pin its checkpoint."""

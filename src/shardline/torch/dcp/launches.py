@@ -16,10 +16,8 @@ from typing import Any, NamedTuple
 import torch
 import torch.distributed as dist
 
-from shardline.errors import NotSavedError
-from shardline.worker import Checkpointer
-from shardline.worker.continuity import ProcessMemory, memory_of
-from shardline.worker.state import State
+from shardline import Checkpointer, NotSavedError, State
+from shardline.adapter import ProcessMemory, memory_of
 
 log = logging.getLogger("shardline")
 
@@ -69,7 +67,7 @@ class WriterJob:
     def rank_info_of(self, rank: int) -> RankInfo | None:
         """Return None if the rank has no launch, or if the process has since joined one that may fence it."""
         launch = self.launches.get(rank)
-        is_last = launch and launch.checkpointer._protocol.member.epoch == self._memory.last_writer
+        is_last = launch and launch.checkpointer.epoch == self._memory.last_writer
         return launch.rank_info if launch and is_last else None
 
     def join(self, rank_info: RankInfo, options: dict[str, Any]) -> WriterLaunch:

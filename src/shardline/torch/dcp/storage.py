@@ -4,7 +4,6 @@ import contextlib
 import io
 import os
 import secrets
-import time
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
@@ -19,15 +18,8 @@ from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
-from shardline.admin.client import Admin
-from shardline.errors import InvalidInputError, LaunchError, NotFoundError, RefusedError, UnavailableError
-from shardline.format.records import check_run_name
-from shardline.plan.boxes import PER_RANK, Tensor
-from shardline.protocol.coordinator_api import Find, Found
-from shardline.protocol.operator_api import AwaitRescue, Flushed
-from shardline.rpc.client import LeaderClient
-from shardline.rpc.config import parse_store
-from shardline.rpc.manifests import list_tensors, look_at
+from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, RefusedError, Shard
+from shardline.adapter import PER_RANK, Tensor, check_run_name, gains_keys, parse_store, require_saved_keys
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.group import identity
@@ -35,8 +27,6 @@ from shardline.torch.optimizers import refuse_reordered_groups
 from shardline.torch.tensors import Sharder, data_of, dtype_named
 from shardline.torch.tree import refuse_fresh_optimizer
 from shardline.torch.values import from_plain, to_plain
-from shardline.worker import Checkpointer, Shard
-from shardline.worker.state import gains_keys, require_saved_keys
 
 T = TypeVar("T")
 Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
@@ -101,10 +91,7 @@ class StorageWriter(dcp.StorageWriter):
             save = launch.checkpointer.save(self.step, cast(Any, partial(_state_to_save, plan, planner)))
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
         if outcome.status != "committed":
-            protocol = launch.checkpointer._protocol
-            if protocol.fenced:
-                raise LaunchError(protocol.fenced)
-            raise protocol.continuity.not_saved(f"Step {self.step} is not saved ({outcome.status}). {outcome.reason}")
+            raise launch.checkpointer.error_for(outcome)
         return _done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
 
     def finish(self, metadata: dcp.Metadata, results: list[list[WriteResult]]) -> None:
@@ -120,8 +107,7 @@ class StorageWriter(dcp.StorageWriter):
 
     def _refuse_existing_step(self) -> None:
         with contextlib.suppress(NotFoundError):
-            admin = Admin(self._store, timeout=self._options.get("timeout", 600))
-            admin.converse(lambda leader: leader.call(Find(self._run, self.step), Found))
+            Admin(self._store, timeout=self._options.get("timeout", 600)).find(self._run, self.step)
             raise RefusedError(
                 f"Checkpoint already exists: run {self._run!r} has step {self.step}. To replace it, omit `overwrite`."
             )
@@ -151,9 +137,11 @@ class StorageReader(dcp.StorageReader):
         """Ranks may see different steps here, so this is only for planning. `read_data` picks one step for all."""
         seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
         try:
-            tensors = Admin(self._store, timeout=seconds).converse(self._list)
+            tensors = Admin(self._store, timeout=seconds).contents(self._run, self._asked_step)
         except NotFoundError:  # A job that has just failed may have left the step in its hosts' memory.
-            tensors = Admin(self._store, timeout=_LISTING_SECONDS).converse(self._list_rescued)
+            admin = Admin(self._store, timeout=_LISTING_SECONDS)
+            admin.await_rescue(self._run, self._asked_step, self._options.get("timeout", 600))
+            tensors = admin.contents(self._run, self._asked_step)
         self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
         paths = {name: _path_of(name, self._saved) for name in described}
@@ -204,16 +192,6 @@ class StorageReader(dcp.StorageReader):
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
-
-    async def _list(self, leader: LeaderClient) -> list[Tensor]:
-        return await look_at(leader, self._run, self._asked_step, lambda _, save: list_tensors(leader, save))
-
-    async def _list_rescued(self, leader: LeaderClient) -> list[Tensor]:
-        deadline = time.monotonic() + self._options.get("timeout", 600)
-        while not (await leader.call(AwaitRescue(self._run, self._asked_step), Flushed)).is_done:
-            if time.monotonic() > deadline:
-                raise UnavailableError(f"The store is still committing the last step of run {self._run!r}. Try again.")
-        return await self._list(leader)
 
     def _aim(
         self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
