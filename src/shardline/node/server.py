@@ -108,6 +108,7 @@ class Node:
                     return api.Inspected(await self._inspect(fragment, sections))
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
+                self._require_not_dropping(fragment)  # a deletion that waits for the disk would take the new file
                 async with sending_keepalives(connection):
                     with self._writing_partial(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders))
@@ -192,6 +193,9 @@ class Node:
         self._require_not_dropping(fragment := request.fragment)
         self._dropping.add(fragment)
         try:
+            # Let a hung disk stop us here. If it held up the deletion, the other copy might be gone by the end of it.
+            with contextlib.suppress(DiskError):  # a full disk can still delete
+                await self._monitor.call("write", self._disk.write_small_file)
             inspect = api.Inspect(fragment, is_for_a_drop=True)
             other_copy = await self._client.call(
                 request.other_copy, inspect, api.Inspected, silence_seconds=TRANSFER_SECONDS

@@ -261,6 +261,42 @@ def test_no_request_makes_the_last_good_copy_go(trouble: str, gap: float) -> Non
     play(script, Shape(domains=7, spares=1))
 
 
+@pytest.mark.parametrize("hangs_first", [True, False])
+def test_a_duplicate_s_deletion_that_waits_for_a_hung_disk_does_not_take_the_last_copy(hangs_first: bool) -> None:
+    """The disk hangs before the request comes, or just after the other copy has been read."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        def address(node: str) -> str:
+            return f"{cluster.nodes[node]}:{7100 + list(cluster.nodes).index(node)}"
+
+        async def ask(request: Message) -> None:
+            with pytest.raises(RefusedError):
+                await Client(TOKEN).call(address("node0"), request, Done)
+
+        rebuilds, record_copies = record(cluster, Rebuild), record(cluster, PutRecordCopies)
+        paths = await leave_surplus(cluster, history)
+        await asyncio.sleep(2)
+        cluster.kill("coordinator0")
+        fragment, drive = rebuilds[0].fragment, cluster.drives["node0"]
+        notes = (note for each in record_copies for note in each.record_copies if note.key == "run.main")
+        note = max(notes, key=lambda each: each.version)
+        (path,) = (each for each in paths if f"{fragment.segment.id:016x}" in each)
+        _, other = holders_of(cluster, path)
+        process, drive.is_hung = cluster.new_process("old leader", "desk"), hangs_first
+        drop = process.spawn(ask(DropDuplicates(fragment, note.version, note.term_id, address(other))))
+        await next_message(cluster, "Inspected", 1)
+        drive.is_hung = True
+        if hangs_first:
+            cluster.drives[other].lose(path)
+            drive.is_hung = False
+            await drop
+            assert holders_of(cluster, path) == ["node0"]
+        else:  # the deletion can no longer be stopped, so it would take the rebuilt file
+            await asyncio.wait_for(process.spawn(ask(rebuilds[0])), 10)
+
+    play(script, Shape(domains=7, spares=1))
+
+
 def test_an_aging_store_keeps_only_what_it_was_told_to() -> None:
     first, *_, last = play(partial(months.live, days=7, saves_a_day=4), months.SHAPE)
     assert last["commits so far"] == 28 and last["saves on disk"] == 8 and last["fragments"] <= 8 * 18
