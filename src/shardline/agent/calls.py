@@ -57,6 +57,8 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         while not await launch.changed.until(is_answered, _LOOK_SECONDS):
             if trouble := _passing_trouble(launch):
                 call.still_waiting(trouble)
+            elif launch.view and launch.view.is_forgotten:
+                raise LaunchError(launch.view.fenced)
             elif launch.view and launch.view.awaits_upload:
                 call.still_waiting(None)
     finally:

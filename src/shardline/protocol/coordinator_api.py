@@ -272,6 +272,8 @@ class LaunchView(msgspec.Struct):
     """The launch's last commit, if that was of a snapshot."""
     commit_failure: CommitFailure | None = None
     successor: Successor | None = None
+    is_forgotten: bool = False
+    """The catalog has no record of the launch, so it can pin nothing for a restore."""
 
 
 class Watched(Message):

@@ -6,6 +6,7 @@ import pytest
 
 from shardline.admin.client import until_committed
 from shardline.rpc.client import Client, LeaderClient
+from shardline.worker.protocol import WorkerProtocol
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.faults import next_message, rot_snapshot
@@ -392,3 +393,76 @@ def test_a_flush_waits_for_the_save_that_has_taken_its_snapshot_s_arena() -> Non
         assert await cluster.new_process("flush", "laptop").spawn(flush()) == 4
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_flush_waits_for_a_save_that_has_taken_the_arena_and_is_still_copying(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The upload finds the arena overwritten before the leader can know of the save."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
+        snapshots = [Action("snapshot", after_seconds=0.1, waits=False) for _ in range(3)]
+        job = start(cluster, history, [*snapshots, Action("save", after_seconds=0.5), FOR_GOOD])
+        await job.changed.until(lambda: job.action == 3, 10)
+        await asyncio.sleep(0.2)
+
+        async def flush() -> int | None:
+            return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
+
+        flushing = cluster.new_process("flush", "laptop").spawn(flush())
+        stage = WorkerProtocol.stage
+        monkeypatch.setattr(WorkerProtocol, "stage", lambda *arguments: cluster.loop.call_later(4, stage, *arguments))
+        assert await flushing == 4
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_short_save_deadline_does_not_fail_the_rescue_of_a_snapshot() -> None:
+    """Each of the three tries ended at the dead job's deadline, though the restart would have waited 30 s longer."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        program = Program([Action("snapshot"), FOR_GOOD], 2, save_deadline=3, uses_all_hosts=True)
+        await outcomes(job := Job(cluster, history, MODEL, program), 1)
+        cluster.network.delays[cluster.nodes["node0"]] = 3
+        cluster.drives["node1"].sync_seconds = 2
+        job.kill()
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_new_leader_tells_no_outcome_before_it_can_release_the_older_snapshots() -> None:
+    """A rank that had waited for the outcome found no free arena, while the leader still waited for the other host."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 3, mirror=False, uses_all_hosts=True))
+        await outcomes(job, 1)
+        await asyncio.sleep(0.5)
+        cluster.network.cuts.append(({"coordinator0"}, {"host0", "host2"}))  # so only host1 hears the second outcome
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 4, 5)
+        cluster.power_off("coordinator0")
+        cluster.network.cuts[:] = [({"host2"}, {"coordinator0"})]
+        cluster.power_on("coordinator0")
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 5, 30)
+        assert [each.step for launch in launches_on(cluster, "host0") for each in launch.saves.own] == [2]
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+def test_a_new_leader_does_not_take_a_process_that_reuses_a_name_for_the_host_that_it_waits_for() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(job := start(cluster, history, [Action("snapshot"), FOR_GOOD]), 1)
+        cluster.network.cuts.append(({"host0"}, {"coordinator0"}))
+        job.kill()
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        cluster.hosts = ["spare"]
+        Job(cluster, history, MODEL, Program([Action("restore")], 1, reuses=job.launch.name))
+        restart = asyncio.create_task(restored_step(cluster, history))
+        await asyncio.sleep(4)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await restart == 1
+
+    play(script, Shape(domains=3, hosts=1))

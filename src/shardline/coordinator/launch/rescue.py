@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.launch.saves import Saves
-from shardline.coordinator.launch.snapshots import is_lost
+from shardline.coordinator.launch.snapshots import RESCUE_EXTRA_SECONDS, is_lost
 from shardline.coordinator.records import rules
 from shardline.errors import NotFoundError, NotSavedError
 from shardline.format.records import Run
@@ -98,7 +98,7 @@ class _Wait:
             self._failures_before = saves.schedule.failures
             saves.schedule.request(wanted[-1].sequence, True, now)
         has_failed = saves.schedule.failures - self._failures_before >= _FAILURES_MAX
-        is_late = now - self._began > membership.save_deadline + 3 * LOST_HOST_SECONDS
+        is_late = now - self._began > membership.save_deadline + RESCUE_EXTRA_SECONDS
         if saves.awaits_hosts(now) or not (has_failed or is_late or all(is_lost(each, now) for each in wanted)):
             return True
         for snapshot in wanted:
@@ -138,7 +138,9 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -
     later = [each for each in owner.live.values() if not each.is_snapshot] if owner else []
     candidates = [*owner.uncommitted_snapshots(), *later] if owner else []
     wanted = [each for each in candidates if each.sequence >= target[1] or each.state is StateOnLeader.COLLECTING]
-    if owner is None or all(is_lost(each, now) for each in wanted):
+    # If a host has only just lost its part, that save may still be copying, and so be unknown to us.
+    may_be_copying = owner and now - owner.part_lost_at < LOST_HOST_SECONDS
+    if owner is None or (not may_be_copying and all(is_lost(each, now) for each in wanted)):
         cause = rules.why_fenced(run, record) or why or "The job has rolled it back, or its hosts do not answer."
         raise NotSavedError(f"The newest snapshot of run {run.name!r} cannot be committed. {cause}")
     if not owner.schedule.is_requested:  # the leader has changed

@@ -55,7 +55,10 @@ class Saves:
         self.mirroring = snapshots.Mirroring(membership)
         self.schedule = snapshots.Schedule(membership, clock.now())
         self.commit_failure: CommitFailure | None = None
+        self.part_lost_at = -math.inf
+        """When a host last said that its copy of a snapshot is overwritten or damaged."""
         self._hosts_due = -math.inf
+        self._keeps_all_snapshots = False
         self._launch = launch
         self._context = context
         self._records = context.records
@@ -109,7 +112,8 @@ class Saves:
     def awaits_hosts(self, now: float) -> bool:
         """Whether hosts that have yet to find this leader may hold a save or a snapshot of which it knows nothing."""
         is_early = now < self._hosts_due + self.membership.stalled_seconds(now)
-        return is_early and len(self.membership.members) < self.record.world_size
+        # Counting ranks would not do, since a process that reuses the launch's name may stand in for a silent one.
+        return is_early and self.membership.digest != self.record.roster
 
     def in_flight(self) -> list[LeaderSave]:
         """The saves, and the snapshot that is open in the catalog, if there is one."""
@@ -131,7 +135,11 @@ class Saves:
         return self.live.get(opened.attempt) if (opened := self.record.open) else None
 
     def statuses(self) -> list[SnapshotStatus]:
-        return [SnapshotStatus(each.attempt, each.sequence, each.outcome) for each in self.snapshots()]
+        """An outcome waits for the release of the older snapshots, since a rank that hears it needs a free arena."""
+        return [
+            SnapshotStatus(each.attempt, each.sequence, None if self._keeps_all_snapshots else each.outcome)
+            for each in self.snapshots()
+        ]
 
     def outcomes(self) -> list[SaveOutcome]:
         return [*rules.outcomes(self.record), *self._news]
@@ -157,6 +165,8 @@ class Saves:
         save = self._save(host_save.attempt, now, host_save.seconds_left)
         save.barrier.add(host_save, agent, now)
         save.has_mirror_failed |= host_save.has_mirror_failed
+        if save.is_snapshot and host_save.failure and host_save.failure.serial is None:
+            self.part_lost_at = now
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
@@ -234,11 +244,12 @@ class Saves:
             return SaveOutcome(save.attempt, "failed", reason)
         if not (plan := await self._planner.plan(save, self.live.values())):
             return None
+        is_rescue = save.is_snapshot and self.schedule.is_rescue
         if save.is_snapshot and not self._is_open(save):
-            save.upload_deadline = clock.now() + self.membership.save_deadline
+            extra = snapshots.RESCUE_EXTRA_SECONDS if is_rescue else 0
+            save.upload_deadline = clock.now() + self.membership.save_deadline + extra
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
         attempt, seconds = save.attempt, save.deadline - clock.now()
-        is_rescue = save.is_snapshot and self.schedule.is_rescue
         if serial := await self._update(
             lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
         ):
@@ -310,14 +321,16 @@ class Saves:
         if self.mirroring.attempt and not self.mirroring.partners:
             self.wake()
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
-        for snapshot in [] if self.awaits_hosts(now) else snapshots.needless(whole, self.record.committed_sequence):
+        self._keeps_all_snapshots = self.awaits_hosts(now)
+        for snapshot in [] if self._keeps_all_snapshots else snapshots.needless(whole, self.record.committed_sequence):
             if snapshot is not opened and not snapshot.committing:
                 self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
         is_saving = any(
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
         )
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
-        if chosen and not is_saving:
+        # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
+        if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
             await self._step(chosen, opens=True)
 
     async def _fail(self, save: LeaderSave, outcome: SaveOutcome) -> None:

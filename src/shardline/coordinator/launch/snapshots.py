@@ -17,6 +17,8 @@ _MIRROR_SECONDS = 60.0
 _HUNG_SECONDS_MIN, _HUNG_GAPS = 30.0, 4
 """A job counts as hung after no snapshot for that many seconds, and for that many times its longest recent gap."""
 _RETRY_SECONDS_MAX = 300.0
+RESCUE_EXTRA_SECONDS = 3 * LOST_HOST_SECONDS
+"""A rescue's upload, and a restart's wait for it, may outlast `save_deadline` by this. No later save can replace it."""
 
 
 class Mirroring:

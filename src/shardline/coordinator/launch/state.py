@@ -276,4 +276,5 @@ class LaunchState:
             snapshot_commit=launch.last_snapshot_commit,
             commit_failure=self.saves.commit_failure,
             successor=self._successor(launch),
+            is_forgotten=bool(fenced) and self._launch is None,
         )
