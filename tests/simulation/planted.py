@@ -34,7 +34,7 @@ BUGS = {
     "no-witnesses-awaited": Bug(
         "unwitnessed commit",
         "coordinator/records/store.py",
-        {"await self._until(quorum.is_commit_witnessed, record_copy, None)": "pass"},
+        {"await self._until(quorum.is_commit_witnessed, record_copy, patience)": "True"},
     ),
     "two-witnesses-always-enough": Bug(
         "unwitnessed commit",
@@ -44,7 +44,7 @@ BUGS = {
     "inherited-commit-not-witnessed": Bug(
         "unwitnessed commit",
         "coordinator/records/store.py",
-        {"until(are_witnessed, seconds)": "until(lambda: True, seconds)"},
+        {"until(lambda: not unwitnessed(), seconds)": "until(lambda: True, seconds)"},
     ),
     "deleted-before-settled": Bug(
         "wrong deletion", "coordinator/records/store.py", {"live = tuple(sorted({*live, *old.live_serials}))": "pass"}

@@ -47,6 +47,7 @@ Request = JobRequest | _OfOperator
 
 _CRASHED_SECONDS = 3.0
 """After a launch's `LaunchState` crashes, its hosts get the error for this long. Then a new one replaces it."""
+_STUCK = "the run's last commit waits for enough storage nodes to take a copy of its record"
 
 
 class Handlers:
@@ -61,8 +62,15 @@ class Handlers:
     def resume_launches(self) -> None:
         for run in self._records.runs.values():
             for launch in run.launches:
-                if _needs_watching(run, launch):
+                if self._records.stuck.get(run.name) == launch.token:
+                    self._context.background.spawn(self._resume_once_settled(api.LaunchId(run.name, launch.token)))
+                elif _needs_watching(run, launch):
                     self._launch_state(api.LaunchId(run.name, launch.token))
+
+    async def _resume_once_settled(self, launch: api.LaunchId) -> None:
+        with contextlib.suppress(UnavailableError):  # this coordinator no longer leads, and will soon stop
+            await self._records.settle_if_stuck(launch.run)
+            self._launch_state(launch)
 
     async def serve(self, request: Request) -> Message:
         if isinstance(request, _OfLaunch):
@@ -118,6 +126,8 @@ class Handlers:
 
     async def _list(self, request: _Listing) -> Message:
         match request:
+            case operator_api.AwaitRescue(run) if run in self._records.stuck:
+                return operator_api.Flushed(True)
             case operator_api.AwaitRescue(run, step):
                 launches = [each.saves for name, each in self._launch_states.items() if name.run == run]
                 return await await_rescue(launches, step)
@@ -150,6 +160,8 @@ class Handlers:
                 await self._records.update(run, lambda record: rules.rewind(record, step, overwrite))
                 await self._records.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
+            case operator_api.Flush(run) if run in self._records.stuck:
+                raise UnavailableError(_STUCK)
             case operator_api.Flush(run):
                 launches = {name.token: each.saves for name, each in self._launch_states.items() if name.run == run}
                 return flush(request, self._records.run(run), launches, clock.now())
@@ -170,6 +182,8 @@ class Handlers:
             raise crash.error()
         if launch not in self._launch_states:
             check_run_name(launch.run)
+            if self._records.stuck.get(launch.run) == launch.token:  # we would take its committed save for an open one
+                raise UnavailableError(_STUCK)
             self._launch_states[launch] = launch_state = LaunchState(
                 launch, self._launch_states, self._context, self._pin_seconds
             )

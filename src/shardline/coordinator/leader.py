@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Collection, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -14,6 +15,7 @@ from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.election.transfer import Connections, LeadershipTransfer
 from shardline.coordinator.nodes.health import count_domains
 from shardline.coordinator.records import lineage, quorum, recovery
+from shardline.coordinator.records.store import STUCK_SECONDS
 from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.garbage import GarbageCollector
 from shardline.coordinator.upkeep.repair import Repair
@@ -162,6 +164,7 @@ class Leader:
         await records.load()
         self._is_loaded = True
         await registry.changed.until(lambda: len(registry.up()) == len(registry.nodes), _FIRST_POLLS_SECONDS)
+        overdue_at = math.inf
         while not self._is_serving:
             await registry.changed.until(self._has_news_for_the_start, None)
             async with self._starting:
@@ -170,8 +173,10 @@ class Leader:
                     return
                 if self._is_lost and not was_lost:
                     log.error("The catalog is behind the storage nodes. Run `shardline recover`.")
-                if not self._is_lost and self._may_begin() and await records.witness_inherited_commits(_LOOK_SECONDS):
-                    await self._begin()
+                if not self._is_lost and self._may_begin():
+                    overdue_at = min(overdue_at, clock.now() + STUCK_SECONDS)
+                    if await records.witness_inherited_commits(_LOOK_SECONDS, clock.now() > overdue_at):
+                        await self._begin()
         while not self._is_behind():
             newcomers = [node for node in registry.up() if records.store.nodes.get(node.name) != node.address]
             if newcomers or records.is_store_outdated():

@@ -395,7 +395,9 @@ def test_a_flush_waits_for_the_save_that_has_taken_its_snapshot_s_arena() -> Non
     play(script, Shape(domains=3, hosts=2))
 
 
-def test_a_flush_waits_for_a_save_that_has_taken_the_arena_and_is_still_copying(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_flush_waits_for_a_save_that_has_taken_the_arena_and_is_still_copying(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     """The upload finds the arena overwritten before the leader can know of the save."""
 
     async def script(cluster: Cluster, history: History) -> None:

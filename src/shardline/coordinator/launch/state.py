@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
@@ -34,6 +35,8 @@ from shardline.protocol.coordinator_api import (
 from shardline.protocol.messages import Failure
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
+
+log = logging.getLogger(__name__)
 
 _TICK_SECONDS = 0.1
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
@@ -218,6 +221,10 @@ class LaunchState:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
         launch, asked, now = self._launch, self._asked_restores[number], clock.now()
         if launch is None or number < launch.restores or asked.rewinds:
+            return False
+        if self._id.run in self._records.stuck:
+            log.warning("A restore did not wait for the newest step of %r: the store cannot commit it.", self._id.run)
+            self._rescue = None
             return False
         if self._rescue is None:
             others = [

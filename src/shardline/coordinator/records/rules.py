@@ -207,6 +207,24 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
     launch.committed_sequence, launch.open = launch.open.sequence, None
 
 
+def beside_commit(before: Run, changed: Run, committed: Run) -> Run | None:
+    """Combine a change and a save's commit, each made to `before`, as if the change had come first.
+
+    Return None unless the change is confined to other launches, as joining and restoring are.
+    """
+    writer = writer_of(committed)
+    is_confined = msgspec.structs.replace(changed, launches=before.launches, next_epoch=before.next_epoch) == before
+    if not is_confined or find_launch(changed, writer.token) != find_launch(before, writer.token):
+        return None
+    launches = [writer if each.epoch == writer.epoch else each for each in changed.launches]
+    return msgspec.structs.replace(committed, launches=launches, next_epoch=changed.next_epoch)
+
+
+def writer_of(run: Run) -> Launch:
+    """The launch that has saved the latest checkpoint."""
+    return next(each for each in run.launches if each.epoch == run.checkpoints[-1].epoch)
+
+
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
     require_step(run, step)
     if is_kept:

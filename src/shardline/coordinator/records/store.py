@@ -5,12 +5,16 @@ or `Records.runs`. So a node with a newer record than the catalog's proves that 
 
 A commit is written twice. The first version lets the nodes delete nothing. Once a quorum holds it, a second version
 marks it as settled. The nodes then delete what it has retired, and a later leader need not replicate it before serving.
+
+If the witnesses stop taking writes between the two, the commit is *stuck*. It can be neither shown nor withdrawn, so
+the first version also carries the run as it was. Other launches join and restore from that until the commit settles.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -39,10 +43,16 @@ _LAST_WITNESS_SECONDS = 0.5
 _COMMIT_PATIENCE_SECONDS = 10.0
 """How long a commit waits for enough nodes that could witness it, before it fails without having been written."""
 _OPERATOR_PATIENCE_SECONDS = 2.0
+STUCK_SECONDS = 30.0
+"""A save's commit that has found no quorum for this long is stuck. Restores then go on without it."""
 
 
 def copy_of(record: T) -> T:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))
+
+
+def _run_in(body: bytes) -> Run:
+    return msgspec.msgpack.decode(body, type=Run)
 
 
 def _as_node(holder: recovery.RecordHolder) -> NodeState:
@@ -57,6 +67,8 @@ class Records:
     def __init__(self, leadership: Leadership, registry: NodeRegistry) -> None:
         self.store = Store()
         self.runs: dict[str, Run] = {}
+        self.stuck: dict[str, str] = {}
+        """For each run whose commit is stuck, the token of the launch that made it."""
         self.location: tuple[str, ...] = ()
         """Where the catalog is. The nodes learn it from the store's record, and repeat it to every coordinator."""
         self._leadership = leadership
@@ -135,16 +147,24 @@ class Records:
             if record_copy.key != STORE_KEY and not record_copy.is_settled
         ]
 
-    async def witness_inherited_commits(self, seconds: float) -> bool:
-        """Replicate the commits that the last leader may have left unfinished. Return whether all have a quorum."""
+    async def witness_inherited_commits(self, seconds: float, is_overdue: bool) -> bool:
+        """Replicate the commits that the last leader may have left unfinished. Return whether the term may begin.
 
-        def are_witnessed() -> bool:
-            return all(quorum.is_inherited_commit_witnessed(each, self.store, self._nodes) for each in unsettled)
+        It may if all have a quorum. Once that `is_overdue`, the commits of saves may be left stuck.
+        """
 
-        unsettled = self.unsettled_commits()
+        def unwitnessed() -> list[RecordCopy]:
+            is_witnessed = quorum.is_inherited_commit_witnessed
+            return [each for each in self.unsettled_commits() if not is_witnessed(each, self.store, self._nodes)]
+
         for record_copy in self._record_copies.values():
             self._registry.replicate(record_copy)
-        return await self._registry.changed.until(are_witnessed, seconds)
+        if await self._registry.changed.until(lambda: not unwitnessed(), seconds):
+            return True
+        if may_begin := is_overdue and all(each.settled_body for each in unwitnessed()):
+            for record_copy in unwitnessed():
+                self._note_stuck(record_copy)
+        return may_begin
 
     def why_no_commit(self, soon: bool = False) -> Problem | None:
         """Say why no commit is possible now. With `soon`, record copies that are on their way count as delivered."""
@@ -175,7 +195,8 @@ class Records:
             self._registry.replicate(record_copy)
         await self.add_nodes(node for node in self._registry.nodes.values() if node.up)
         for record_copy in self.unsettled_commits():
-            self._apply(await self._allow_deletions(record_copy))
+            if record_copy.key.removeprefix(RUN_KEY_PREFIX) not in self.stuck:
+                self._apply(await self._allow_deletions(record_copy))
 
     def is_store_outdated(self) -> bool:
         self._follow_nodes(store := msgspec.structs.replace(self.store))
@@ -215,16 +236,39 @@ class Records:
     async def update(self, name: str, change: Callable[[Run], T]) -> T:
         """Apply one of the `rules` to a run, durably. Whatever changes its latest checkpoint counts as a commit."""
         key = RUN_KEY_PREFIX + name
-        async with self._locks[key]:
-            before = self.run(name)
-            run = copy_of(before)
-            result = change(run)
-            if run != before:
-                is_commit = run.checkpoints[-1:] != before.checkpoints[-1:]
-                if is_commit:
-                    await self._require_witnesses_at_hand()
-                await self._record(self._next_record_copy(key, msgspec.msgpack.encode(run), run, is_commit), is_commit)
-            return result
+        while True:
+            async with self._locks[key]:
+                before = self.run(name)
+                run = copy_of(before)
+                result = change(run)
+                if run == before:
+                    return result
+                if name not in self.stuck:
+                    await self._record_change(key, before, run)
+                    break
+                if combined := rules.beside_commit(before, run, _run_in(self._record_copies[key].body)):
+                    await self._record(self._next_unsettled_copy(key, combined, run))
+                    return result
+            await self._registry.changed.until(lambda: name not in self.stuck, None)
+        await self.settle_if_stuck(name)
+        return result
+
+    async def settle_if_stuck(self, name: str) -> None:
+        """Wait for the witnesses however long that takes, but without the run's lock, so that restores can go on."""
+        key = RUN_KEY_PREFIX + name
+
+        def is_witnessed() -> bool:
+            is_held = quorum.is_commit_witnessed(self._record_copies[key], self._newest_store, self._nodes)
+            return is_held and not quorum.could_outvote(self._newest_store, self._term, self._nodes)
+
+        while name in self.stuck:
+            await self._registry.changed.until(is_witnessed, None)
+            async with self._locks[key]:
+                if is_witnessed():  # a restore may have written a newer version meanwhile
+                    with self._ending_on_error():
+                        await self._settle(self._record_copies[key])
+                    del self.stuck[name]
+                    self._registry.changed.fire()
 
     async def require_witnessed(self, name: str, frees_space: bool = False) -> None:
         """Call this before telling an operator that a change to the run is done.
@@ -302,7 +346,7 @@ class Records:
     async def _require_witnesses_at_hand(self) -> None:
         """Fail a commit before it is written if no quorum is in reach.
 
-        Once written, it blocks its run until replicated.
+        Once written, it blocks the run's saves until replicated.
         """
         if not await self._registry.changed.until(lambda: not self.why_no_commit(), _COMMIT_PATIENCE_SECONDS):
             raise RefusedError(str(self.why_no_commit()))
@@ -330,9 +374,31 @@ class Records:
             is_settled=not is_commit,
         )
 
+    def _next_unsettled_copy(self, key: str, committed: Run, settled: Run) -> RecordCopy:
+        """Return another version of a commit that is stuck. It still belongs to the term that made it."""
+        return msgspec.structs.replace(
+            self._next_record_copy(key, msgspec.msgpack.encode(committed), committed, is_commit=True),
+            commit_term=self._record_copies[key].commit_term,
+            settled_body=msgspec.msgpack.encode(settled),
+        )
+
+    async def _record_change(self, key: str, before: Run, run: Run) -> None:
+        if is_commit := run.checkpoints[-1:] != before.checkpoints[-1:]:
+            await self._require_witnesses_at_hand()
+        record_copy = self._next_record_copy(key, msgspec.msgpack.encode(run), run, is_commit)
+        # Restores wait for a rewind however long it takes, or they would resume from the steps that it abandons.
+        if is_commit and run.checkpoints[-1] not in before.checkpoints:
+            record_copy = msgspec.structs.replace(record_copy, settled_body=msgspec.msgpack.encode(before))
+        await self._record(record_copy, is_commit)
+
     async def _record(self, record_copy: RecordCopy, is_commit: bool = False) -> None:
-        try:
+        with self._ending_on_error():
             await self._write_and_witness(record_copy, is_commit)
+
+    @contextlib.contextmanager
+    def _ending_on_error(self) -> Iterator[None]:
+        try:
+            yield
         except Exception:
             # The catalog may hold a change that we have not applied. If we went on, we could abort a committed save.
             self._leadership.end()
@@ -341,18 +407,28 @@ class Records:
     async def _write_and_witness(self, record_copy: RecordCopy, is_commit: bool) -> None:
         await self._write(record_copy)  # if `is_commit`, this is the commit point
         self._registry.replicate(record_copy)
-        # A commit waits for its witnesses however long that takes. Restores must work with fewer nodes.
-        if is_commit:
-            await self._until(quorum.is_commit_witnessed, record_copy, None)
-            record_copy = await self._allow_deletions(record_copy)
-            await self._registry.until_all_hold(record_copy, _LAST_WITNESS_SECONDS)
-        else:
+        patience = STUCK_SECONDS if record_copy.settled_body else None
+        if not is_commit:  # restores must work with fewer nodes than commits
             await self._until(quorum.is_witnessed_as_far_as_possible, record_copy, CONTROL_SECONDS)
+            self._apply(record_copy)
+        elif await self._until(quorum.is_commit_witnessed, record_copy, patience):
+            await self._settle(record_copy)
+        else:
+            self._note_stuck(record_copy)
+
+    def _note_stuck(self, commit: RecordCopy) -> None:
+        run = _run_in(commit.body)
+        self.stuck[run.name] = rules.writer_of(run).token
+        log.warning("The commit of step %d of run %r waits for witnesses", run.checkpoints[-1].step, run.name)
+
+    async def _settle(self, commit: RecordCopy) -> None:
+        record_copy = await self._allow_deletions(commit)
+        await self._registry.until_all_hold(record_copy, _LAST_WITNESS_SECONDS)
         self._apply(record_copy)
 
     async def _allow_deletions(self, commit: RecordCopy) -> RecordCopy:
         """Record that a quorum holds the commit. Nodes may then delete what it retired, and no leader waits for it."""
-        record_copy = self._next_record_copy(commit.key, commit.body, msgspec.msgpack.decode(commit.body, type=Run))
+        record_copy = self._next_record_copy(commit.key, commit.body, _run_in(commit.body))
         await self._write(record_copy)
         self._registry.replicate(record_copy)
         return record_copy
@@ -362,8 +438,9 @@ class Records:
         is_witnessed: Callable[[RecordCopy, Store, Collection[NodeState]], bool],
         record_copy: RecordCopy,
         seconds: float | None,
-    ) -> None:
-        await self._registry.changed.until(lambda: is_witnessed(record_copy, self._newest_store, self._nodes), seconds)
+    ) -> bool:
+        changed = self._registry.changed
+        return await changed.until(lambda: is_witnessed(record_copy, self._newest_store, self._nodes), seconds)
 
     async def _write(self, record_copy: RecordCopy) -> None:
         old_revision, value = (
@@ -396,6 +473,6 @@ class Records:
                 if not node.node_report:
                     node.domain = self.store.domain_of(node.name)
         else:
-            run = msgspec.msgpack.decode(record_copy.body, type=Run)
-            self.runs[run.name] = run
+            run = _run_in(record_copy.body)
+            self.runs[run.name] = _run_in(record_copy.settled_body) if record_copy.settled_body else run
             self._registry.set_open_saves(run.name, rules.open_serials(run))
