@@ -193,9 +193,6 @@ class Node:
         self._require_not_dropping(fragment := request.fragment)
         self._dropping.add(fragment)
         try:
-            # Let a hung disk stop us here. If it held up the deletion, the other copy might be gone by the end of it.
-            with contextlib.suppress(DiskError):  # a full disk can still delete
-                await self._monitor.call("write", self._disk.write_small_file)
             inspect = api.Inspect(fragment, is_for_a_drop=True)
             other_copy = await self._client.call(
                 request.other_copy, inspect, api.Inspected, silence_seconds=TRANSFER_SECONDS

@@ -6,6 +6,7 @@ import math
 import statistics
 from collections.abc import Iterator
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -60,7 +61,7 @@ class SegmentReader:
 
         Raise `UnavailableError` if nodes that are silent now might help, and `DataLossError` if none can.
         """
-        segment = placement.segment
+        segment, damaged = placement.segment, list[tuple[int, str]]()
         holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
         async with self._buffers.borrow() as buffer:
             stats = self._node_stats.get(save) or NodeStats()
@@ -76,23 +77,33 @@ class SegmentReader:
                     )
                     if decoded.intact.all():
                         return decoded.checksums
-                    self._report_damage(fetch)
+                    damaged = self._report_damage(fetch)
             finally:
                 self._slow.add(await fetch.close())
+        if replaceable := [holder for holder in damaged if fetch.has_duplicate(holder[0])]:
+            others = [holder for holder in placement.holders if holder not in replaceable]
+            return await self.read(save, msgspec.structs.replace(placement, holders=others), blocks, out)
         has_hope = not placement.is_complete or any(isinstance(each, UnavailableError) for each in fetch.errors)
         raise (UnavailableError if has_hope else DataLossError)(
             f"A part of run {save.run!r} cannot be read: it needs {segment.k} intact fragments of {segment.width}, "
             f"and {len(fetch.records)} came, intact or not{''.join(f'; {each}' for each in fetch.errors[:3])}"
         )
 
-    def _report_damage(self, fetch: "_Fetch") -> None:
+    def _report_damage(self, fetch: "_Fetch") -> list[tuple[int, str]]:
+        """Return the holders of the damaged fragments, and have each of them check its file."""
+
         async def report(node: str, fragment: Fragment) -> None:
             with contextlib.suppress(ShardlineError):
                 await self._client.call(node, Inspect(fragment, fetch.blocks[0] // SECTION_BLOCKS), Inspected)
 
-        for index, records in fetch.records.items():
-            if not check(fetch.segment, index, fetch.blocks, records).all():
-                self._background.spawn(report(fetch.sources[index], Fragment(fetch.save, fetch.segment, index)))
+        damaged = [
+            (index, fetch.sources[index])
+            for index, records in fetch.records.items()
+            if not check(fetch.segment, index, fetch.blocks, records).all()
+        ]
+        for index, node in damaged:
+            self._background.spawn(report(node, Fragment(fetch.save, fetch.segment, index)))
+        return damaged
 
 
 class _Fetch:
@@ -156,7 +167,20 @@ class _Fetch:
             if is_overdue or len(stalled) > spares:
                 spares, last_change = spares + 1, now
                 self._laggards.update(self.sources[index] for index in (self._pending if is_overdue else stalled))
+            elif silent := [index for index in stalled if self.has_duplicate(index)]:
+                await self._turn_to_duplicate(silent[0])
         return True
+
+    def has_duplicate(self, index: int) -> bool:
+        """Whether another node has this fragment too, and has not been asked."""
+        return any(holder[0] == index and holder not in self._asked_again for holder in self._untried)
+
+    async def _turn_to_duplicate(self, index: int) -> None:
+        """Both copies would arrive in the same buffer, so end the silent node's request. It may be asked once more."""
+        holder = index, self.sources[index]
+        await cancel_all([self._pending[index]])
+        self._asked_again.add(holder)
+        self._untried.append(holder)
 
     async def close(self) -> set[str]:
         """End the requests, and return the nodes that were too slow or silent."""

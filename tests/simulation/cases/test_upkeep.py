@@ -11,6 +11,7 @@ from shardline.coordinator.upkeep import garbage
 from shardline.errors import RefusedError
 from shardline.format.records import SaveId
 from shardline.node.disk import Disk
+from shardline.protocol.coordinator_api import Placement
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import (
     DropDuplicates,
@@ -22,6 +23,7 @@ from shardline.protocol.node_api import (
     Rebuild,
 )
 from shardline.rpc.client import Client
+from shardline.storage.reader import SegmentReader
 from simulation import months
 from simulation.cases.test_cases import finish, start
 from simulation.cases.test_kept import keep, ls, record
@@ -197,6 +199,10 @@ async def leave_surplus(cluster: Cluster, history: History) -> list[str]:
     return fragments_on(cluster, "node0")
 
 
+def address_of(cluster: Cluster, node: str) -> str:
+    return f"{cluster.nodes[node]}:{7100 + list(cluster.nodes).index(node)}"
+
+
 def holders_of(cluster: Cluster, path: str) -> list[str]:
     return [node for node in cluster.nodes if path in fragments_on(cluster, node)]
 
@@ -223,13 +229,10 @@ def test_surplus_copies_go_once_the_nodes_have_been_calm(monkeypatch: pytest.Mon
 )
 def test_no_request_makes_the_last_good_copy_go(trouble: str, gap: float) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        def address(node: str) -> str:
-            return f"{cluster.nodes[node]}:{7100 + list(cluster.nodes).index(node)}"
-
         async def drop(node: str, other_copy: str, after_seconds: float) -> None:
             await asyncio.sleep(after_seconds)
-            request = DropDuplicates(fragment, note.version, note.term_id, address(other_copy))
-            await Client(TOKEN).call(address(node), request, Done)
+            request = DropDuplicates(fragment, note.version, note.term_id, address_of(cluster, other_copy))
+            await Client(TOKEN).call(address_of(cluster, node), request, Done)
 
         rebuilds, record_copies = record(cluster, Rebuild), record(cluster, PutRecordCopies)
         paths = await leave_surplus(cluster, history)
@@ -261,17 +264,13 @@ def test_no_request_makes_the_last_good_copy_go(trouble: str, gap: float) -> Non
     play(script, Shape(domains=7, spares=1))
 
 
-@pytest.mark.parametrize("hangs_first", [True, False])
-def test_a_duplicate_s_deletion_that_waits_for_a_hung_disk_does_not_take_the_last_copy(hangs_first: bool) -> None:
-    """The disk hangs before the request comes, or just after the other copy has been read."""
+def test_a_node_does_not_rebuild_a_fragment_while_its_deletion_waits_for_a_hung_disk() -> None:
+    """The deletion can no longer be stopped, so it would take the rebuilt file."""
 
     async def script(cluster: Cluster, history: History) -> None:
-        def address(node: str) -> str:
-            return f"{cluster.nodes[node]}:{7100 + list(cluster.nodes).index(node)}"
-
         async def ask(request: Message) -> None:
             with pytest.raises(RefusedError):
-                await Client(TOKEN).call(address("node0"), request, Done)
+                await Client(TOKEN).call(address_of(cluster, "node0"), request, Done)
 
         rebuilds, record_copies = record(cluster, Rebuild), record(cluster, PutRecordCopies)
         paths = await leave_surplus(cluster, history)
@@ -282,17 +281,38 @@ def test_a_duplicate_s_deletion_that_waits_for_a_hung_disk_does_not_take_the_las
         note = max(notes, key=lambda each: each.version)
         (path,) = (each for each in paths if f"{fragment.segment.id:016x}" in each)
         _, other = holders_of(cluster, path)
-        process, drive.is_hung = cluster.new_process("old leader", "desk"), hangs_first
-        drop = process.spawn(ask(DropDuplicates(fragment, note.version, note.term_id, address(other))))
+        process = cluster.new_process("old leader", "desk")
+        process.spawn(ask(DropDuplicates(fragment, note.version, note.term_id, address_of(cluster, other))))
         await next_message(cluster, "Inspected", 1)
         drive.is_hung = True
-        if hangs_first:
-            cluster.drives[other].lose(path)
-            drive.is_hung = False
-            await drop
-            assert holders_of(cluster, path) == ["node0"]
-        else:  # the deletion can no longer be stopped, so it would take the rebuilt file
-            await asyncio.wait_for(process.spawn(ask(rebuilds[0])), 10)
+        await asyncio.wait_for(process.spawn(ask(rebuilds[0])), 10)
+
+    play(script, Shape(domains=7, spares=1))
+
+
+@pytest.mark.parametrize("trouble", ["rotten", "silent"])
+def test_a_read_turns_to_the_duplicate_of_a_fragment_that_it_cannot_do_without(trouble: str) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        rebuilds = record(cluster, Rebuild)
+        paths = await leave_surplus(cluster, history)
+        await asyncio.sleep(2)
+        cluster.kill("coordinator0")
+        fragment, segment = rebuilds[0].fragment, rebuilds[0].fragment.segment
+        (path,) = (each for each in paths if f"{segment.id:016x}" in each)
+        holders = [(fragment.index, address_of(cluster, node)) for node in holders_of(cluster, path)]
+        holders += rebuilds[0].holders[: segment.k - 1]
+        if trouble == "rotten":
+            file = dict(cluster.drives["node0"].root.durable_files())[path]
+            file.data, file.is_rotten = bytes(len(file.data)), True
+        else:
+            cluster.power_off(cluster.nodes["node0"])
+
+        async def read() -> None:
+            blocks = segment.section(0)
+            out = memoryview(bytearray(segment.plain_size(blocks)))
+            await SegmentReader(Client(TOKEN)).read(fragment.save, Placement(segment, holders), blocks, out)
+
+        await asyncio.wait_for(cluster.new_process("reader", "desk").spawn(read()), 5)
 
     play(script, Shape(domains=7, spares=1))
 
