@@ -277,3 +277,9 @@ The two planted bugs that name the changed lines plant the same faults. No secon
 The first version of this test paused five of six nodes, let the job train one more step and save, and waited for the sixth node to have fragments of that save. It never had any.
 The step took longer than the 3 s after which the leader takes a silent node for down, so the store rightly failed the save at once, and there was no save in flight to kill.
 The test now holds back the fragments for those five nodes in a proxy, so the fault begins with the upload. Its workload, limits and assertions are the same. No second reader has checked this yet.
+## A duplicate that is lost between its check and the deletion of the other
+
+In seed 10310044 node2 told node0 that its copy of a fragment was intact. Its disk was emptied 2 ms later, and node0 then deleted its own copy, which the auditor called a wrong deletion.
+No store can prevent that, and the segment had its full width without node0's copy, so this is the loss of one node. Seeds 10003870 and 10103867 were alike, with a hung disk between the answer and the deletion.
+The auditor now accepts one such deletion if the deleting node had asked about that very file, and the node that answered really had it, synced and intact, when it answered. Every other deletion is judged as before,
+and a run prints how often this happened. The check does accept more than it did, so it needs a second reader, and it has not had one yet.

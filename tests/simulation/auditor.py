@@ -21,7 +21,7 @@ from shardline.format.records import STORE_KEY, Checkpoint, Run, SaveId, Store
 from shardline.format.segments import M_MAX, Segment, check, decode
 from shardline.protocol.coordinator_api import NodeHeartbeat
 from shardline.protocol.messages import Failure, Message
-from shardline.protocol.node_api import GetRecords, NodeReport, PollNode, PutFragment
+from shardline.protocol.node_api import GetRecords, Inspect, Inspected, NodeReport, PollNode, PutFragment
 from simulation.cluster import ROOT, Cluster
 from simulation.disk import File, Mount
 from simulation.doubts import Doubts
@@ -78,6 +78,10 @@ class Auditor:
         """When a poll was last sent to each machine, and when each node last answered one."""
         self._destroyed: list[tuple[float, Copy]] = []
         """Each with the time of the last poll that may have seen it."""
+        self._drops: dict[str, tuple[str, str]] = {}
+        """For each node that has asked about a duplicate, the file's path and the machine that it has asked."""
+        self._vouched: dict[str, str] = {}
+        """For each such node, the path, once the other node has answered that it has the file, and really had it."""
         cluster.etcd.on_write = self._check_record
         cluster.taps.append(self._check_message)
         for name in cluster.nodes:
@@ -186,6 +190,17 @@ class Auditor:
                 self.doubts.note_message(sender.name, target, message)
             case PutFragment() if sender.name == cluster.leader():
                 self._last_put[message.fragment.save] = cluster.loop.now
+            case Inspect(fragment, is_for_a_drop=True) if sender.name in cluster.nodes:
+                own = (path for path, _ in cluster.drives[sender.name].root.durable_files())
+                wanted = fragment.save, fragment.segment, fragment.index
+                self._drops[sender.name] = next((each for each in own if _parse_fragment(each) == wanted), ""), target
+                self._vouched.pop(sender.name, None)
+            case Inspected(is_intact=True) if sender.name in cluster.nodes:
+                for node, (path, machine) in self._drops.items():
+                    is_answer = node != sender.name and (machine, cluster.nodes[node]) == (sender.machine, target)
+                    file = cluster.drives[sender.name].root.durable_file(path) if is_answer and path else None
+                    if file and not file.is_rotten:
+                        self._vouched[node] = path
             case GetRecords() if sender.machine in cluster.hosts:
                 self.blocks_read += len(message.blocks) / message.fragment.segment.k
             case Failure(kind="CatalogLostError"):
@@ -203,7 +218,11 @@ class Auditor:
                 return
             others = (self._cluster.drives[name].root for name in self._cluster.nodes if name != node)
             replica_pairs = (root.durable_file(path) for root in others)
+            was_vouched_for = self._vouched.pop(node, None) == path
+            self._drops.pop(node, None)
             if named and any(other_copy and not other_copy.is_rotten for other_copy in replica_pairs):
+                return
+            if named and self._cluster.excuses("duplicate lost after its node had vouched for it", was_vouched_for):
                 return
         match = _SAVE_PATH.fullmatch(path) if verb == "remove" and node not in self.store.drained else None
         if match and not (match[1] and SaveId(match[1], int(match[2])) in self._dead):
