@@ -69,10 +69,10 @@ class Incidents(Progress):
     async def nearly_full_disks(self) -> None:
         """The disks have room for two saves, and not for what repair makes of two nodes that are away for a while."""
         cluster, model, kept = self._cluster, Model("large", (128, 256)), 12
-        sizes = [sum(drive.root.size() for drive in cluster.drives.values())]
         await self._train(model, saves=kept)
-        sizes.append(sum(drive.root.size() for drive in cluster.drives.values()))
-        room = 2 * (sizes[1] - sizes[0]) // kept // len(self._nodes())
+        # Only this run's files count, since another run may retire checkpoints meanwhile.
+        size = sum(len(each.file.data) for each in self._auditor.copies() if each.save.run == model.run)
+        room = 2 * size // kept // len(self._nodes())
         for drive in cluster.drives.values():
             drive.capacity = drive.root.size() + scale.RESERVED_BYTES + room
         await self._be_away(self._random.sample(self._nodes(), 2), 12)
