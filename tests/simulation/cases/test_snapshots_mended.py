@@ -1,10 +1,13 @@
 """Bugs in snapshots that the simulator or a review has found. Each is cut down to the faults that matter."""
 
 import asyncio
+from collections.abc import Callable
 
 import pytest
 
 from shardline.admin.client import until_committed
+from shardline.coordinator.records.store import Records
+from shardline.format.records import Run
 from shardline.rpc.client import Client, LeaderClient
 from shardline.worker.protocol import WorkerProtocol
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
@@ -468,3 +471,25 @@ def test_a_new_leader_does_not_take_a_process_that_reuses_a_name_for_the_host_th
         assert await restart == 1
 
     play(script, Shape(domains=3, hosts=1))
+
+
+def test_the_leader_does_not_open_a_snapshot_again_whose_commit_has_yet_to_hear_that_it_was_superseded(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """A save closes the snapshot in the catalog and fails, all while the snapshot's commit waits for the run's lock."""
+
+    async def close_first(records: Records, name: str, change: Callable[[Run], object]) -> object:
+        if change.__qualname__.startswith("commit.") and not closed:
+            closed.append(name)
+            await update(records, name, lambda run: setattr(run.launches[-1], "open", None))
+            await asyncio.sleep(1)
+        return await update(records, name, change)
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(start(cluster, history, [Action("snapshot"), FOR_GOOD], commit_every=0.01), 1)
+        await asyncio.sleep(10)
+        assert closed and len(history.commits) == 1
+
+    update, closed = Records.update, list[str]()
+    monkeypatch.setattr(Records, "update", close_first)
+    play(script, Shape(domains=3, hosts=2))

@@ -75,3 +75,22 @@ def test_a_restart_that_went_on_without_a_stuck_commit_saves_once_it_has_settled
         assert await restored_step(cluster, history) == 3
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_restore_fails_at_once_if_a_rollback_of_the_catalog_has_erased_its_launch() -> None:
+    """The full disks took no copy of the launch's record. The restore used to wait for the job's whole timeout."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await outcomes(start(cluster, history, [Action("save")]), 1)
+        await asyncio.sleep(3)
+        set_full(cluster, True)
+        keys = dict(cluster.etcd.keys)
+        reader = Job(cluster, history, MODEL, Program([Action("restore", after_seconds=5)], 1, read_only=True))
+        await asyncio.sleep(3)
+        cluster.kill("coordinator0")
+        cluster.etcd.keys = keys
+        cluster.start("coordinator0")
+        assert await reader.changed.until(lambda: reader.errors, 20)
+        assert "forgotten" in reader.errors[0]
+
+    play(script, Shape(domains=3))
