@@ -17,7 +17,7 @@ from shardline.coordinator.status.overview import Overview
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.upkeep.drain import set_draining
 from shardline.coordinator.upkeep.repair import Repair
-from shardline.errors import NotFoundError, RefusedError, UnavailableError
+from shardline.errors import NotFoundError, PinExpiredError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, Launch, Run, check_run_name
 from shardline.format.timeline import pack_timeline
 from shardline.protocol import coordinator_api as api
@@ -76,7 +76,11 @@ class Handlers:
         if isinstance(request, _OfLaunch):
             return await self._serve_launch(request)
         if isinstance(request, _OfManifest):
-            return await self._read_manifest(request)
+            try:
+                return await self._read_manifest(request)
+            except PinExpiredError:  # a deposed leader does not know of the checkpoints and pins of its successor
+                await self._context.leadership.confirm()
+                raise
         await self._context.leadership.confirm()  # or a deposed leader would answer from outdated records
         return await (self._list(request) if isinstance(request, _Listing) else self._handle_admin(request))
 

@@ -322,7 +322,8 @@ class Saves:
             self.wake()
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
         self._keeps_all_snapshots = self.awaits_hosts(now)
-        for snapshot in [] if self._keeps_all_snapshots else snapshots.needless(whole, self.record.committed_sequence):
+        committed = self.record.committed_sequence
+        for snapshot in [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now):
             if snapshot is not opened and not snapshot.committing:
                 self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
         is_saving = any(

@@ -155,15 +155,17 @@ class Schedule:
             self.request(newest, is_failing, now)
 
 
-def needless(snapshots: Sequence[LeaderSave], committed_sequence: int) -> list[LeaderSave]:
+def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: float) -> list[LeaderSave]:
     """Return the snapshots whose arenas the workers can have back, unless they are being committed.
 
     The newest held snapshot stays until a newer one is held or committed, so that the loss of a host cannot lose it. A
     newer one that is only staged stays beside it. One that has no outcome yet stays too, as its mirror is still being
-    made.
+    made. So does the newest that needs no silent host, since an earlier leader may have told a rank that it is held.
     """
     useful = [each for each in snapshots if each.outcome and each.sequence > committed_sequence and each.is_sound]
-    kept = [*[each for each in useful if each.outcome == "held"][-1:], *useful[-1:]]
+    held = [each for each in useful if each.outcome == "held"]
+    at_hand = [each for each in useful if _is_at_hand(each, now)] if len(useful) > 2 else []
+    kept = [*held[-1:], *at_hand[-1:], *useful[-1:]]
     return [each for each in snapshots if not each.is_sound or (each.outcome and each not in kept)]
 
 
