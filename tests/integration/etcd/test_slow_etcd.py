@@ -39,5 +39,5 @@ def test_a_leader_steps_down_only_after_three_reads_in_a_row_have_failed(monkeyp
     miss, ours = UnavailableError("timed out"), Entry(b"here:1", 7)
     answers = [miss, miss, ours, ours, None, miss, miss, miss]  # a good round reads two keys and the challenge
     catalog = mock.Mock(**{"get.side_effect": answers})
-    asyncio.run(leadership.Leadership(catalog, ours.revision).defend(mock.Mock()))
+    asyncio.run(leadership.Leadership(catalog, ours.revision, "here:1").defend(mock.Mock()))
     assert catalog.get.call_count == len(answers)

@@ -41,8 +41,9 @@ _WRITE_SECONDS = 30.0
 class Leadership:
     """The right to write to the catalog, for as long as nobody else has claimed it."""
 
-    def __init__(self, catalog: Catalog, revision: int) -> None:
+    def __init__(self, catalog: Catalog, revision: int, address: str) -> None:
         self.catalog = catalog
+        self._address = address
         self.writes = 0
         self.revision = revision
         self._newest_write = revision, _LEADER
@@ -103,7 +104,8 @@ class Leadership:
         revision, key = self._newest_write
         leader = self.catalog.get(_LEADER)
         written = self.catalog.get(key)  # a rollback can undo this and leave the leader key as it is
-        if leader is None or leader.revision != self.revision or written is None or written.revision < revision:
+        # After a rollback, the catalog can give our revision to another coordinator's claim.
+        if leader != (self._address.encode(), self.revision) or written is None or written.revision < revision:
             self._ended.set()
         if self._ended.is_set():
             raise UnavailableError("this coordinator no longer leads")
@@ -156,7 +158,7 @@ async def campaign(
                 and (may_claim is None or await may_claim())
                 and (revision := await in_thread(catalog.transact, expect, claim))
             ):
-                return Leadership(catalog, revision)
+                return Leadership(catalog, revision, address)
         except Exception as error:  # a standby must survive any error of the catalog
             if last_trouble != str(error):
                 log.warning("The catalog is unavailable: %s", error, exc_info=not isinstance(error, ShardlineError))

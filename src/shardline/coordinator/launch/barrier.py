@@ -86,6 +86,11 @@ class SaveBarrier:
             if save.report:
                 part.reports[holder] = save.report
 
+    def note_release(self, holder: PartHolder) -> None:
+        if any(holder in part.holders for part in self.parts.values()):
+            outcome = SaveOutcome(self.attempt, "failed", "An earlier leader let its hosts drop it for a newer one.")
+            self.failures.setdefault(holder, PartFailure(outcome, None))
+
     @property
     def is_complete(self) -> bool:
         """Whether every rank is in a part."""
