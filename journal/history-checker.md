@@ -486,12 +486,12 @@ After each round of fixes its parts ran again on separate machines, so that a ro
 |---|---|---|
 | c2004cb | History checker, 3,074 faults | 4 sound programs were stopped for [unequal restores](handling-failures.md#a-slow-restore-was-taken-for-a-missing-one), which is fixed. 2 rewinds timed out while the test suite shared the machine. |
 | 0e96f7c | Seeds from 7000000, 10,000 of them | 5 fail. Each was diagnosed and mended. |
-| Before 57b6b80 | Seeds from 8000000, 10,000 of them | 9 fail. All but [8000385](witnesses.md#not-fixed-every-disk-fills-in-the-middle-of-a-commit) are mended. |
+| Before 57b6b80 | Seeds from 8000000, 10,000 of them | 9 fail. All but [8000385](witnesses.md#every-disk-fills-in-the-middle-of-a-commit) are mended. |
 | 57b6b80 | Two runs of the history checker at once, at a load of 150 to 180 on 32 cores | 323 violations: calls that raised, missed floors, and two stores that never got going. The calls that we read had timed out. Running them together was our mistake. |
 | 8a469d1 | Seeds from 9000000, 10,000 of them | 3 fail. 9001404, a crash in `recover`, is fixed in 0a29a57. |
 | 0a29a57 | History checker, 18 stores on a machine each, 3,077 faults | 3 violations. No restore was wrong, and no commit or held snapshot was lost. |
 
-These are still open. None of them loses data.
+These were open then, and none of them loses data. The first two are [fixed since](#four-more-sweeps).
 
 - **Seed 8000385.** If every disk fills in the middle of a commit, restores of that run wait until there is room.
 - **Seed 9000334.** A job skipped one snapshot that it need not have, just after a snapshot's outcome. The cause is not known.

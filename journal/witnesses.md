@@ -94,11 +94,19 @@ would miss an old folder that was put back. A disk can still be emptied just aft
 
 Seed 8007032 failed with `unsafe quorum`, because `recover --force` wrote a store record with no quorum and no domains, so the rule for records of an older release took seven nodes on three servers for seven
 domains, of which a commit needed two. The leader usually replaces that quorum at once, but here most disks were read-only and it could not, so the recovery now builds its quorum with `quorum_of` from the nodes' real domains.
-## Not fixed: every disk fills in the middle of a commit
 
-Seed 8000385 still fails, and its check is right. The disks filled after the leader had checked the save's fragments and found enough witnesses at hand, but before the commit's record copy reached them.
+## Every disk fills in the middle of a commit
+
+Seed 8000385 failed, and its check was right. This is how it was before the fix. The disks filled after the leader had checked the save's fragments and found enough witnesses at hand, but before the commit's record copy reached them.
 The commit is then in the catalog, and `Records.update` holds the run's lock while it waits for witnesses without a limit, so a reader cannot join. A new leader waits too, in `witness_inherited_commits`.
 A script that fills the disks when the unsettled copy is sent showed both: no restore in 60 s, and a restore within 10 s once there was room.
 
 We built neither of the two short ways out. If readers were given the unwitnessed step, a lost catalog could take back a step that a job has restored. If the leader withdrew the commit, a node that had stored it
 could bring it back in a recovery, after others had deleted its fragments. A sound fix lets readers join and pin the last settled checkpoint while the commit waits, also under a new leader.
+
+That is what we then built. A save's first record also carries the run as it was, in `settled_body`, and the leader shows only that until the commit has settled. After 30 s without a quorum the commit counts as stuck, and
+the leader releases the run's lock. A change that touches only other launches is then made to both versions (`rules.beside_commit`), and every other change waits. A new leader begins after the same 30 s, and
+does not serve the launch that made the commit, whose save it would take for an open one. The price is that the first of a commit's two records is about twice as large. We did not measure that, nor build a smaller difference in its place.
+
+The 30 s protect the fifth promise, since a restart does not wait for a stuck commit. To run the new code more often, we ran 2,400 seeds with 0.01 s in its place. They had 89 restarts from an older step, as they must, and no
+unwitnessed commit or wrong deletion. Two other seeds failed, in the ways that 10106347 and 10311372 fail [without that change](history-checker.md#four-more-sweeps), to judge by their messages.
