@@ -491,7 +491,7 @@ After each round of fixes its parts ran again on separate machines, so that a ro
 | 8a469d1 | Seeds from 9000000, 10,000 of them | 3 fail. 9001404, a crash in `recover`, is fixed in 0a29a57. |
 | 0a29a57 | History checker, 18 stores on a machine each, 3,077 faults | 3 violations. No restore was wrong, and no commit or held snapshot was lost. |
 
-These were open then, and none of them loses data. The first two are [fixed since](#four-more-sweeps).
+These were open then, and none of them loses data. The first two are [fixed since](#five-more-sweeps).
 
 - **Seed 8000385.** If every disk fills in the middle of a commit, restores of that run wait until there is room.
 - **Seed 9000334.** A job skipped one snapshot that it need not have, just after a snapshot's outcome. The cause is not known.
@@ -502,3 +502,47 @@ These were open then, and none of them loses data. The first two are [fixed sinc
 Seed 9003126 and the rewind [were fixed later](a-catalog-that-may-be-a-copy.md#recover-gave-up-an-intact-catalog). That seed had in fact lost a step, with the operator's consent.
 
 Each 10,000 new seeds still found something, so more defects of this rarity are likely.
+
+## Five more sweeps
+
+Each sweep ran fresh seeds on the code that had the fixes for the one before. A change to the source makes every seed another story, so each fix has a scripted case that fails without it.
+
+| Source, by the subject of its last commit | Seeds | Failures |
+|---|---|--:|
+| Let a run of the history checker go on while it has not met every kind of rescue | 20,000 from 10000000 | 2 |
+| The same, with first fixes for those two and for 9000334, not committed in that form | 20,000 from 10100000 | 11 or more, as some output was cut off |
+| Let restores go on from the last settled checkpoint while a commit is stuck | 12,000 from 10300000 | 5 |
+| Size the nearly full disks by the files of their own run | 15,600 from 10400000 | 5 |
+| Notice snapshots that a deposed leader has released, and a claim that reuses our revision | 5,100 from 10500000 | 1 |
+
+**The rate has not measurably fallen.** It is about 3 in 10,000, and most failures were of a kind that we saw once. These are fixed:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 10311372, 10304769 | A reader never asked for a fragment's duplicate. It raised `DataLossError` if the first copy was rotten, and waited 30 s if its node was silent. | It turns to the duplicate. |
+| 10405462 | Only the lost host had heard that a snapshot was held. The new leader took it for staged, and released it for a newer one that lacked that host. | The newest snapshot that needs no silent host stays too. |
+| 10117786 | A process that reused a launch's name ended a new leader's wait for the launch's real host. | The leader compares the roster, and not the number of ranks. |
+| 10004614 | With one slow node, each try at a rescue ended at the dead job's `save_deadline` of 3 s. | A rescue gets the 30 s more that the restart waits anyway. |
+| 10411261 | A deposed leader released a snapshot that the new one then opened, and waited for until its deadline. | The leader notices that a host lists a later snapshot and not this one. A job that takes no further snapshot can still wait. |
+| 10403827 | A deposed leader did not know its successor's checkpoint, and called the pin expired. | It first checks that it leads. |
+| 10407209 | A rolled-back etcd gave the leader's revision to another coordinator's claim, so both led. | The leader also compares the address. |
+| 10103295 | A rollback erased a launch's record, and its restore waited for the whole timeout. | The restore fails at once. |
+| 10116091 | The leader opened a snapshot again whose superseded commit had not ended yet. | It opens only a staged one. |
+| 10003870 | A duplicate's deletion waited for a hung disk, and then took the file that repair had just rebuilt there. | The node refuses that rebuild. |
+| 9000334 | A new leader told a snapshot's outcome while it still kept all older snapshots for the hosts that had not called. | Outcomes wait for that release. |
+
+A `flush` also failed if a host reported a lost arena before the save that took it was staged. It now waits 10 s for that save.
+
+One fix was wrong. We had a node write a small file before it asked about a duplicate, so that a hung disk would stop it before the check and not after. Seed 10310044 then lost the other copy within 2 ms of the check,
+which no store can prevent, so we removed the write and [replaced the auditor's check](replaced-tests.md#a-duplicate-that-is-lost-between-its-check-and-the-deletion-of-the-other).
+We had also suspected that write of the failures on nearly full disks, but the one that we traced to its end had nothing to do with it.
+
+These are open:
+
+- **10106347, the worst.** The catalog was emptied, and `recover` without `--force` rebuilt it from another store's disk, which had just been put into node0. The real nodes were then refused, and a restore found no checkpoint.
+- **10108909.** `recover --force` took the history of a copy's node, and offered to delete two real steps. The operator agreed.
+- **10501521.** After a rollback of the catalog, real nodes are refused as a clone's, and the store does not serve.
+- **10111057.** After `recover --force`, a quorum was replaced without a former quorum. The auditor had crashed earlier in that seed, so its word is in doubt.
+- **10112037** is like 10407209, but the two leaders overlapped for only half a second, which the leader's check may miss. The catalog's transactions compare only revisions.
+- **10305714, and probably 10300548, 10103631 and 10112010.** With room for three fragments on each disk, placement ignores the free space, and a writer that meets full disks narrows its stripe into still larger fragments. The save fails.
+- **10403884.** Agents that must stop also hold another run's snapshot, which would replace a kept step, so they wait their ten minutes. The drill allows 45 s.

@@ -109,4 +109,4 @@ the leader releases the run's lock. A change that touches only other launches is
 does not serve the launch that made the commit, whose save it would take for an open one. The price is that the first of a commit's two records is about twice as large. We did not measure that, nor build a smaller difference in its place.
 
 The 30 s protect the fifth promise, since a restart does not wait for a stuck commit. To run the new code more often, we ran 2,400 seeds with 0.01 s in its place. They had 89 restarts from an older step, as they must, and no
-unwitnessed commit or wrong deletion. Two other seeds failed, in the ways that 10106347 and 10311372 fail [without that change](history-checker.md#four-more-sweeps), to judge by their messages.
+unwitnessed commit or wrong deletion. Two other seeds failed, in the ways that 10106347 and 10311372 fail [without that change](history-checker.md#five-more-sweeps), to judge by their messages.

@@ -70,17 +70,16 @@ def test_a_new_leader_keeps_a_snapshot_that_only_a_lost_host_had_heard_to_be_hel
     """The other host takes step 1 for the newest held one, and step 3 was never mirrored."""
 
     async def script(cluster: Cluster, history: History) -> None:
-        actions = [Action("snapshot"), *(Action("snapshot", after_seconds=1, waits=False) for _ in range(2)), FOR_GOOD]
+        actions = [Action("snapshot"), Action("snapshot", after_seconds=1, waits=False), Action("snapshot"), FOR_GOOD]
         job = start(cluster, history, actions)
         await outcomes(job, 1)
-        await next_message(cluster, "BeginMirror", 5)
-        cluster.network.cuts.append(({"coordinator0"}, {"host1"}))
-        await asyncio.sleep(0.5)
-        assert job.outcomes == ["held"] * 3
         cluster.network.cuts.append(({"host0"}, {"host1"}))
-        await asyncio.sleep(1)
+        await asyncio.sleep(1.5)
+        cluster.network.cuts[:] = [({"coordinator0"}, {"host1"})]
+        cluster.network.retransmit()
+        assert await job.on_outcome.until(lambda: job.outcomes == ["held"] * 3, 5)
         cluster.power_off("coordinator0")
-        cluster.network.cuts[:] = [({"host0"}, {"host1"})]
+        cluster.network.cuts.clear()
         cluster.power_off("host0")
         cluster.power_on("coordinator0")
         await asyncio.sleep(13)  # the new leader has stopped waiting for host0
