@@ -531,7 +531,8 @@ Each sweep ran fresh seeds on the code that had the fixes for the one before. A 
 | 10003870 | A duplicate's deletion waited for a hung disk, and then took the file that repair had just rebuilt there. | The node refuses that rebuild. |
 | 9000334 | A new leader told a snapshot's outcome while it still kept all older snapshots for the hosts that had not called. | Outcomes wait for that release. |
 
-A `flush` also failed if a host reported a lost arena before the save that took it was staged. It now waits 10 s for that save.
+A `flush` also failed if a host reported a lost arena before the save that took it was staged. It now waits 10 s for that save. And it found nothing to flush while a launch's first snapshot,
+staged by every rank, waited for its write to the catalog. An existing scripted case showed that once other changes had shifted its timing. It now waits for that too.
 
 One fix was wrong. We had a node write a small file before it asked about a duplicate, so that a hung disk would stop it before the check and not after. Seed 10310044 then lost the other copy within 2 ms of the check,
 which no store can prevent, so we removed the write and [replaced the auditor's check](replaced-tests.md#a-duplicate-that-is-lost-between-its-check-and-the-deletion-of-the-other).

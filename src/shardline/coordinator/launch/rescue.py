@@ -127,6 +127,9 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -
             if uncommitted := saves.uncommitted_snapshots():
                 target = token, uncommitted[-1].sequence
                 saves.schedule.request(target[1], False, now)
+        # A launch's first snapshot waits for a write to the catalog, although every rank has staged it.
+        live = (each for saves in launches.values() for each in saves.live.values() if each.is_snapshot)
+        is_early = target is None and any(each.state is StateOnLeader.COLLECTING and each.is_whole for each in live)
     if is_early:
         return Flushed(False, target)
     record = rules.find_launch(run, target[0]) if target else None
