@@ -282,9 +282,9 @@ The test now holds back the fragments for those five nodes in a proxy, so the fa
 In seed 10310044 node2 told node0 that its copy of a fragment was intact. Its disk was emptied 2 ms later, and node0 then deleted its own copy, which the auditor called a wrong deletion.
 No store can prevent that, and the segment had its full width without node0's copy, so this is the loss of one node. Seeds 10003870 and 10103867 were alike, with a hung disk between the answer and the deletion.
 The auditor now accepts one such deletion if the deleting node had asked about that very file, and the node that answered really had it, synced and intact, when it answered. Every other deletion is judged as before,
-and a run prints how often this happened. The check does accept more than it did, so it needs a second reader, and it has not had one yet.
+and a run prints how often this happened. The check does accept more than it did, and a second reader has agreed to that. The old check forbade what the design allows, which is to delete a copy once an intact one has been read elsewhere. The reader noted that a hung disk can make the gap between the two as long as it likes.
 
 ## Disks that were meant to have room for two saves
 
 The aftermath "nearly full disks" took the size of a save from how much all disks grew during twelve saves. In seed 10111910 a rescue in another run retired five checkpoints meanwhile, so the disks got room for 1.2 saves.
-It now adds up the fragments of its own run. In an undisturbed seed that gives slightly less room than before, as the record copies no longer count. This has not had a second reader yet.
+It now adds up the fragments of its own run. In an undisturbed seed that gives slightly less room than before, as the record copies no longer count. A second reader agrees.
