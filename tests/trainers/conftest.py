@@ -1,7 +1,11 @@
+import os
 from collections.abc import Generator
 from typing import TypeVar
 
 import pytest
+
+# A process has only one fork server, and whichever test starts it decides the environment of all later tests' ranks.
+os.environ.update(OMP_NUM_THREADS="1", HF_HUB_OFFLINE="1", GLOO_SOCKET_IFNAME="lo", MASTER_ADDR="127.0.0.1")
 
 Report = TypeVar("Report", pytest.TestReport, pytest.CollectReport)
 
