@@ -165,6 +165,12 @@ def _can_cast(saved: str, wanted: str) -> bool:
     source, target = numpy_dtype(saved), numpy_dtype(wanted)
     if isinstance(source, str) or isinstance(target, str):
         return False
+    if saved.startswith(("int", "uint")) and wanted.startswith(("float", "complex")):
+        import ml_dtypes
+
+        # NumPy calls it safe to cast int64 to float64, and uint8 to float8, though both round.
+        integers, floats = ml_dtypes.iinfo(source), ml_dtypes.finfo(target)  # type: ignore[no-untyped-call]
+        return bool(integers.max < 2 ** (floats.nmant + 1))
     return ("float" in saved and "float" in wanted) or bool(np.can_cast(source, target, "safe"))
 
 

@@ -183,3 +183,14 @@ def test_flat_ranges_restore_as_boxes_and_as_other_ranges(healthy: Cluster) -> N
         whole = np.zeros_like(WEIGHTS)
         job.each(lambda ckpt: ckpt.restore({"model.w": flat_part(whole, ckpt.rank, 3)}))
         assert np.array_equal(whole, WEIGHTS)
+
+
+@pytest.mark.parametrize(("dtype", "narrow"), [(np.int64, np.float64), (np.uint8, ml_dtypes.float8_e4m3fn)])
+def test_a_cast_never_rounds_an_integer(healthy: Cluster, dtype: Any, narrow: Any) -> None:
+    """NumPy calls both of these casts safe."""
+    with healthy.launch(secrets.token_hex(8), 1) as job:
+        job.ranks[0].commit(1, {"seed": np.array(np.iinfo(dtype).max, dtype), "count": np.array(32767, np.int16)})
+        with pytest.raises(InvalidInputError, match="'seed' was saved as"):
+            job.ranks[0].restore({"seed": np.zeros((), narrow)}, cast=True)
+        job.ranks[0].restore({"count": (count := np.zeros((), np.float32))}, cast=True)
+        assert count == 32767
