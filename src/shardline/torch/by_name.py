@@ -14,6 +14,7 @@ import operator
 import re
 from collections import defaultdict
 from collections.abc import Callable, Container, Mapping, Sequence
+from itertools import chain
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -99,6 +100,11 @@ class Naming:
     def _is_current(self, optimizer: torch.optim.Optimizer, tensors: Mapping[str, torch.Tensor]) -> bool:
         if len(optimizer.param_groups) != len(self._parameters) or list(tensors) != self._entries:
             return False
+        # The same names may stand for other tensors now, as when a student and its teacher have changed places.
+        for name, parameter in zip(self._names, chain.from_iterable(self._parameters), strict=True):
+            entry = tensors.get(name, parameter)
+            if entry is not parameter and identity_of(entry) != identity_of(parameter):
+                return False
         pairs = zip(optimizer.param_groups, self._parameters, strict=True)
         return all(len(now["params"]) == len(old) and all(map(operator.is_, now["params"], old)) for now, old in pairs)
 

@@ -84,3 +84,19 @@ def test_a_flat_range_may_be_a_tensor(ckpt: Checkpointer) -> None:
     ckpt.commit(1, {"w": Shard.flat(flat[:7], (3, 5), 0) + Shard.flat(flat[7:], (3, 5), 7)})
     ckpt.restore({"w": Shard.flat(part := torch.zeros(9, dtype=torch.bfloat16), (3, 5), 4)})
     assert torch.equal(part, flat[4:13])
+
+
+def test_modules_that_change_places_between_saves_keep_their_own_moments(ckpt: Checkpointer) -> None:
+    def pair() -> Any:
+        model = nn.ModuleDict({name: nn.Linear(4, 4, bias=False) for name in "ab"})
+        return {"model": model, "optimizer": torch.optim.AdamW(model.parameters())}
+
+    model, optimizer = (old := pair()).values()
+    model["b"](model["a"](torch.ones(4))).sum().backward()
+    optimizer.step()
+    ckpt.commit(1, old)
+    model["a"], model["b"] = model["b"], model["a"]
+    ckpt.commit(2, old)
+    ckpt.restore(new := pair())
+    before, after = (each["optimizer"].state[each["model"]["a"].weight] for each in (old, new))
+    assert torch.equal(after["exp_avg"], before["exp_avg"])
