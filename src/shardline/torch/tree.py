@@ -204,7 +204,8 @@ class Template(Tree):
                 )
                 self._enter(name, self._named[name].stored)
                 continue
-            shape_by_position(name, state, optimizer, saved)
+            if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
+                shape_by_position(name, state, optimizer, saved)
             self._enter(name, state)
             if f"{name}.{PARAMETER_ORDER}" in self._saved_of_objects:
                 self._orders[name] = parameter_order(optimizer, tensors)

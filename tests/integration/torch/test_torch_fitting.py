@@ -100,3 +100,10 @@ def test_modules_that_change_places_between_saves_keep_their_own_moments(ckpt: C
     ckpt.restore(new := pair())
     before, after = (each["optimizer"].state[each["model"]["a"].weight] for each in (old, new))
     assert torch.equal(after["exp_avg"], before["exp_avg"])
+
+
+def test_an_optimizer_that_the_checkpoint_lacks_keeps_its_moments(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"model": (state := training(5, 2))["model"]})
+    ckpt.restore(state, missing="skip")
+    assert [moments["step"] for moments in state["optimizer"].state.values()] == [2]
+    assert ckpt.last_restore and "optimizer.state.0.exp_avg" in ckpt.last_restore.missing
