@@ -41,7 +41,7 @@ from shardline.torch.optimizers import (
     refuse_reordered_groups,
     shape_by_position,
 )
-from shardline.torch.tensors import Sharder, data_of
+from shardline.torch.tensors import Sharder, data_of, name_of
 from shardline.torch.values import from_plain, to_plain
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
@@ -187,18 +187,21 @@ class Template(Tree):
             refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
         self._settle_branch("", self._state)
 
-    def _resized_like(self, parameter: str, tensors: Mapping[str, torch.Tensor], saved: Tensor) -> Tensor:
-        """A moment that was saved with its parameter's shape takes the shape that the parameter has now."""
-        if parameter not in tensors or not saved.is_array or (shape := tuple(tensors[parameter].shape)) == saved.shape:
+    def _fitted_like(self, parameter: str, tensors: Mapping[str, torch.Tensor], saved: Tensor) -> Tensor:
+        """A moment that was saved with its parameter's shape and dtype takes those that the parameter has now."""
+        if parameter not in tensors or not saved.is_array or saved.name.endswith(".step"):
             return saved
-        was_alike = any((each.name, each.shape) == (parameter, saved.shape) for each in self._contents(parameter))
-        return Tensor(saved.name, saved.dtype, shape) if was_alike else saved
+        was = next((each for each in self._contents(parameter) if each.name == parameter), None)
+        if was is None or was.shape != saved.shape:
+            return saved
+        now = tensors[parameter]
+        return Tensor(saved.name, name_of(now.dtype) if saved.dtype == was.dtype else saved.dtype, tuple(now.shape))
 
     def _visit_optimizers(self, tensors: dict[str, torch.Tensor]) -> None:
         for name, (optimizer, state) in list(self._numbered.items()):
             if saved_group_keys(name, saved := self._contents(f"{name}.")):
                 owners = (each.name.removeprefix(f"{name}.state.").rpartition(".")[0] for each in saved)
-                saved = [self._resized_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
+                saved = [self._fitted_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
                 self._named[name] = NamedTarget(
                     name, state, optimizer, tensors, saved, self._read_values, self._new_name
                 )

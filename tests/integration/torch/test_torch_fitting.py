@@ -107,3 +107,14 @@ def test_an_optimizer_that_the_checkpoint_lacks_keeps_its_moments(ckpt: Checkpoi
     ckpt.restore(state, missing="skip")
     assert [moments["step"] for moments in state["optimizer"].state.values()] == [2]
     assert ckpt.last_restore and "optimizer.state.0.exp_avg" in ckpt.last_restore.missing
+
+
+def test_a_cast_model_takes_its_moments_along_and_can_step(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, old := training(5, 2))
+    (new := training(5, 0))["model"].to(torch.bfloat16)
+    ckpt.restore(new, cast=True)
+    ((before,), (after,)) = (each["optimizer"].state.values() for each in (old, new))
+    assert after["exp_avg"].dtype == torch.bfloat16 and after["step"].dtype == torch.float32
+    assert torch.equal(after["exp_avg"], before["exp_avg"].to(torch.bfloat16))
+    new["model"]["embed"](torch.arange(5)).sum().backward()
+    new["optimizer"].step()
