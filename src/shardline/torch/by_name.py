@@ -21,7 +21,7 @@ from weakref import WeakKeyDictionary
 import torch
 
 from shardline import InvalidInputError
-from shardline.adapter import Tensor
+from shardline.adapter import Contents, Tensor
 from shardline.torch.optimizers import blank, blank_state, no_place, numbers_of, parameters_of, refuse_reordered
 from shardline.torch.tensors import identity_of
 from shardline.torch.values import is_equal
@@ -133,11 +133,11 @@ class NamedTarget:
         tensors: Mapping[str, torch.Tensor],
         saved: Sequence[Tensor],
         read_values: ReadValues,
-        new_name: Callable[[str], str],
+        contents: Contents,
     ) -> None:
         """`optimizer` is None if the program gave only its `state_dict()`."""
         self._name, self._state, self._numbers = name, state, numbers_of(state)
-        self._new_name = new_name
+        self._contents = contents
         parameters: list[Any] = parameters_of(optimizer) if optimizer else [None] * len(self._numbers)
         remaining = iter(parameters)
         self._groups = name_groups(
@@ -172,8 +172,11 @@ class NamedTarget:
 
     def _parse(self, key: str, names_as_json: str) -> Group:
         """A parameter counts as renamed only if its state is, or it would be matched and get no moments."""
-        prefix, saved = f"{self._name}.state.", json.loads(names_as_json)
-        names = [[self._new_name(prefix + name).removeprefix(prefix) for name in each] for each in saved]
+        saved_as = self._contents.saved_name(f"{self._name}.param_groups.{key}.params").rpartition(".param_groups.")[0]
+        names = [
+            [self._contents.new_name(f"{saved_as}.state.{name}").removeprefix(f"{self._name}.state.") for name in each]
+            for each in json.loads(names_as_json)
+        ]
         return Group(key, names, names_as_json)
 
     def _find_saved_names(self, keys: list[str], saved: Sequence[Tensor], read_values: ReadValues) -> list[str]:

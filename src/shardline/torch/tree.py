@@ -160,7 +160,7 @@ class Template(Tree):
 
     def __init__(self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues) -> None:
         self._state = state
-        self._contents, self._new_name = contents.under, contents.new_name
+        self._contents, self._checkpoint = contents.under, contents
         self._missing: Container[str] = ()
         self._read_values = read_values
         self._state_dicts: dict[str, Any] = {}
@@ -203,7 +203,7 @@ class Template(Tree):
                 owners = (each.name.removeprefix(f"{name}.state.").rpartition(".")[0] for each in saved)
                 saved = [self._fitted_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
                 self._named[name] = NamedTarget(
-                    name, state, optimizer, tensors, saved, self._read_values, self._new_name
+                    name, state, optimizer, tensors, saved, self._read_values, self._checkpoint
                 )
                 self._enter(name, self._named[name].stored)
                 continue

@@ -48,6 +48,9 @@ class Contents:
         self._saved = fitting.renamed(saved)
         self._names = sorted(self._saved)
 
+    def saved_name(self, name: str) -> str:
+        return self._saved[name].name
+
     def under(self, prefix: str) -> list[Tensor]:
         """Those whose names begin so, in order of name."""
         later = (self._names[position] for position in range(bisect_left(self._names, prefix), len(self._names)))

@@ -118,3 +118,12 @@ def test_a_cast_model_takes_its_moments_along_and_can_step(ckpt: Checkpointer) -
     assert torch.equal(after["exp_avg"], before["exp_avg"].to(torch.bfloat16))
     new["model"]["embed"](torch.arange(5)).sum().backward()
     new["optimizer"].step()
+
+
+def test_the_model_and_its_optimizer_may_both_be_renamed(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, old := training(5, 2))
+    net, adam = training(5, 0).values()
+    rename = {"model": "net", "optimizer": "adam", "optimizer.state.model": "adam.state.net"}
+    ckpt.restore({"net": net, "adam": adam}, rename=rename)
+    ((before,), (after,)) = old["optimizer"].state.values(), adam.state.values()
+    assert torch.equal(after["exp_avg"], before["exp_avg"])
