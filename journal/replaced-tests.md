@@ -288,3 +288,8 @@ and a run prints how often this happened. The check does accept more than it did
 
 The aftermath "nearly full disks" took the size of a save from how much all disks grew during twelve saves. In seed 10111910 a rescue in another run retired five checkpoints meanwhile, so the disks got room for 1.2 saves.
 It now adds up the fragments of its own run. In an undisturbed seed that gives slightly less room than before, as the record copies no longer count. A second reader agrees.
+
+## Empty flat ranges
+
+`Shard.flat` now gives one empty box for an empty range, where it gave no box. `test_the_boxes_of_a_range_hold_exactly_its_items` still requires every box to share the caller's memory,
+except that one, which has no memory. No second reader has checked this yet.

@@ -27,7 +27,7 @@ def test_the_boxes_of_a_range_hold_exactly_its_items(shape: list[int], data: st.
     for each in shards:
         place = tuple(slice(at, at + length) for at, length in zip(each.offset, each.data.shape, strict=True))
         assert np.array_equal(each.data, whole[place])
-        assert np.shares_memory(each.data, flat)
+        assert np.shares_memory(each.data, flat) or start == stop
 
 
 @pytest.mark.parametrize(("data", "start"), [(np.zeros(5), 8), (np.zeros(1), -1), (np.zeros((2, 2)), 0)])

@@ -66,6 +66,8 @@ class Shard:
         for within, sides in boxes_of_range(tuple(box), start, start + len(data)):
             part = data[first : (first := first + math.prod(sides))].reshape(sides)
             shards.append(cls(part, global_shape, tuple(map(operator.add, corner, within)), replica, replicas))
+        if not shards and len(box):  # An empty list could be taken for a plain value, so give an empty box.
+            return [cls(data.reshape((0,) * len(box)), global_shape, tuple(corner), replica, replicas)]
         return shards
 
 

@@ -127,3 +127,14 @@ def test_the_model_and_its_optimizer_may_both_be_renamed(ckpt: Checkpointer) -> 
     ckpt.restore({"net": net, "adam": adam}, rename=rename)
     ((before,), (after,)) = old["optimizer"].state.values(), adam.state.values()
     assert torch.equal(after["exp_avg"], before["exp_avg"])
+
+
+def test_an_object_or_a_list_may_hold_an_empty_flat_range(ckpt: Checkpointer) -> None:
+    """A rank of a ZeRO optimizer holds nothing of most parameters."""
+
+    def state_of(items: torch.Tensor) -> Any:
+        zero = mock.Mock(state_dict=lambda: {"w": Shard.flat(items, (3, 5), 0)})
+        return {"zero": zero, "list": [Shard.flat(items, (3, 5), 0)]}
+
+    ckpt.commit(1, state_of(torch.ones(15)))
+    assert ckpt.restore(state_of(torch.ones(0))) == 1
