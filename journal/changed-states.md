@@ -17,6 +17,7 @@ All ranks must get one answer, and the restore that follows must read that same 
 
 We chose the last, since it needs no new message. Its flaw was found on reading `why_undone`: `snapshot(100); describe(); close()` would have lost step 100 in silence.
 So a launch that has taken snapshots looks through a read-only launch instead, and its next restore names the step. That restore can fail if the step has been retired, but it cannot read another.
+Only if the run had no checkpoint is there no step to name, and the restore then reads a snapshot that has been committed since.
 A `describe` that no restore follows ends at the next save, and does not count as having resumed.
 
 ## The worker converts, and the store does not change
@@ -35,3 +36,13 @@ No single stage of a pipeline asks for every name. Only the leader could tell th
 So `unexpected` compares with the rank's own state, as `load_state_dict` does. The likeliest slip, `"raise"` in a pipeline, fails loudly.
 
 Without options a worker does not list the checkpoint at all, and its agent reports every mismatch in one error. With them, the agent asks the leader once for all of its workers.
+
+## What careless programs found
+
+Random layouts, also under killed and paused agents, nodes and leaders, gave no wrong byte. The defects were where an option met an optimizer, or where we had trusted a library.
+
+- NumPy calls the casts from int64 to float64 and from uint8 to float8 safe, and both round. An integer now has to fit the float's mantissa.
+- A model that was cast to bfloat16 got its moments in float32, and Adam's first step raised. A fresh optimizer's moments now follow their parameter's dtype, as they did its shape.
+- With `missing="skip"`, an optimizer that the checkpoint lacked was emptied, because its state is built from the list of saved names.
+- The kept names of an optimizer's parameters outlived a swap of two modules, so each was saved with the other's moments. Each save now checks that a name still stands for its parameter.
+- An empty flat range was an empty list, which inside an object or another list is a plain value. It is now an empty box.
