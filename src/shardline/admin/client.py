@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, Literal, TypeVar
 
 from shardline.admin import description, diagnosis, verification
@@ -18,7 +19,7 @@ from shardline.admin.arguments import (
     refuse,
 )
 from shardline.errors import AuthenticationError, NotFoundError, NotSavedError, RefusedError, UnavailableError
-from shardline.format.records import Checkpoint, check_run_name
+from shardline.format.records import Checkpoint, SaveId, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
 from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.plan.boxes import Tensor
@@ -109,10 +110,14 @@ class Admin:
         step = check_step_if_named(step)
         return self.converse(lambda leader: description.describe(leader, check_run_name(run), step, is_wanted))
 
-    def contents(self, run: str, step: int | None = None) -> list[Tensor]:
-        """Return the name, dtype and shape of each tensor and plain value. Unlike `describe`, this reads no chunks."""
+    def contents(self, run: str, step: int | None = None) -> tuple[Checkpoint, list[Tensor]]:
+        """Return a step's record, and the name, dtype and shape of each entry. This is quicker than `describe`."""
         run, step = check_run_name(run), check_step_if_named(step)
-        return self.converse(lambda leader: look_at(leader, run, step, lambda _, save: list_tensors(leader, save)))
+
+        async def look(leader: LeaderClient, checkpoint: Checkpoint, save: SaveId) -> tuple[Checkpoint, list[Tensor]]:
+            return checkpoint, await list_tensors(leader, save)
+
+        return self.converse(lambda leader: look_at(leader, run, step, partial(look, leader)))
 
     def await_rescue(self, run: str, step: int | None = None, seconds: float = 600) -> None:
         """Return once the store has committed what a job that has failed left in its hosts' memory, if anything."""

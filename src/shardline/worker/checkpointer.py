@@ -12,18 +12,17 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import NamedTuple, Self, Unpack
+from typing import Self, Unpack
 
 from shardline.errors import (
     InvalidInputError,
     LaunchError,
-    NotFoundError,
     NotSavedError,
     ShardlineError,
     StagingError,
     UnavailableError,
 )
-from shardline.format.records import Pin, SaveOutcome, check_run_name
+from shardline.format.records import SaveOutcome, check_run_name
 from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
@@ -33,6 +32,7 @@ from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import parse_store, token_from_environment
 from shardline.worker.agent_client import AgentClient
+from shardline.worker.choosing import Chooser
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress
@@ -68,13 +68,6 @@ class _Copying:
     @property
     def can_be_waited_for(self) -> bool:
         return self.has_returned or self.copier.locked()
-
-
-class _Described(NamedTuple):
-    """The answer of `describe`, which the next restore reads. The restore that `pin` belongs to has not ended yet."""
-
-    step: int | None
-    pin: Pin | None
 
 
 class Checkpointer:
@@ -158,7 +151,6 @@ class Checkpointer:
         self._copyings: list[_Copying] = []
         self._called_at = -math.inf
         """When the program last called `save` or `snapshot`."""
-        self._described: _Described | None = None
         self.last_restore: RestoreReport | None = None
         """The step of the last restore that returned, and the names that it passed over."""
         self._open_reader = partial(
@@ -171,6 +163,7 @@ class Checkpointer:
             store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
         )
         self._protocol = self._link.protocol
+        self._chooser = Chooser(run, self._link, timeout)
         try:
             self._protocol.admit(self._link.ask_for(partial(api.Join, timeout=timeout), api.Admitted, timeout))
         except BaseException:
@@ -240,23 +233,15 @@ class Checkpointer:
         reads that step, unless it names another. This waits for a save in flight, and does not count as resuming.
         """
         self._require_open()
-        self._forget_description()
+        self._chooser.forget_description()
         self._wait_within_deadline(snapshots=False)
         if self._protocol.has_taken_snapshots:
             # This launch's own pin would roll its snapshots back, so a read-only launch of the same ranks looks.
             self._readers_opened += 1
             with self._open_reader(launch=f"describe-{self.epoch}-{self._readers_opened}") as reader:
-                description = reader.describe(step)
-            self._described = _Described(description.step, None) if description else None
+                self._chooser.remember(description := reader.describe(step))
             return description
-        try:
-            pinned = self._pinned(pin := self._resolve(step, rewind=False))
-            description = pinned.describe() if pinned else None
-        except BaseException:
-            self._link.locked(self._protocol.end_description)
-            raise
-        self._described = _Described(pinned.step if pinned else None, pin)
-        return description
+        return self._chooser.describe(step, partial(self._before_choosing, step, False))
 
     def restore(
         self, state: State, step: int | None = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
@@ -346,18 +331,10 @@ class Checkpointer:
         The block counts as one restore, which has succeeded unless the block raises.
         """
         self._require_open()
-        pin, point = None, None
-        if (described := self._described) and step in (None, described.step):
-            step, pin = described.step, None if rewind else described.pin
-        if pin:
-            self._described = None
-        self._forget_description()
-        try:
-            pin = pin or self._resolve(step, rewind)
-            yield (pinned := self._pinned(pin))
-            point, self.last_restore = pin.point, pinned.report if pinned else None
-        finally:
-            self._link.locked(partial(self._protocol.end_restore, point))
+        check = partial(self._before_choosing, step, rewind)
+        with self._chooser.pin(step, rewind, check, self._begin_preparing) as pinned:
+            yield pinned
+            self.last_restore = pinned.report if pinned else None
 
     def prepare_adapted(self, state: State) -> None:
         """Do what `prepare` does for a state that is adapted already, but only warn if the host lacks the memory."""
@@ -383,36 +360,16 @@ class Checkpointer:
         """The number that the store has given this launch. A later launch of the run has a higher one."""
         return self._protocol.member.epoch
 
-    def _resolve(self, step: int | None, rewind: bool) -> Pin:
-        """Begin a restore, and have the leader choose and pin its checkpoint."""
-        number = self._protocol.begin_restore()
+    def _before_choosing(self, step: int | None, rewind: bool) -> None:
         if rewind:
             self._require_writer("rewind")
-        step = _if_named("step", step, _INT64)
+        _if_named("step", step, _INT64)
         self.wait_staged()
-        resolve = partial(api.Resolve, number=number, step=step, rewind=bool(rewind))
-        pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
-        if pin.checkpoint is None and step is not None:
-            raise NotFoundError(
-                f"Run {self.run!r} has no committed step {step}. Omit `step` to restore the latest, "
-                "or call `steps()` to see what is kept."
-            )
-        return pin
-
-    def _pinned(self, pin: Pin) -> Pinned | None:
-        if pin.checkpoint is None:
-            return None
-        return Pinned(pin.checkpoint, pin.number, self._link, self._timeout, self._begin_preparing)
 
     def _begin_preparing(self, layout: Layout) -> None:
         if self._may_touch_arena():
             with contextlib.suppress(StagingError):  # `prepare` will say so
                 self._stager.begin_preparing(layout)
-
-    def _forget_description(self) -> None:
-        described, self._described = self._described, None
-        if described and described.pin:
-            self._link.locked(self._protocol.end_description)
 
     def _adapt_or_decline(self, step: int, state: State, overlap: bool, is_snapshot: bool) -> State:
         """If `adapt` raises, fail the attempt, so that the other ranks do not wait for it."""
@@ -440,7 +397,7 @@ class Checkpointer:
         self._called_at = time.monotonic()
         note_exceptions_in_progress(self._called_at)
         self._require_writer("save")
-        self._forget_description()
+        self._chooser.forget_description()
         state = self._adapt_or_decline(step := _integer("step", step, _INT64), state, overlap, is_snapshot)
         copying = _Copying(save := Save(step), started := time.monotonic())
         try:

@@ -66,7 +66,9 @@ class Fitting:
         self._missing = _choice("missing", options.get("missing", "raise"), "raise", "skip")
         self._unexpected = _choice("unexpected", options.get("unexpected", "ignore"), "ignore", "report", "raise")
         self._may_cast = bool(_choice("cast", options.get("cast", False), False, True))
-        self._resize = Patterns("resize", options.get("resize", ()))
+        patterns = options.get("resize", ())
+        # The options are read more than once, and the first reading would use a generator up.
+        self._resize = Patterns("resize", patterns if isinstance(patterns, Collection) else repr(patterns))
         self._rename = options.get("rename") or None
         if not (self._rename is None or callable(self._rename) or isinstance(self._rename, Mapping)):
             raise InvalidInputError(f"`rename` must be a dict or a function, and is {self._rename!r}.")

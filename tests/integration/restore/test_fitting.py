@@ -164,7 +164,13 @@ def test_a_rename_that_is_backwards_or_ambiguous_is_refused(saved: Job) -> None:
 
 
 def test_a_wrong_option_is_refused_while_there_is_no_checkpoint_yet(healthy: Cluster) -> None:
-    slips: list[Any] = [{"missing": "ignore"}, {"resize": "model.*"}, {"rename": ["a"]}, {"strict": False}]
+    slips: list[Any] = [
+        {"missing": "ignore"},
+        {"resize": "model.*"},
+        {"resize": iter("a")},
+        {"rename": ["a"]},
+        {"strict": False},
+    ]
     with healthy.launch("wrong-option", 1) as job:
         for options in slips:
             with pytest.raises((InvalidInputError, TypeError)):

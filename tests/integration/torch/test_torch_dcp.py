@@ -339,16 +339,17 @@ def test_overwrite_false_refuses_a_step_that_exists_and_planners_get_storage_met
         dcp.load(state := {"x": ""}, storage_reader=StorageReader(*where, step, host=healthy.host("host-0")))
         return state["x"]
 
-    assert save(1, "first", overwrite=False).storage_meta == seen[0]
+    first = save(1, "first", overwrite=False).storage_meta
     with pytest.raises(dcp.CheckpointException, match="Checkpoint already exists"):
         save(1, "refused", overwrite=False)
     assert load(1) == "first"
     save(2, "next", overwrite=False)
     save(2, "replaced")
     assert load(2) == "replaced"
-    assert seen[0].checkpoint_id == f"{where[1]}/1" and len({each.save_id for each in seen}) == 4
-    meta = (reader := StorageReader(*where)).read_metadata().storage_meta
-    assert meta and meta.load_id == reader.load_id
+    assert seen[0].checkpoint_id == first.checkpoint_id == f"{where[1]}/1"
+    meta, latest = ((reader := StorageReader(*where, step)).read_metadata().storage_meta for step in (1, None))
+    assert meta and (meta.checkpoint_id, meta.save_id) == (first.checkpoint_id, first.save_id)
+    assert latest and latest.load_id == reader.load_id and latest.save_id not in (None, first.save_id)
     job_of(*where).leave_all()
 
 

@@ -55,7 +55,8 @@ class StorageWriter(dcp.StorageWriter):
         if self._must_be_new:
             del options["overwrite"]
         self._options = options
-        self.save_id = secrets.token_hex(16)
+        self.save_id: str | None = None
+        """Once the step is committed, its name together with the launch that saved it."""
         self._rank_info: RankInfo | None = None
         self._has_coordinator = True
 
@@ -92,6 +93,7 @@ class StorageWriter(dcp.StorageWriter):
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
         if outcome.status != "committed":
             raise launch.checkpointer.error_for(outcome)
+        self.save_id = f"{self._run}/{self.step}/{launch.checkpointer.epoch}"
         return _done([WriteResult(item.index, item.tensor_storage_size() or 0, None) for item in plan.items])
 
     def finish(self, metadata: dcp.Metadata, results: list[list[WriteResult]]) -> None:
@@ -137,15 +139,17 @@ class StorageReader(dcp.StorageReader):
         """Ranks may see different steps here, so this is only for planning. `read_data` picks one step for all."""
         seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
         try:
-            tensors = Admin(self._store, timeout=seconds).contents(self._run, self._asked_step)
+            found, tensors = Admin(self._store, timeout=seconds).contents(self._run, self._asked_step)
         except NotFoundError:  # A job that has just failed may have left the step in its hosts' memory.
             admin = Admin(self._store, timeout=_LISTING_SECONDS)
             admin.await_rescue(self._run, self._asked_step, self._options.get("timeout", 600))
-            tensors = admin.contents(self._run, self._asked_step)
+            found, tensors = admin.contents(self._run, self._asked_step)
         self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
         paths = {name: _path_of(name, self._saved) for name in described}
-        return dcp.Metadata(described, paths, storage_meta=dcp.metadata.StorageMeta(load_id=self.load_id))
+        name = f"{self._run}/{found.step}"
+        meta = dcp.metadata.StorageMeta(checkpoint_id=name, save_id=f"{name}/{found.epoch}", load_id=self.load_id)
+        return dcp.Metadata(described, paths, storage_meta=meta)
 
     def set_up_storage_reader(self, metadata: dcp.Metadata, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         pass

@@ -1,0 +1,81 @@
+"""Has the leader choose and pin the checkpoint for each of a rank's restores.
+
+`describe` begins a restore early. The next restore takes that over, and so reads the step that was described.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import NamedTuple
+
+from shardline.errors import NotFoundError
+from shardline.format.records import Pin
+from shardline.plan.layout import Layout
+from shardline.protocol import agent_api as api
+from shardline.worker.agent_client import AgentClient
+from shardline.worker.pinned import Description, Pinned
+
+
+class _Described(NamedTuple):
+    step: int | None
+    pin: Pin | None
+    """The pin of a restore that has not ended yet, or None if another launch has described the step."""
+
+
+class Chooser:
+    def __init__(self, run: str, link: AgentClient, timeout: float) -> None:
+        self._run, self._link, self._timeout = run, link, timeout
+        self._described: _Described | None = None
+
+    def describe(self, step: int | None, check: Callable[[], None]) -> Description | None:
+        try:
+            pinned = self._pinned(pin := self._resolve(step, False, check), lambda _: None)
+            description = pinned.describe() if pinned else None
+        except BaseException:
+            self._link.locked(self._link.protocol.end_description)
+            raise
+        self._described = _Described(pinned.step if pinned else None, pin)
+        return description
+
+    def remember(self, description: Description | None) -> None:
+        """Have the next restore name the step that another launch has described."""
+        self._described = _Described(description.step, None) if description else None
+
+    def forget_description(self) -> None:
+        described, self._described = self._described, None
+        if described and described.pin:
+            self._link.locked(self._link.protocol.end_description)
+
+    @contextlib.contextmanager
+    def pin(
+        self, step: int | None, rewind: bool, check: Callable[[], None], expect: Callable[[Layout], None]
+    ) -> Iterator[Pinned | None]:
+        """`expect` is told the layout of each state that is about to be filled."""
+        pin, point = None, None
+        if (described := self._described) and step in (None, described.step):
+            step, pin = described.step, None if rewind else described.pin
+        if pin:
+            self._described = None
+        self.forget_description()
+        try:
+            pin = pin or self._resolve(step, rewind, check)
+            yield self._pinned(pin, expect)
+            point = pin.point
+        finally:
+            self._link.locked(partial(self._link.protocol.end_restore, point))
+
+    def _resolve(self, step: int | None, rewind: bool, check: Callable[[], None]) -> Pin:
+        """`check` runs once the restore has begun, since a call that raises must count on every rank alike."""
+        number = self._link.protocol.begin_restore()
+        check()
+        resolve = partial(api.Resolve, number=number, step=None if step is None else int(step), rewind=bool(rewind))
+        pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+        if pin.checkpoint is None and step is not None:
+            raise NotFoundError(
+                f"Run {self._run!r} has no committed step {step}. Omit `step` to restore the latest, "
+                "or call `steps()` to see what is kept."
+            )
+        return pin
+
+    def _pinned(self, pin: Pin, expect: Callable[[Layout], None]) -> Pinned | None:
+        return Pinned(pin.checkpoint, pin.number, self._link, self._timeout, expect) if pin.checkpoint else None
