@@ -200,7 +200,8 @@ class Leader:
                 if request.force and not request.is_dry_run:
                     await self._records.force_quorum()
                 return operator_api.Recovered([])
-            plan = self._records.plan_recovery(await self._collect_record_copies(), request.force)
+            holders = await self._collect_record_copies()
+            plan = self._records.plan_recovery(holders, request.force, self._settings.nodes)
             left_out = [f"{node.name} at {node.address}" for node in plan.left_out]
             if plan.changes and not (self._is_lost or self._records.is_blank):
                 self._require_cause_to_change(plan, request.force)

@@ -1,0 +1,66 @@
+"""Which nodes a leader and `recover` may believe, once the catalog has been emptied or rolled back."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import pytest
+
+from shardline.errors import UnavailableError
+from shardline.protocol.operator_api import Recover, Recovered
+from simulation.auditor import Auditor
+from simulation.cases.test_cases import finish, start
+from simulation.cases.test_kept import call
+from simulation.cluster import Cluster, Shape
+from simulation.disk import Drive
+from simulation.history import History
+from simulation.loop import Loop
+from simulation.programs import Action
+from simulation.scenario import _foreign_disk, _traced
+
+
+def play_with_auditor(script: Callable[[Cluster, History, Auditor], Awaitable[None]], shape: Shape) -> None:
+    """Commit a step, run the script, and then require that a job restores the latest step and saves again."""
+    cluster, history = Cluster(Loop(0), shape), History()
+
+    async def main() -> None:
+        auditor = Auditor(cluster, history)
+        cluster.start_servers()
+        assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
+        await asyncio.sleep(2)
+        await script(cluster, history, auditor)
+        assert await finish(start(cluster, history, Action("restore"), Action("save")), 60) == ["committed"] * 2
+        assert [*cluster.violations, *history.check()] == []
+
+    with _traced(cluster):
+        cluster.loop.run(main())
+
+
+@pytest.mark.parametrize("real_nodes", ["never called", "called and went down", "one answers"])
+def test_recover_does_not_rebuild_an_emptied_catalog_from_the_disks_of_another_store(real_nodes: str) -> None:
+    """The other store has two nodes, so by its own record one of them is enough to recover from."""
+    disk = _foreign_disk()
+
+    async def script(cluster: Cluster, history: History, auditor: Auditor) -> None:
+        for name in ("coordinator0", *cluster.nodes):
+            cluster.kill(name)
+        cluster.etcd.keys = {}
+        auditor.reread_catalog()
+        cluster.start("coordinator0")
+        if real_nodes != "never called":
+            cluster.start_servers()
+            await asyncio.sleep(3)
+            for name in cluster.nodes.keys() - {"node2"} if real_nodes == "one answers" else cluster.nodes:
+                cluster.kill(name)
+        cluster.foreign_drives["node0"], stray = Drive(), Drive()
+        cluster.foreign_drives["node0"].root, stray.root = disk.after_power_cut(), disk.after_power_cut()
+        cluster.start("node0")
+        cluster.start_node("stray", "node2", "stray:7100", stray, cluster.store)
+        await asyncio.sleep(3)
+        with pytest.raises(UnavailableError, match="another store"):
+            await call(cluster, Recover(force=False), Recovered)
+        cluster.kill("stray")
+        cluster.start_servers()
+        await asyncio.sleep(10)
+        assert (await call(cluster, Recover(force=False), Recovered)).left_out == ["node0 at server0:7100"]
+
+    play_with_auditor(script, Shape(domains=4))
