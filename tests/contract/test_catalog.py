@@ -55,6 +55,13 @@ def test_one_failed_expectation_stops_every_write(catalog: Catalog) -> None:
     assert catalog.scan("") == {"a": Entry(b"1", old), "b": Entry(b"2", new)}
 
 
+def test_an_entry_expects_both_its_value_and_its_revision(catalog: Catalog) -> None:
+    revision = commit(catalog, {}, {"a": b"1"})
+    for wrong in ({"a": Entry(b"2", revision)}, {"a": Entry(b"1", revision + 1)}, {"b": Entry(b"", ABSENT)}):
+        assert catalog.transact(wrong, {"a": None}) is None
+    assert catalog.transact({"a": Entry(b"1", revision)}, {"a": None})
+
+
 def test_a_revision_is_never_given_twice(catalog: Catalog) -> None:
     created = commit(catalog, {}, {"key": b"same"})
     rewritten = commit(catalog, {"key": created}, {"key": b"same"})

@@ -67,7 +67,9 @@ class Etcd:
 
     def _transact(self, request: Any) -> Any:
         for each in request["compare"]:
-            if self.keys.get(b64decode(each["key"]), (b"", 0))[1] != int(each["mod_revision"]):
+            held, written_at = self.keys.get(b64decode(each["key"]), (None, 0))
+            is_of_value = each["target"] == "VALUE"
+            if held != b64decode(each["value"]) if is_of_value else written_at != int(each["mod_revision"]):
                 return {"header": {"revision": str(self.revision)}}
         revision = self.revision + 1
         for operation in request["success"]:

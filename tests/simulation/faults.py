@@ -296,7 +296,7 @@ class Storm:
         if not cluster.is_alive("intruder") and not self._auditor.may_lose_catalog:
             cluster.start_coordinator("intruder", cluster.etcd, "intruder:7000", token)
             await self._suffer("coordinator of another store", f"with the token {token!r}")
-            if cluster.etcd.keys[b"shardline/leader"][0] == b"intruder:7000":
+            if cluster.etcd.keys[b"shardline/leader"][0].startswith(b"intruder:7000"):
                 cluster.violate("progress", "stranger", "another store's coordinator has taken the lead")
             cluster.kill("intruder")
 

@@ -43,9 +43,9 @@ class EtcdCatalog:
         end = (PREFIX + prefix).encode() + b"\xff"  # a byte that UTF-8 never uses
         return self._range({"key": _encode_key(prefix), "range_end": encode(end)})
 
-    def transact(self, expect: Mapping[str, int], write: Mapping[str, bytes | None]) -> int | None:
+    def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         request = {
-            "compare": [_comparison(key, revision) for key, revision in expect.items()],
+            "compare": [each for key, expected in expect.items() for each in _comparisons(key, expected)],
             "success": [_operation(key, value) for key, value in write.items()],
         }
         # Read first. A member that has not noticed the loss of its leader would drop a write and keep us waiting, but
@@ -82,8 +82,11 @@ class EtcdCatalog:
             clock.sleep(RETRY_PAUSE_SECONDS)
 
 
-def _comparison(key: str, revision: int) -> dict[str, Any]:
-    return {"key": _encode_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}
+def _comparisons(key: str, expected: int | Entry) -> list[dict[str, Any]]:
+    equal = {"key": _encode_key(key), "result": "EQUAL"}
+    if isinstance(expected, Entry):
+        return [*_comparisons(key, expected.revision), equal | {"target": "VALUE", "value": encode(expected.value)}]
+    return [equal | {"target": "MOD", "mod_revision": str(expected)}]
 
 
 def _operation(key: str, value: bytes | None) -> dict[str, Any]:

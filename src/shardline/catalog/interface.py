@@ -21,8 +21,10 @@ class Catalog(Protocol):
     def scan(self, prefix: str) -> dict[str, Entry]:
         """Return every key that starts with `prefix`, as of one instant."""
 
-    def transact(self, expect: Mapping[str, int], write: Mapping[str, bytes | None]) -> int | None:
+    def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         """Durably apply `write` (None deletes) if each key of `expect` is at that revision.
+
+        An `Entry` expects the value too. A catalog that was rolled back gives the same revisions out again.
 
         Returns the transaction's revision, or None if an expectation failed. After `UnavailableError`
         the transaction may have happened, or may still happen: the caller must find out.

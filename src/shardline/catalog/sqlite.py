@@ -48,10 +48,10 @@ class SqliteCatalog:
             )
             return {key.decode(): Entry(value, revision) for key, value, revision in rows}
 
-    def transact(self, expect: Mapping[str, int], write: Mapping[str, bytes | None]) -> int | None:
+    def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         with self._access(), self._db:  # commits on leaving, or rolls back
             self._db.execute("BEGIN IMMEDIATE")
-            if any(self._revision_of(key) != revision for key, revision in expect.items()):
+            if not all(self._is_as(key, expected) for key, expected in expect.items()):
                 return None
             current: int = self._db.execute("SELECT revision FROM clock").fetchone()[0]
             changes = sum(self._write(key, value, current + 1) for key, value in write.items())
@@ -77,9 +77,9 @@ class SqliteCatalog:
         row = rows.fetchone()
         return Entry(*row) if row else None
 
-    def _revision_of(self, key: str) -> int:
+    def _is_as(self, key: str, expected: int | Entry) -> bool:
         entry = self._get(key)
-        return entry.revision if entry else ABSENT
+        return expected in ((entry, entry.revision) if entry else (ABSENT,))
 
     def _write(self, key: str, value: bytes | None, revision: int) -> int:
         """Return the number of rows changed."""

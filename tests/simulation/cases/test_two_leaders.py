@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from shardline.agent.save.state import StateOnHost
+from shardline.catalog import ABSENT
+from shardline.coordinator.election.leadership import campaign
 from shardline.errors import UnavailableError
 from shardline.format.records import SaveId
 from shardline.protocol.coordinator_api import Describe, Described
@@ -13,6 +15,7 @@ from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.faults import next_message
 from simulation.history import History
+from simulation.loop import Loop
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 from simulation.snapshot_checks import launches_on
@@ -43,6 +46,31 @@ def test_a_leader_steps_down_if_a_rolled_back_catalog_has_given_its_revision_to_
         assert any(text == "No longer leading" for _, _, text in cluster.trace)
 
     play(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("successor", ["coordinator0:7000", "coordinator1:7000"])
+@pytest.mark.parametrize("action", ["write", "answer"])
+def test_a_leader_can_do_nothing_once_a_rolled_back_catalog_has_given_its_revision_to_another(
+    successor: str, action: str
+) -> None:
+    """The deposed leader acts before its next regular look at the leader key."""
+
+    async def elect_twice(cluster: Cluster) -> None:
+        catalog, client = cluster.etcd.catalog("desk"), Client(TOKEN)
+        deposed = await campaign(catalog, client, "coordinator0:7000")
+        cluster.etcd.keys, cluster.etcd.revision = {}, 1
+        leader = await campaign(catalog, client, successor)
+        assert leader.claim.revision == deposed.claim.revision
+        with pytest.raises(UnavailableError):
+            await (deposed.write("key", ABSENT, b"deposed") if action == "write" else deposed.confirm())
+        await leader.write("key", ABSENT, b"leader")
+        await leader.confirm()
+
+    async def script(cluster: Cluster) -> None:
+        await cluster.new_process("candidates", "desk").spawn(elect_twice(cluster))
+
+    cluster = Cluster(Loop(0), Shape(domains=3))
+    cluster.loop.run(script(cluster))
 
 
 def test_the_leader_does_not_wait_for_the_upload_of_a_snapshot_that_its_hosts_have_dropped() -> None:

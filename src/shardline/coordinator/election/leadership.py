@@ -1,9 +1,12 @@
 """Which coordinator leads.
 
-The leader is whoever last wrote the leader key, and each of its transactions checks that key's revision. So timing
-decides only how soon a standby takes over, never what is safe. A healthy store writes nothing here. A standby that gets
-no answer posts a challenge, and takes over unless the leader removes it. The challenge says how well the standby is
-connected, and the leader leaves it in place if it wants to step down (transfer.py).
+The leader is whoever last wrote the leader key, and each of its transactions checks that key. So timing decides only
+how soon a standby takes over, never what is safe. The key holds the leader's address and a random word, because a
+catalog that was rolled back can give the same revision to another claim.
+
+A healthy store writes nothing here. A standby that gets no answer posts a challenge, and takes over unless the leader
+removes it. The challenge says how well the standby is connected, and the leader leaves it in place if it wants to step
+down (transfer.py).
 """
 
 import asyncio
@@ -41,18 +44,18 @@ _WRITE_SECONDS = 30.0
 class Leadership:
     """The right to write to the catalog, for as long as nobody else has claimed it."""
 
-    def __init__(self, catalog: Catalog, revision: int, address: str) -> None:
+    def __init__(self, catalog: Catalog, revision: int, value: str) -> None:
         self.catalog = catalog
-        self._address = address
+        self.claim = Entry(value.encode(), revision)
+        """The leader key, as this coordinator wrote it."""
         self.writes = 0
-        self.revision = revision
         self._newest_write = revision, _LEADER
         self._ended = threading.Event()
 
     async def write(self, key: str, old_revision: int, value: bytes) -> int:
         """Return the new revision. If it cannot be known whether the write happened, the leadership ends."""
         give_up, is_in_doubt = clock.now() + _WRITE_SECONDS, False
-        expect = {_LEADER: self.revision, key: old_revision}
+        expect: dict[str, int | Entry] = {_LEADER: self.claim, key: old_revision}
         while clock.now() < give_up and not self._ended.is_set():
             with contextlib.suppress(UnavailableError):
                 # If a try got no answer, read the key before writing again, which would slow a slow etcd further. If
@@ -104,8 +107,7 @@ class Leadership:
         revision, key = self._newest_write
         leader = self.catalog.get(_LEADER)
         written = self.catalog.get(key)  # a rollback can undo this and leave the leader key as it is
-        # After a rollback, the catalog can give our revision to another coordinator's claim.
-        if leader != (self._address.encode(), self.revision) or written is None or written.revision < revision:
+        if leader != self.claim or written is None or written.revision < revision:
             self._ended.set()
         if self._ended.is_set():
             raise UnavailableError("this coordinator no longer leads")
@@ -120,7 +122,7 @@ class Leadership:
                 self._confirm()
                 confirmed, misses = clock.now(), 0
                 if (challenge := self.catalog.get(_CHALLENGE)) and not gives_way_to(_challenger(challenge)):
-                    self.catalog.transact({_LEADER: self.revision}, {_CHALLENGE: None})
+                    self.catalog.transact({_LEADER: self.claim}, {_CHALLENGE: None})
             clock.sleep(_LOOK_SECONDS, unless=self._ended)
 
 
@@ -152,13 +154,14 @@ async def campaign(
         try:
             me = describe() if describe else CandidateInfo(address)
             expect = await _find_opening(catalog, client, me, known, may_challenge, last)
-            claim = {_LEADER: address.encode(), _CHALLENGE: None}
+            value = f"{address} {clock.new_name(8)}"
+            claim = {_LEADER: value.encode(), _CHALLENGE: None}
             if (
                 expect
                 and (may_claim is None or await may_claim())
                 and (revision := await in_thread(catalog.transact, expect, claim))
             ):
-                return Leadership(catalog, revision, address)
+                return Leadership(catalog, revision, value)
         except Exception as error:  # a standby must survive any error of the catalog
             if last_trouble != str(error):
                 log.warning("The catalog is unavailable: %s", error, exc_info=not isinstance(error, ShardlineError))
@@ -187,26 +190,27 @@ async def _find_opening(
     known: KnownLeader,
     may_challenge: Callable[[], bool],
     last: Leadership | None,
-) -> Mapping[str, int] | None:
+) -> Mapping[str, int | Entry] | None:
     """Return what must still be true for a claim to succeed, or None if the leader is well."""
     leader = await in_thread(catalog.get, _LEADER)
     if leader is None:
         return {_LEADER: ABSENT}
-    unchanged = {_LEADER: leader.revision}
+    unchanged: dict[str, int | Entry] = {_LEADER: leader}
+    address = leader.value.decode().partition(" ")[0]
     try:
-        await client.call(leader.value.decode(), IsLeading(me), Done, silence_seconds=2 * _LOOK_SECONDS)
+        await client.call(address, IsLeading(me), Done, silence_seconds=2 * _LOOK_SECONDS)
     except ShardlineError as error:
         # The key may name our address because we wrote it, or because another coordinator advertises the same one by
         # mistake. Two such would keep deposing each other. So we reclaim the key at once only if there is no sign of
         # another process: the call's token was not refused, and nobody has written the key since our last term.
-        is_another = isinstance(error, AuthenticationError) or (last is not None and last.revision != leader.revision)
-        if leader.value == me.address.encode() and not is_another:
+        is_another = isinstance(error, AuthenticationError) or (last is not None and last.claim != leader)
+        if address == me.address and not is_another:
             return unchanged
-        known.address, known.trouble = leader.value.decode(), str(error)
+        known.address, known.trouble = address, str(error)
     else:
-        if leader.value == me.address.encode() and known.address != me.address:
+        if address == me.address and known.address != me.address:
             log.warning("This coordinator is refused: %s", SAME_ADDRESS.format(me.address))
-        known.address, known.trouble = leader.value.decode(), ""
+        known.address, known.trouble = address, ""
         return None
     if not may_challenge():
         return None

@@ -36,7 +36,7 @@ class MonitoredCatalog:
         with self._noting("read"):
             return self._catalog.scan(prefix)
 
-    def transact(self, expect: Mapping[str, int], write: Mapping[str, bytes | None]) -> int | None:
+    def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
         with self._noting("write"):
             return self._catalog.transact(expect, write)
 
