@@ -6,15 +6,16 @@ from collections.abc import Awaitable, Callable
 import pytest
 
 from shardline.errors import UnavailableError
+from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
 from shardline.protocol.operator_api import Recover, Recovered
 from simulation.auditor import Auditor
-from simulation.cases.test_cases import finish, start
+from simulation.cases.test_cases import MODEL, finish, start
 from simulation.cases.test_kept import call
 from simulation.cluster import Cluster, Shape
-from simulation.disk import Drive
+from simulation.disk import Drive, Folder
 from simulation.history import History
 from simulation.loop import Loop
-from simulation.programs import Action
+from simulation.programs import Action, Job, Program
 from simulation.scenario import _foreign_disk, _traced
 
 
@@ -49,8 +50,9 @@ def test_recover_does_not_rebuild_an_emptied_catalog_from_the_disks_of_another_s
         if real_nodes != "never called":
             cluster.start_servers()
             await asyncio.sleep(3)
-            for name in cluster.nodes.keys() - {"node2"} if real_nodes == "one answers" else cluster.nodes:
-                cluster.kill(name)
+            for name in cluster.nodes:
+                if (name, real_nodes) != ("node2", "one answers"):
+                    cluster.kill(name)
         cluster.foreign_drives["node0"], stray = Drive(), Drive()
         cluster.foreign_drives["node0"].root, stray.root = disk.after_power_cut(), disk.after_power_cut()
         cluster.start("node0")
@@ -64,3 +66,49 @@ def test_recover_does_not_rebuild_an_emptied_catalog_from_the_disks_of_another_s
         assert (await call(cluster, Recover(force=False), Recovered)).left_out == ["node0 at server0:7100"]
 
     play_with_auditor(script, Shape(domains=4))
+
+
+@pytest.mark.parametrize("has_committed", [False, True])
+def test_the_leader_does_not_wait_for_more_votes_on_a_lost_term_once_every_node_has_answered(
+    has_committed: bool,
+) -> None:
+    """Three of six witnesses agree with the rolled-back catalog, two know a later term, and one has no records.
+
+    The seventh node is no witness, and agrees too. So the two are neither believed nor outvoted.
+    """
+
+    async def script(cluster: Cluster, history: History, auditor: Auditor) -> None:
+        cluster.kill("node6")
+        await asyncio.sleep(5)
+        cluster.kill("coordinator0")
+        before = dict(cluster.etcd.keys)
+        for name in ("node3", "node4", "node5"):
+            cluster.drives[name].is_read_only = True
+        cluster.start("coordinator0")
+        await asyncio.sleep(5)
+        if has_committed:
+            for name in ("node3", "node4", "node5"):
+                cluster.kill(name)
+            program = Program([Action("save")], 1, overwrite=True, first_step=10)
+            assert await finish(Job(cluster, history, MODEL, program), 60) == ["committed"]
+        for name in ("coordinator0", *cluster.nodes):
+            cluster.kill(name)
+        for drive in cluster.drives.values():
+            drive.is_read_only = False
+        cluster.etcd.keys = before
+        auditor.reread_catalog()
+        cluster.drives["node0"].root = Folder()  # it has no vote either if a leader has had it drop that term
+        cluster.start_servers()
+        if has_committed:
+            await asyncio.sleep(20)
+            with pytest.raises(UnavailableError, match="only record copies of a commit"):
+                await call(cluster, ListCheckpoints(), Checkpoints)
+            for name in sorted(cluster.nodes.keys() - {"node1", "node2"}):  # as docs/operations.md says
+                cluster.kill(name)
+            await asyncio.sleep(2)
+            auditor.witnesses.recoveries[True] += 1
+            assert (await call(cluster, Recover(force=True), Recovered)).is_done
+            auditor.witnesses.recoveries[True] -= 1
+            cluster.start_servers()
+
+    play_with_auditor(script, Shape(domains=7))

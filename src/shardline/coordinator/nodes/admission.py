@@ -79,7 +79,15 @@ class Admission:
         since = self._refusals[name, address].first_at if (name, address) in self._refusals else clock.now()
         votes = [self._votes.get(member) for member in self.members]
         against = sum(vote is not None and vote.agrees and vote.at > since for vote in votes)
-        if lineage.is_majority(against, len(votes)):
+        # Witnesses that have lost their record copies are no evidence against the catalog, and there may be only three.
+        # So unless half of them know more than the catalog, the other nodes may also vouch for it. This node then
+        # counts as silent, which is safe: a leader begins only if it hears a witness of every commit.
+        is_uncontested = lineage.is_majority(sum(vote is None or not vote.knows_more for vote in votes), len(votes))
+        is_vouched_for = is_uncontested and self._most_may_agree(self.nodes)
+        # No further vote can come once every node has answered, and a leader that has yet to begin would wait for ever.
+        have_all_voted = all(each in self._votes and self._votes[each].at > since for each in self.nodes)
+        is_final = self.inherited is not None and have_all_voted
+        if lineage.is_majority(against, len(votes)) or (is_vouched_for and is_final):
             reason = (
                 "its disk has a history that most nodes do not share, so it comes from a clone of this store. "
                 "Check its --store, or start it on an empty folder."
@@ -90,11 +98,7 @@ class Admission:
                     "it may have the only record copies of a commit."
                 )
             raise self.refuse(name, address, reason, is_outvoted=True)
-        # Witnesses that have lost their record copies are no evidence against the catalog, and there may be only three.
-        # So unless half of them know more than the catalog, the other nodes may also vouch for it. This node then
-        # counts as silent, which is safe: a leader begins only if it hears a witness of every commit.
-        is_uncontested = lineage.is_majority(sum(vote is None or not vote.knows_more for vote in votes), len(votes))
-        if self._most_may_agree(self.members) or (is_uncontested and self._most_may_agree(self.nodes)):
+        if self._most_may_agree(self.members) or is_vouched_for:
             reason = "its disk has a history that the catalog does not know. It waits until more nodes have answered."
             raise self.refuse(name, address, reason)
 
@@ -110,12 +114,16 @@ class Admission:
         """Whether a node that `may_start_over` can drop these record copies without losing an acknowledged commit.
 
         A term that committed nothing still rewrites the runs' records, and so passes on the commits of earlier terms.
-        The catalog may have lost those too. Once a leader has begun without this node, it knows that none was lost.
+        The catalog may have lost those too, or the addition of the nodes that witnessed them. Once a leader has begun
+        without this node, it knows that none was lost.
         """
         if self.inherited is None:
             return True
         doomed = (record_copy for record_copy in record_copies if not lineage.includes(self.lineage, record_copy.term))
-        return all(recovery.lists_nothing_new(record_copy, self.inherited) for record_copy in doomed)
+        return all(
+            recovery.lists_nothing_new(each, self.inherited) and recovery.witnesses_in(each) <= set(self.nodes)
+            for each in doomed
+        )
 
     def refuse(
         self, name: str, address: str, reason: str, *, is_outvoted: bool = False, has_record_copies: bool = True

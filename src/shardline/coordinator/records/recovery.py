@@ -104,6 +104,11 @@ def lists_nothing_new(record_copy: RecordCopy, known: CopiesByKey) -> bool:
     return is_within and theirs.checkpoints[-1:] == ours.checkpoints[-1:]
 
 
+def witnesses_in(record_copy: RecordCopy) -> set[str]:
+    quorums = _store_of(record_copy).quorums if record_copy.key == STORE_KEY else []
+    return {name for quorum in quorums for name in quorum.witnesses}
+
+
 def _adds_nothing(holder: RecordHolder, store: Store, newest: CopiesByKey) -> bool:
     """Whether this is one of the store's own nodes, and knows of no checkpoint that the plan lacks.
 
