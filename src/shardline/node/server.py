@@ -112,9 +112,9 @@ class Node:
                 async with sending_keepalives(connection):
                     with self._writing_partial(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders))
-            case api.PutRecordCopies(record_copies):
+            case api.PutRecordCopies(record_copies, run_keys):
                 for record_copy in record_copies:
-                    await self._monitor.call("write", self._disk.keep, record_copy, record_copies)
+                    await self._monitor.call("write", self._disk.keep, record_copy, record_copies, run_keys)
                 self._has_trash.set()
             case api.DropRecordCopies(terms):
                 await self._monitor.call("write", self._disk.drop_record_copies, terms)

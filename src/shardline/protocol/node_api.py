@@ -59,6 +59,8 @@ class PutRecordCopies(Message):
     """Store these record copies durably and in order, and delete the saves that they declare dead."""
 
     record_copies: list[RecordCopy]
+    run_keys: list[str] = []
+    """The node refuses the store's record unless it has these, since that record says that it has caught up."""
 
 
 class DropRecordCopies(Message):

@@ -6,7 +6,10 @@ from collections.abc import Awaitable, Callable
 import pytest
 
 from shardline.errors import UnavailableError
+from shardline.format.records import STORE_KEY
 from shardline.protocol.coordinator_api import Checkpoints, ListCheckpoints
+from shardline.protocol.messages import Message
+from shardline.protocol.node_api import PutRecordCopies
 from shardline.protocol.operator_api import Recover, Recovered
 from simulation.auditor import Auditor
 from simulation.cases.test_cases import MODEL, finish, start
@@ -14,9 +17,10 @@ from simulation.cases.test_kept import call
 from simulation.cluster import Cluster, Shape
 from simulation.disk import Drive, Folder
 from simulation.history import History
-from simulation.loop import Loop
+from simulation.loop import Loop, Process
 from simulation.programs import Action, Job, Program
-from simulation.scenario import _foreign_disk, _traced
+from simulation.scenario import _foreign_disk, _traced, play
+from simulation.witnesses import durable_note
 
 
 def play_with_auditor(script: Callable[[Cluster, History, Auditor], Awaitable[None]], shape: Shape) -> None:
@@ -112,3 +116,36 @@ def test_the_leader_does_not_wait_for_more_votes_on_a_lost_term_once_every_node_
             cluster.start_servers()
 
     play_with_auditor(script, Shape(domains=7))
+
+
+@pytest.mark.parametrize("when", ["before the record is sent", "while it is written"])
+def test_an_emptied_node_does_not_keep_the_record_of_the_store_without_those_of_the_runs(when: str) -> None:
+    """A leader takes a node that has the store's record for one that has caught up, and lets it vouch for a catalog."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        def watch(sender: Process, target: str, message: Message) -> None:
+            if isinstance(message, PutRecordCopies) and target == "server0":
+                cluster.taps.remove(watch)
+                assert [each.key for each in message.record_copies] == [STORE_KEY]
+                is_sent.set()
+
+        await finish(start(cluster, history, Action("save")))
+        await asyncio.sleep(2)
+        drive, is_sent = cluster.drives["node0"], asyncio.Event()
+        drive.sync_seconds = 0.05
+        cluster.taps.append(watch)
+        cluster.kill("node3")  # the leader changes the witnesses
+        await is_sent.wait()
+        if when == "before the record is sent":
+            drive.root = Folder()
+        await asyncio.sleep(0.02)
+        if when == "while it is written":
+            drive.root = Folder()
+        cluster.kill("coordinator0")  # or its next poll would find out, and close the gap
+        await asyncio.sleep(2)
+        assert not durable_note(drive.root, STORE_KEY)
+        cluster.start_servers()
+        assert await finish(start(cluster, history, Action("restore"), Action("save")), 60) == ["committed"] * 2
+        assert durable_note(drive.root, STORE_KEY)
+
+    play(script, Shape(domains=4))

@@ -398,8 +398,10 @@ class NodeRegistry:
             ):
                 continue
             versions = {record_copy.key: record_copy.version for record_copy in lacking}
+            run_keys = [key for key in self.record_copies if key != STORE_KEY] if STORE_KEY in versions else []
+            request = PutRecordCopies(lacking, run_keys)
             try:
-                await self._client.call(node.address, PutRecordCopies(lacking), Done, silence_seconds=TRANSFER_SECONDS)
+                await self._client.call(node.address, request, Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 if node.takes_record_copies:
                     log.warning("%s did not take a record copy: %s", node.name, error)
