@@ -106,14 +106,14 @@ class Witnesses:
         if (former := old.former_quorum) and store.former_quorum != former and not self._has_seen_the_change(former):
             self._violate("unsafe quorum", f"{former} is let go before it has seen its replacement")
         if store.former_quorum and store.former_quorum not in (old.quorum, old.former_quorum):
-            self._changes[str(store.former_quorum)] = note  # `recover --force` can make and replace one in one write
+            self._changes[_name(store.former_quorum)] = note  # `recover --force` can make and replace one in one write
         if new != old.quorum:
-            self._changes[str(old.quorum)] = note
+            self._changes[_name(old.quorum)] = note
             if old.quorum.witnesses and store.former_quorum != old.quorum:
                 self._violate("unsafe quorum", f"{old.quorum} is replaced, and binds no commit until it has seen that")
 
     def _has_seen_the_change(self, former: Quorum) -> bool:
-        return _domains(former, self._holders(self._changes[str(former)])) >= former.needed
+        return _domains(former, self._holders(self._changes[_name(former)])) >= former.needed
 
     def _violate(self, name: str, detail: str) -> None:
         if not self._cluster.excuses("witnesses given up with --force", self.recoveries[True] > 0):
@@ -130,3 +130,8 @@ class Witnesses:
 
 def _domains(quorum: Quorum, nodes: list[str]) -> int:
     return len({quorum.witnesses[name] for name in nodes if name in quorum.witnesses})
+
+
+def _name(quorum: Quorum) -> str:
+    """Equal quorums have one name, in whatever order they list their witnesses."""
+    return str((sorted(quorum.witnesses.items()), quorum.needed, quorum.silent_max))
