@@ -53,4 +53,4 @@ A fragment needs no read-back. A node can acknowledge one whose folder was remov
 
 A record copy is counted by its acknowledgement. If the leader sent one again before its next poll, the node answered from memory, even if the file was gone or an old one had been put back. The node now reads the file, and writes it again if it differs.
 
-One gap was seen by reading, and is not closed. If a disk is emptied and the store's record arrives before the next poll, the node counts as caught up until the leader has sent it the runs' records, which it does after that poll.
+One gap was seen by reading, and [closed later](whom-a-recovery-believes.md#an-emptied-node-that-counted-as-caught-up). If a disk was emptied and the store's record arrived before the next poll, the node counted as caught up until the leader had sent it the runs' records.

@@ -538,12 +538,9 @@ One fix was wrong. We had a node write a small file before it asked about a dupl
 which no store can prevent, so we removed the write and [replaced the auditor's check](replaced-tests.md#a-duplicate-that-is-lost-between-its-check-and-the-deletion-of-the-other).
 We had also suspected that write of the failures on nearly full disks, but the one that we traced to its end had nothing to do with it.
 
+Seeds 10106347, 10108909, 10111057, 10112037 and 10501521 [were closed later](whom-a-recovery-believes.md), and that note says what remains of them.
+
 These are open:
 
-- **10106347, the worst.** The catalog was emptied, and `recover` without `--force` rebuilt it from another store's disk, which had just been put into node0. The real nodes were then refused, and a restore found no checkpoint.
-- **10108909.** `recover --force` took the history of a copy's node, and offered to delete two real steps. The operator agreed.
-- **10501521.** After a rollback of the catalog, real nodes are refused as a clone's, and the store does not serve.
-- **10111057.** After `recover --force`, a quorum was replaced without a former quorum. The auditor had crashed earlier in that seed, so its word is in doubt.
-- **10112037** is like 10407209, but the two leaders overlapped for only half a second, which the leader's check may miss. The catalog's transactions compare only revisions.
 - **10305714, and probably 10300548, 10103631 and 10112010.** With room for three fragments on each disk, placement ignores the free space, and a writer that meets full disks narrows its stripe into still larger fragments. The save fails.
 - **10403884.** Agents that must stop also hold another run's snapshot, which would replace a kept step, so they wait their ten minutes. The drill allows 45 s.
