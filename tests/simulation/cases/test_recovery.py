@@ -72,6 +72,21 @@ def test_recover_does_not_rebuild_an_emptied_catalog_from_the_disks_of_another_s
     play_with_auditor(script, Shape(domains=4))
 
 
+def test_an_emptied_node_does_not_make_one_foreign_disk_enough_to_recover_a_store_of_three() -> None:
+    disk = _foreign_disk()
+
+    async def script(cluster: Cluster, history: History) -> None:
+        cluster.drives["node0"].root = disk.after_power_cut()
+        for name in ("coordinator0", "node0", "node1"):
+            cluster.start(name)
+        await asyncio.sleep(3)
+        with pytest.raises(UnavailableError, match="another store"):
+            await call(cluster, Recover(force=False), Recovered)
+
+    cluster = Cluster(Loop(0), Shape(domains=3))
+    cluster.loop.run(script(cluster, History()))
+
+
 @pytest.mark.parametrize("has_committed", [False, True])
 def test_the_leader_does_not_wait_for_more_votes_on_a_lost_term_once_every_node_has_answered(
     has_committed: bool,

@@ -354,8 +354,8 @@ class Records:
         others = sorted(name for name, store_id in store_ids.items() if store_id and store_id not in ours)
         backers = {node.name for node in plan.heard if node.record_copies}
         emptied = {node.name for node in plan.heard} - backers
-        count = max(nodes_expected, len(store_ids.keys() | backers | emptied)) - len(emptied)
-        if not (lineage.is_majority(len(backers), count) or (count == 2 and not others)):
+        count = max(nodes_expected, len(store_ids.keys() | backers | emptied))
+        if not (lineage.is_majority(len(backers), count - len(emptied)) or (count == 2 and not others)):
             raise UnavailableError(
                 f"only {', '.join(sorted(backers))} of {count} nodes vouch for the records that were found, which may "
                 "be those of another store. "
