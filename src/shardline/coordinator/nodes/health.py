@@ -141,6 +141,8 @@ class NodeState:
     last_seen: float = field(default_factory=clock.now)
     answer_seconds: deque[float] = field(default_factory=lambda: deque(maxlen=_ANSWERS_REMEMBERED))
     """How long its last answers to polls took."""
+    heartbeats: int = 0
+    """How many it has sent while it was up."""
     node_report: NodeReport | None = None
     holdings: dict[SaveId, bytes] = field(default_factory=dict)
     """Its fragments of each save, packed by protocol/listing.py. If it `has_listed` a save not here, it has none."""

@@ -112,6 +112,8 @@ class NodeRegistry:
             known.up, known.why_down = False, ""
         self.admission.accept(name, address)
         self.add(name, address)
+        if (node := self.nodes.get(name)) and node.is_up_as(address, announce.process_id):
+            node.heartbeats += 1
 
     async def _require_own_address(self, announce: NodeHeartbeat) -> None:
         """Refuse a node if another process answers at its address, as when its host name went to a replacement."""
@@ -297,7 +299,7 @@ class NodeRegistry:
             request = PollNode(node.cursor, uploading, [*wanted, *confirming], self.is_store_busy)
             try:
                 asked = clock.now()
-                node_report = await self._client.call(node.address, request, NodeReport)
+                node_report = await self._call_for_report(node, request)
                 node.answer_seconds.append(clock.now() - asked)
                 if node_report.name != node.name:
                     raise UnavailableError(f"{node_report.name} answers at its address")
@@ -318,6 +320,21 @@ class NodeRegistry:
             if not node.up or node.disk_fault or process_id not in (None, node.process_id):
                 node.troubled_at = clock.now()
         self.changed.fire()
+
+    async def _call_for_report(self, node: NodeState, request: PollNode) -> NodeReport:
+        """Ask once more if the node was silent on this connection but kept sending heartbeats on its own.
+
+        A node sends a heartbeat only once the last was answered or timed out. So two show that packets pass both ways,
+        and a node that is dead or cut off one way gets no second chance.
+        """
+        heartbeats = node.heartbeats
+        try:
+            return await self._client.call(node.address, request, NodeReport)
+        except UnavailableError as error:
+            if not isinstance(error.__cause__, TimeoutError) or node.heartbeats < heartbeats + 2:
+                raise
+        log.info("%s missed a poll, but has sent heartbeats meanwhile", node.name)
+        return await self._client.call(node.address, request, NodeReport)
 
     async def _vet(self, node: NodeState, node_report: NodeReport) -> None:
         admission, origin = self.admission, node_report.origin
