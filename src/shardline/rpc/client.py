@@ -29,6 +29,7 @@ from shardline.rpc.config import family_of, parse_address, parse_store
 from shardline.rpc.connection import Connection, limit_tcp_pauses
 from shardline.rpc.server import IDLE_SECONDS
 from shardline.rpc.transport import TRANSPORT
+from shardline.rpc.window import PACKET_BYTES_MAX
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
 
@@ -149,6 +150,7 @@ class Client:
         with contextlib.ExitStack() as on_failure:
             on_failure.enter_context(sock).setblocking(False)
             limit_tcp_pauses(sock)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, PACKET_BYTES_MAX)  # the server keeps to it too
             async with asyncio.timeout(silence_seconds):
                 await asyncio.get_running_loop().sock_connect(sock, (host, port))
             connection = on_failure.enter_context(contextlib.closing(Connection(sock, silence_seconds)))

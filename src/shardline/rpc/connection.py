@@ -24,6 +24,7 @@ from shardline.format.parsing import parse
 from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
 from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
 from shardline.rpc.streams import PlainStream, TlsStream
+from shardline.rpc.window import ReceiveWindow
 from shardline.runtime.tasks import in_thread
 
 M = TypeVar("M")
@@ -181,9 +182,12 @@ class Connection:
         self._stream.socket.close()
 
     async def _read_into(self, into: memoryview) -> None:
+        window = ReceiveWindow(self._stream.socket)
+
         def move(done: int, patient: bool) -> int:
             if not self._ahead:
-                return self._stream.receive_into(into[done:], patient)
+                window.note(count := self._stream.receive_into(into[done:], patient))
+                return count
             count = min(len(self._ahead), len(into) - done)
             into[done : done + count] = self._ahead[:count]
             del self._ahead[:count]
