@@ -8,13 +8,10 @@ import socket
 import struct
 import time
 
-from shardline.limits import KIB
-
 PACKET_BYTES_MAX = 8960
 """What fits in a jumbo frame. TCP keeps several packets in flight, so larger ones overflow a short queue anyway."""
-WINDOW_BYTES_MIN = 64 * KIB
-"""Several packets, so that TCP finds out about a lost one from those that follow it, and not from a timeout."""
-_WINDOW_BYTES_MAX = 1 << 30
+_WINDOW_BYTES_MIN, _WINDOW_BYTES_MAX = 2 * PACKET_BYTES_MAX, 1 << 30
+"""With room for only one packet, a sender would wait for the receiver's delayed acknowledgements."""
 _QUEUE_SECONDS = 0.01
 _MEASURE_SECONDS = 0.015
 _PATH = struct.Struct("148xI72xI")  # in tcp_info: the least round trip in microseconds, and the packets out of order
@@ -40,6 +37,6 @@ class ReceiveWindow:
         round_trip, out_of_order = _PATH.unpack(info.ljust(_PATH.size, b"\0"))  # it is shorter before Linux 5.4
         if out_of_order:
             window = int(self._size / seconds * (2 * round_trip / 1e6 + _QUEUE_SECONDS))
-            window = min(max(window, WINDOW_BYTES_MIN), _WINDOW_BYTES_MAX)
+            window = min(max(window, _WINDOW_BYTES_MIN), _WINDOW_BYTES_MAX)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, window)
         self._since, self._size = self._since + seconds, 0

@@ -49,7 +49,7 @@ def test_a_link_that_loses_nothing_keeps_its_window(monkeypatch: pytest.MonkeyPa
 
 
 def test_the_window_of_a_lossy_link_follows_its_rate(monkeypatch: pytest.MonkeyPatch) -> None:
-    assert limits_after(monkeypatch, LossySocket(0, out_of_order=1), [MIB, 100 * MIB]) == [64 * KIB, MIB]
+    assert limits_after(monkeypatch, LossySocket(0, out_of_order=1), [MIB, 100 * MIB]) == [2 * 8960, MIB]
 
 
 def test_a_window_that_holds_back_a_distant_sender_opens_again(monkeypatch: pytest.MonkeyPatch) -> None:
