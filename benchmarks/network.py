@@ -71,7 +71,7 @@ class Network:
         benches = [
             self._start(name, f"bench {options} --machine {n}", folder / name) for n, name in enumerate(machines)
         ]
-        if any([each.wait() for each in benches]):
+        if any(each.wait() for each in benches):
             sys.exit((folder / f"{machines[0]}.log").read_text())
         figures: dict[str, Any] = json.loads((folder / f"{machines[0]}.out").read_text())
         return figures

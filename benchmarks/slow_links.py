@@ -42,7 +42,7 @@ def main(
     verdicts = [
         judge("Live nodes marked down", downs, at_most=0),
         judge("Bytes sent over bytes stored", sent_ratios, at_most=1.1),
-        judge("Bytes stored over unique bytes", stored_ratios),
+        judge("Bytes stored over unique bytes", stored_ratios, at_most=1.6),
         judge("Commit (s)", seconds),
     ]
     raise typer.Exit(not all(verdicts))
