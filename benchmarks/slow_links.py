@@ -16,8 +16,8 @@ from network import Network, enter_own_namespaces, judge
 def main(
     mbit: float = 25,
     nodes: int = 6,
-    hosts: int = 64,
-    mib: int = 512,
+    hosts: int = 32,
+    mib: int = 768,
     mtu: int = 60_000,
     queue: str = "pfifo limit 8",
     runs: int = 3,
