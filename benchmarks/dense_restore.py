@@ -34,10 +34,8 @@ def main(
 ) -> None:
     enter_own_namespaces()
     machines, nodes = [f"host{number}" for number in range(hosts)], [f"node{number}" for number in range(6)]
-    network, rate = (
-        Network(dict.fromkeys(nodes) | dict.fromkeys(machines, mbit), mtu, f"bfifo limit {queue_bytes}"),
-        mbit * 1e6 / 8,
-    )
+    network = Network(dict.fromkeys(nodes) | dict.fromkeys(machines, mbit), mtu, f"bfifo limit {queue_bytes}")
+    rate = mbit * 1e6 / 8
     if trace:
         threading.Thread(target=_trace, args=(network, machines, rate), daemon=True).start()
     options = f"--size {mib}MiB --workers-per-host {workers_per_host} --writers {8 * workers_per_host} --saves 1"

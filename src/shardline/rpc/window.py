@@ -34,9 +34,11 @@ class ReceiveWindow:
         if (seconds := time.monotonic() - self._since) < _MEASURE_SECONDS:
             return
         info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PATH.size)
-        round_trip, out_of_order = _PATH.unpack(info.ljust(_PATH.size, b"\0"))  # it is shorter before Linux 5.4
+        microseconds, out_of_order = _PATH.unpack(info.ljust(_PATH.size, b"\0"))  # it is shorter before Linux 5.4
+        if seconds < (two_round_trips := 2 * microseconds / 1e6):
+            return  # a distant sender's bytes come in bursts, and the gap between two would look like a slow link
         if out_of_order:
-            window = int(self._size / seconds * (2 * round_trip / 1e6 + _QUEUE_SECONDS))
+            window = int(self._size / seconds * (two_round_trips + _QUEUE_SECONDS))
             window = min(max(window, _WINDOW_BYTES_MIN), _WINDOW_BYTES_MAX)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, window)
         self._since, self._size = self._since + seconds, 0

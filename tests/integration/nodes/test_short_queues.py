@@ -76,3 +76,8 @@ def test_a_reply_comes_in_small_packets_and_its_receiver_watches_the_window(monk
     asyncio.run(main())
     assert packet_bytes[0] <= 9000
     assert sum(noted) > MIB // 2
+
+
+def test_the_rate_is_measured_over_two_round_trips(monkeypatch: pytest.MonkeyPatch) -> None:
+    (limit,) = limits_after(monkeypatch, LossySocket(1, out_of_order=1), [1, MIB])
+    assert limit >= MIB
