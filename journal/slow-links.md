@@ -127,4 +127,4 @@ On 948849a it was no better: 16 of the 20 missed surveys came during the save. T
 40 were still lacking, and the checkpoint could lose one node, not two. One rebuild had failed, as it could not read 4 fragments. Requests were not
 logged in that run, and the rest of the repair was not waited for.
 
-The full count on 948849a was not run with ordinary packets.
+The full count on 948849a was not run with ordinary packets. A likely cause of the silences was [found later](short-queues.md).
