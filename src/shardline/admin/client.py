@@ -31,6 +31,8 @@ from shardline.protocol.coordinator_api import (
     Found,
     GetTrace,
     ListCheckpoints,
+    ListSteps,
+    Steps,
     TraceReply,
 )
 from shardline.protocol.messages import Done, Message
@@ -94,9 +96,10 @@ class Admin:
             return diagnosis.StoreDiagnosis([], [diagnosis.wrong_token(error)])
         return _run(client, diagnosis.diagnose(client, self._store, self._timeout))
 
-    def checkpoints(self) -> list[CheckpointInfo]:
-        """Return the committed checkpoints of all runs, each run's latest last."""
-        return self._ask(ListCheckpoints(), Checkpoints).checkpoints
+    def checkpoints(self, run: str | None = None) -> list[CheckpointInfo]:
+        """Return the committed checkpoints of one run or of all, each run's latest last."""
+        run = None if run is None else check_run_name(run)
+        return [each for each in self._ask(ListCheckpoints(), Checkpoints).checkpoints if run in (None, each.run)]
 
     def find(self, run: str, step: int | None = None) -> Checkpoint:
         """Return a step's record, or by default the latest's, or raise `NotFoundError`."""
@@ -158,15 +161,33 @@ class Admin:
         """Commit the run's newest snapshot, and return when that is done."""
         return self.converse(lambda leader: until_committed(leader, check_run_name(run)))
 
-    def remove(self, run: str, steps: Iterable[int], *, dry_run: bool = False) -> list[Checkpoint]:
-        """Remove all of these checkpoints or none, and return their records."""
+    def remove(self, run: str, steps: Iterable[int], *, dry_run: bool = False, lost: bool = False) -> list[Checkpoint]:
+        """Remove all of these checkpoints or none, and return their records.
+
+        With `lost`, they may be kept steps or the latest, but the leader must find that none can ever be restored.
+        """
         check_run_name(run)
-        check_flags(dry_run=dry_run)
+        check_flags(dry_run=dry_run, lost=lost)
         steps = check_steps(steps)
 
         async def remove(leader: LeaderClient) -> list[Checkpoint]:
             found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
-            await leader.call(Remove(run, [each.serial for each in found], dry_run), Done, self._held_seconds)
+            request = Remove(run, [each.serial for each in found], dry_run, "lost" if lost else None)
+            await leader.call(request, Done, self._held_seconds)
+            return found
+
+        return self.converse(remove)
+
+    def remove_run(self, run: str, *, dry_run: bool = False) -> list[Checkpoint]:
+        """Remove all checkpoints of a run that nobody writes or reads, the kept ones too, and return their records."""
+        check_run_name(run)
+        check_flags(dry_run=dry_run)
+
+        async def remove(leader: LeaderClient) -> list[Checkpoint]:
+            await leader.call(Find(run, None), Found)  # this raises if the run has no checkpoint
+            steps = (await leader.call(ListSteps(run), Steps)).steps
+            found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
+            await leader.call(Remove(run, [each.serial for each in found], dry_run, "run"), Done, self._held_seconds)
             return found
 
         return self.converse(remove)
@@ -252,12 +273,15 @@ async def _until_drained(leader: LeaderClient, name: str, progress: Callable[[in
         elif not node.draining:
             raise RefusedError(f"Somebody has put {name} back in service.")
         lacking, homeless = status.repair.lacking, status.repair.homeless
-        if not homeless or lacking > homeless:
+        if not homeless or lacking > homeless or lacking < said:
             last_hope = time.monotonic()
         elif time.monotonic() - last_hope > _STUCK_SECONDS:
+            is_lost = (status.repair.tolerates or 0) < 0
             raise RefusedError(
                 f"{name} cannot go yet: {homeless} fragments have no other node to go to. It takes no new saves, and "
                 "goes by itself once you add or restart a node, or the older checkpoints are retired. Or use --undo."
+                + " If `shardline ls` shows a step that is lost for good, give it up with `shardline rm`."
+                * is_lost
             )
         if lacking and lacking != said:
             progress(said := lacking)

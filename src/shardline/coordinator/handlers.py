@@ -16,6 +16,7 @@ from shardline.coordinator.records.store import copy_of
 from shardline.coordinator.status.overview import Overview
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.coordinator.upkeep.drain import set_draining
+from shardline.coordinator.upkeep.losses import require_lost
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import NotFoundError, PinExpiredError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, Launch, Run, check_run_name
@@ -151,12 +152,8 @@ class Handlers:
                 return self.overview.status()
             case operator_api.LocateAll(save):
                 return api.Placements(await self._registry.placements(save, await self._manifest_store.segments(save)))
-            case operator_api.Remove(run, serials, is_dry_run=True):
-                rules.remove_checkpoints(copy_of(self._records.run(run)), serials)
-            case operator_api.Remove(run, serials):
-                await self._records.update(run, lambda record: rules.remove_checkpoints(record, serials))
-                await self._records.require_witnessed(run, frees_space=True)
-                log.warning("An operator removed saves %s of run %r", serials, run)
+            case operator_api.Remove():
+                await self._remove(request)
             case operator_api.Keep(run, step, is_kept):
                 await self._records.update(run, lambda record: rules.set_kept(record, step, is_kept))
                 await self._records.require_witnessed(run)
@@ -174,6 +171,25 @@ class Handlers:
                     raise RefusedError(f"No node can be drained yet. {reason}")
                 await self._records.update_store(lambda store: set_draining(store, node, is_draining))
         return Done()
+
+    async def _remove(self, request: operator_api.Remove) -> None:
+        name, serials = request.run, request.serials
+
+        def remove(run: Run) -> None:
+            if request.gives_up == "run":
+                rules.remove_run(run, serials)
+            else:
+                rules.remove_checkpoints(run, serials, gives_up=request.gives_up == "lost")
+
+        if request.gives_up == "lost":
+            for checkpoint in [each for each in self._records.run(name).checkpoints if each.serial in serials]:
+                await require_lost(self._registry, self._manifest_store, name, checkpoint)
+        if request.is_dry_run:
+            remove(copy_of(self._records.run(name)))
+        else:
+            await self._records.update(name, remove)
+            await self._records.require_witnessed(name, frees_space=True)
+            log.warning("An operator removed saves %s of run %r", serials, name)
 
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:
         launch_state = self._launch_states.get(operation.launch)

@@ -546,6 +546,8 @@ class CheckpointInfo(msgspec.Struct, omit_defaults=True):
     rescued: bool = False
     reasons: list[str] | None = None
     """Why retention keeps it, or None if only `keep_last` does. With an empty list, a job's next commit retires it."""
+    committed_at: float = 0
+    """In seconds since 1970, by the leader's clock. It is 0 for a checkpoint that is older than this field."""
 
 
 class Checkpoints(Message):

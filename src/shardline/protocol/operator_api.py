@@ -177,6 +177,8 @@ class Remove(Message):
     run: str
     serials: list[int]
     is_dry_run: bool
+    gives_up: Literal["lost", "run"] | None = None
+    """Kept steps and the latest may go too, if each of these is "lost", or if they are the whole "run"."""
 
 
 class Keep(Message):

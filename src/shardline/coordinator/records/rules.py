@@ -23,6 +23,7 @@ from shardline.format.records import (
     OpenSave,
     Pin,
     ResumePoint,
+    Retention,
     RetentionChange,
     Run,
     SaveOutcome,
@@ -235,19 +236,48 @@ def set_kept(run: Run, step: int, is_kept: bool) -> None:
         run.periodic_steps.remove(step)
 
 
-def remove_checkpoints(run: Run, serials: Collection[int]) -> None:
+def remove_checkpoints(run: Run, serials: Collection[int], gives_up: bool = False) -> None:
+    """With `gives_up`, an operator has agreed that kept steps and the latest may go too."""
     readers = {pin.checkpoint.serial: launch.token for launch in run.launches for pin in launch.pins if pin.checkpoint}
-    for checkpoint in (each for each in run.checkpoints if each.serial in serials):
+    doomed = [each for each in run.checkpoints if each.serial in serials]
+    for checkpoint in doomed:
         what = f"Nothing was removed: step {checkpoint.step} of run {run.name!r}"
-        if checkpoint is run.checkpoints[-1]:
+        if checkpoint is run.checkpoints[-1] and not gives_up:
             raise RefusedError(
-                f"{what} is the latest, which a restart would resume from. To undo it, use `shardline rewind`."
+                f"{what} is the latest, which a restart would resume from. To undo it, use `shardline rewind`. "
+                "If it is lost, add --lost. To remove the whole run, use --all."
             )
         if checkpoint.serial in readers:
             raise RefusedError(f"{what} is being read by launch {readers[checkpoint.serial]!r}.")
-        if checkpoint.step in run.kept_steps:
+        if checkpoint.step in run.kept_steps and not gives_up:
             raise RefusedError(f"{what} is kept. Release it with `shardline keep --undo` first.")
+    if doomed and doomed[-1] is run.checkpoints[-1]:
+        _give_up_latest(run, [each for each in run.checkpoints if each.serial not in serials])
     run.checkpoints = [each for each in run.checkpoints if each.serial not in serials]
+    steps = {each.step for each in doomed}
+    run.kept_steps = [step for step in run.kept_steps if step not in steps]
+    run.periodic_steps = [step for step in run.periodic_steps if step not in steps]
+
+
+def remove_run(run: Run, serials: Collection[int]) -> None:
+    """Remove all checkpoints, which must be among those that the operator saw, and what the run had been told to keep.
+
+    The record itself stays for good. It tells a node that was away to delete the run. And since serials and epochs go
+    on counting, a new run of this name meets none of the old one's folders, and the old launches stay fenced.
+    """
+    if unseen := [each.step for each in run.checkpoints if each.serial not in serials]:
+        raise RefusedError(f"Run {run.name!r} is being written: it has just committed step {unseen[-1]}.")
+    if run.checkpoints:  # otherwise the request is a repeat, and a new run may be starting
+        remove_checkpoints(run, serials, gives_up=True)
+        if readable(run):
+            raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
+        run.retention, run.rewinds, run.abandoned = Retention(), {}, []
+
+
+def is_removed(run: Run) -> bool:
+    """Whether an operator has removed the run's last checkpoint, and no job has begun to save in it since."""
+    is_taken_over = run.writer_epoch > 0 and all(each.epoch != run.writer_epoch for each in run.launches)
+    return is_taken_over and not run.checkpoints
 
 
 def abort_save(run: Run, token: str, outcome: SaveOutcome) -> None:
@@ -358,6 +388,20 @@ def _make_latest(run: Run, checkpoint: Checkpoint, job: int, overwrite: bool) ->
     ]
     others = [each for each in run.rewinds.items() if each[0] != step]
     run.rewinds = dict([*others, (step, run.next_serial)][-_REWINDS_KEPT:])
+
+
+def _give_up_latest(run: Run, remaining: list[Checkpoint]) -> None:
+    """Like an operator's rewind this fences every launch so far, in case one that seemed to have ended was cut off."""
+    if writers := [each.token for each in run.launches if each.open or may_have_staged_work(run, each)]:
+        raise RefusedError(
+            f"Nothing was removed: run {run.name!r} is being written by launch {writers[-1]!r}. Stop that job first. "
+            "If its hosts are gone, try again in a minute."
+        )
+    if remaining:
+        history = [each for each in remaining if each.serial not in run.abandoned]
+        _make_latest(run, (history or remaining)[-1], run.next_epoch, overwrite=True)
+    _take_over(run, 0, run.next_epoch)
+    run.next_epoch += 1
 
 
 def _take_over(run: Run, job: int, epoch: int) -> None:

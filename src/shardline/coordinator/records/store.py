@@ -335,7 +335,7 @@ class Records:
             names = [name for name in nodes if name in vouching] or nodes
             witnesses = [NodeState(name, nodes[name], domain=domains.get(name, name)) for name in names]
             # The others are witnesses no longer. They stay nodes, or what they hold would be reported as lost.
-            store = Store(self.store.nodes | nodes, [], drained, domains, quorum.quorum_of(witnesses))
+            store = Store(self.store.nodes | nodes, self.store.draining, drained, domains, quorum.quorum_of(witnesses))
             self.store = self._newest_store = store
             await self.begin_term()
 

@@ -7,7 +7,7 @@ from shardline.coordinator.context import LeaderContext, RunMeasurements
 from shardline.coordinator.launch.save import LeaderSave
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
-from shardline.coordinator.records import quorum
+from shardline.coordinator.records import quorum, rules
 from shardline.coordinator.status import problems
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.limits import MIB, RESERVED_BYTES
@@ -110,6 +110,8 @@ class Overview:
             if snapshots := [each for each in session.saves.uncommitted_snapshots() if each.outcome == "held"]:
                 held[launch.run] = snapshots[-1]
         for name, run in sorted(self._records.runs.items()):
+            if rules.is_removed(run):
+                continue
             snapshot, figures, latest = held.get(name), self._figures(name), next(reversed(run.checkpoints), None)
             infos.append(
                 RunInfo(

@@ -172,7 +172,8 @@ def unreadable(runs: Sequence[str], nodes: Sequence[NodeState]) -> Problem:
     return Problem(
         "unreadable",
         f"Too many fragments are out of reach to restore some checkpoints of {_some(runs, ', ')}.{_list_down(nodes)}",
-        "Start any node whose disk is intact. `shardline ls` shows which steps can be restored.",
+        "Start any node whose disk is intact. `shardline ls` shows which steps can be restored. "
+        "Give up a step that is lost for good with `shardline rm --lost`.",
     )
 
 

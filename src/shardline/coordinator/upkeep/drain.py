@@ -10,6 +10,8 @@ import logging
 from collections.abc import Collection
 from functools import partial
 
+import numpy as np
+
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.manifests import ManifestStore
@@ -60,7 +62,10 @@ class Drainer:
         self._whole = {save: self._whole[save] for save in self._still_whole(saves)}
         for save in (each for each in saves if each not in self._whole):
             looks, staying = (self._registry.version_of(save), self._registry.nodes_version()), self._registry.staying()
-            if await ask(await self._manifest_store.fragment_map(save), partial(_is_all_on, staying)):
+            draining = [node for node in self._registry.nodes.values() if node.is_draining]
+            are_heard = all(node.up and node.has_listed(save) for node in draining)
+            can_leave = partial(_needs_only, staying, draining if are_heard else None)
+            if await ask(await self._manifest_store.fragment_map(save), can_leave):
                 self._whole[save] = looks
         await self._records.update_store(self._let_go)
 
@@ -85,5 +90,14 @@ class Drainer:
         return any(save.serial in rules.open_serials(self._records.run(save.run)) for save in node.holdings)
 
 
-def _is_all_on(nodes: Collection[NodeState], fragment_map: FragmentMap) -> bool:
-    return not (fragment_map.among(nodes).lacking() > 0).any()
+def _needs_only(
+    staying: Collection[NodeState], draining: Collection[NodeState] | None, fragment_map: FragmentMap
+) -> bool:
+    """Whether every segment is whole on the nodes that stay. `draining` is None unless we know what those nodes hold.
+
+    A segment that cannot be read cannot be made whole. It holds up only the nodes that may have a fragment of it.
+    """
+    lacking = fragment_map.only(np.flatnonzero(fragment_map.among(staying).lacking() > 0))
+    if not lacking.segments or draining is None:
+        return not lacking.segments
+    return bool((lacking.among(staying).tolerances() < 0).all()) and not any(lacking.among(draining).copies())

@@ -102,7 +102,8 @@ class Repair:
                         self._working[node] = group.create_task(self._work(node))
                 if not self._working:
                     self._bytes_read.clear()
-                if self._records.store.draining and not any(each.lacking for each in self.health.values()):
+                can_repair_more = any(each.lacking and each.tolerates >= 0 for each in self.health.values())
+                if self._records.store.draining and not can_repair_more:
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
                         await self._drain.release()
 

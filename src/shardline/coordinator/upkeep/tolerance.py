@@ -116,4 +116,5 @@ def _describe(run: Run, checkpoint: Checkpoint, tolerates: int | None, reasons: 
     info = CheckpointInfo(run.name, checkpoint.step, checkpoint.size, checkpoint.world_size, tolerates)
     info.kept, info.rescued = checkpoint.step in run.kept_steps, checkpoint.is_rescue
     info.reasons = None if reasons == ["keep_last"] else reasons
+    info.committed_at = checkpoint.committed_at
     return info
