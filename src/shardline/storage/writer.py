@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from functools import partial
 from itertools import chain
 from typing import NamedTuple
@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from shardline.errors import NotFoundError, NotSavedError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans
+from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Segment, checksums_in, encode, slice_spans, spans_of
 from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
 from shardline.plan.boxes import Ints
 from shardline.protocol.coordinator_api import NodeSet, Use
@@ -62,7 +62,13 @@ class SegmentWriter:
         save: SaveId,
         nodes: Callable[[], NodeSet],
         stats: NodeStats | None = None,
+        read: Callable[[int, int], Awaitable[memoryview]] | None = None,
     ) -> None:
+        """With `read`, the bytes need not be in memory. Spans then hold offsets in place of pointers.
+
+        It is given an offset and a size of at most a section. It may be asked for the same bytes again if a node fails.
+        """
+        self._read = read
         self._stats = stats or NodeStats()
         self._client = client
         self._buffers = buffers
@@ -216,6 +222,9 @@ class SegmentWriter:
         async with self._buffers.borrow() as buffer:
             records = carve(buffer, segment.width, segment.records_size(segment.section(section)))
             part = slice_spans(spans, section * SECTION_BYTES, SECTION_BYTES)
+            if self._read:
+                data = await self._read(*part[0].tolist())
+                part = spans_of(data)
             await in_thread(encode, segment, part, records, section)
             yield records
 

@@ -1,8 +1,8 @@
 """Streams boxes into a new checkpoint. It does an agent's work itself, since a worker would stage everything first."""
 
-import asyncio
 import hashlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -10,20 +10,21 @@ import numpy as np
 from shardline.admin.agentless import AgentlessLaunch
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError
 from shardline.format.records import Attempt, SaveId, SaveOutcome
-from shardline.format.segments import Segment, spans_of
+from shardline.format.segments import Segment
 from shardline.format.tables import pack_layout
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import VALUE
 from shardline.plan.layout import sizes_of
+from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import HostSave, LaunchView, ListSteps, Steps, UploadResult
 from shardline.rpc.client import LeaderClient
 from shardline.runtime.tasks import in_thread, run_all
-from shardline.storage.writer import SegmentWriter, coding_buffers
+from shardline.storage.writer import SegmentWriter, Written, coding_buffers
 from shardline.worker.staging import pack_plain
 from shardline.worker.state import Box, layout_of
 
 READ_BYTES = 4 * MIB
-_SEGMENTS_AT_ONCE = 3
+_READERS = 3
 _SILENCE_SECONDS = 600.0
 """The store gives up an import that is silent for this long, since a killed one's open save would hold up drains."""
 
@@ -31,7 +32,7 @@ _SILENCE_SECONDS = 600.0
 class Incoming(NamedTuple):
     box: Box
     read: Callable[[], Iterable[bytes]]
-    """Its bytes in C order, a few at a time."""
+    """Its bytes in C order, a few at a time. It may be called again, and from several threads at once."""
 
 
 def incoming_value(name: str, value: object) -> Incoming:
@@ -78,53 +79,81 @@ class Importer:
             try:
                 upload = (await until(lambda view: view.upload)).upload
                 assert upload is not None
-                writer = SegmentWriter(leader.client, coding_buffers(), SaveId(run, upload.serial), agentless.nodes)
-                segments = await agentless.during(self._upload(writer, advance))
+                save_id = SaveId(run, upload.serial)
+                new_writer = partial(SegmentWriter, leader.client, coding_buffers(), save_id, agentless.nodes)
+                segments = await agentless.during(self._upload(new_writer, advance))
                 save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), warm_address="")
                 await until(lambda view: view.outcomes)
             except BaseException:
                 agentless.news.refusals = [SaveOutcome(attempt, "failed", "The import was given up.")]
                 raise
 
-    async def _upload(self, writer: SegmentWriter, advance: Callable[[int], object]) -> list[Segment]:
-        stream, turn, written = enumerate(_cut(self._stream())), asyncio.Lock(), dict[int, Segment]()
+    async def _upload(
+        self, new_writer: Callable[..., SegmentWriter], advance: Callable[[int], object]
+    ) -> list[Segment]:
+        """Cut the stream into segments as a host does. Each of a few readers takes some that follow one another."""
+        starts = segment_starts(self.size)
 
-        async def write_next() -> bool:
-            async with turn:
-                numbered = await in_thread(lambda: next(stream, None))
-            if numbered:
-                number, data = numbered
-                written[number] = (await writer.write(spans_of(data), number)).segment
-                advance(len(data))
-            return numbered is not None
+        async def write(numbers: list[int]) -> list[Written]:
+            spans = (np.array([[starts[each], min(starts.step, self.size - starts[each])]]) for each in numbers)
+            return await new_writer(read=_Reader(self._parts, advance).read).write_all(spans, numbers[0], at_once=1)
 
-        async def keep_writing() -> None:
-            while await write_next():
-                pass
-
-        await run_all((keep_writing() for _ in range(_SEGMENTS_AT_ONCE)), _SEGMENTS_AT_ONCE)
-        return [written[number] for number in range(len(written))]
-
-    def _stream(self) -> Iterator[bytes]:
-        for incoming, size in self._parts:
-            for data in incoming.read():
-                size -= len(data)
-                yield data
-            if size:
-                raise InvalidInputError(f"The file has more or fewer bytes of {incoming.box.name!r} than its shape.")
+        shares = (each.tolist() for each in np.array_split(range(len(starts)), _READERS) if len(each))
+        return [each.segment for written in await run_all(map(write, shares), _READERS) for each in written]
 
 
-def _cut(stream: Iterable[bytes]) -> Iterator[memoryview]:
-    """Yield the same bytes in whole segments. The last comes only when the stream has ended without an error."""
-    segment, filled = np.empty(SECTION_BYTES, np.uint8).data, 0
-    for part in stream:
-        data = memoryview(part)
-        while data:
-            if filled == SECTION_BYTES:
-                yield segment
-                segment, filled = np.empty(SECTION_BYTES, np.uint8).data, 0
-            count = min(len(data), SECTION_BYTES - filled)
-            segment[filled : filled + count], data = data[:count], data[count:]
+class _Reader:
+    """Reads the boxes' bytes as one stream, and holds one section of it.
+
+    A box can only be read from its start. So reading on is cheap, and a jump costs a read of the box up to there.
+    """
+
+    def __init__(self, parts: Sequence[tuple[Incoming, int]], advance: Callable[[int], object]) -> None:
+        self._parts = parts
+        self._advance = advance
+        self._buffer = np.empty(SECTION_BYTES, np.uint8).data
+        self._stream: Iterator[memoryview] = iter(())
+        self._pending = memoryview(b"")
+        self._position = self._furthest = -1
+
+    async def read(self, offset: int, size: int) -> memoryview:
+        """The result is valid until the next call."""
+        await in_thread(self._fill, offset, size)
+        if offset >= self._furthest:
+            self._furthest = offset + size
+            self._advance(size)
+        return self._buffer[:size]
+
+    def _fill(self, offset: int, size: int) -> None:
+        if offset != self._position:
+            self._stream, self._pending = self._stream_from(offset), memoryview(b"")
+        self._position, filled = offset + size, 0
+        while filled < size:
+            data = self._pending or next(self._stream)
+            count = min(len(data), size - filled)
+            self._buffer[filled : filled + count], self._pending = data[:count], data[count:]
             filled += count
-    if filled:
-        yield segment[:filled]
+
+    def _stream_from(self, offset: int) -> Iterator[memoryview]:
+        for incoming, size in self._parts:
+            if offset >= size:
+                offset -= size
+                continue
+            for data in _read_checked(incoming, size):
+                if offset < len(data):
+                    yield memoryview(data)[offset:]
+                offset = max(offset - len(data), 0)
+
+
+def _read_checked(incoming: Incoming, size: int) -> Iterator[bytes]:
+    """Hold the last bytes back until the box has ended without an error, since nobody may ask for more after them."""
+    last = b""
+    for data in filter(None, incoming.read()):
+        size -= len(data)
+        if size < 0:
+            break
+        yield last
+        last = data
+    if size:
+        raise InvalidInputError(f"The file has more or fewer bytes of {incoming.box.name!r} than its shape.")
+    yield last
