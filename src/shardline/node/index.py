@@ -56,6 +56,10 @@ class SaveIndex:
         """This does not block. A folder's mtime is too coarse to show the node's own changes."""
         self._stale.add(save)
 
+    def has(self, save: SaveId) -> bool:
+        """Whether the save had a folder when it was last listed."""
+        return save in self._save_times
+
     def page(self, cursor: Cursor | None, uploading: Collection[SaveId], wanted: Collection[SaveId]) -> Page:
         """Return the changes after the cursor. `PollNode` says what the arguments mean."""
         with self._lock:

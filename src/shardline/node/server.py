@@ -246,6 +246,7 @@ class Node:
             self._domain,
             self._address,
             self._process_id,
+            unissued_bytes=disk.unissued_bytes(),
         )
 
     async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:

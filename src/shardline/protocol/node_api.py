@@ -189,3 +189,5 @@ class NodeReport(Message):
     process_id: int = 0
     """Random, and new at each start."""
     disk_fault: DiskFault | None = None
+    unissued_bytes: int = 0
+    """What lies in the folders of saves that none of the node's record copies has issued."""

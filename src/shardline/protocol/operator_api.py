@@ -30,6 +30,7 @@ ProblemCode = Literal[
     "coordinator_refused",
     "sick_disk",
     "slow_node",
+    "unissued_folders",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
 
@@ -79,6 +80,8 @@ class NodeInfo(msgspec.Struct):
     health: str = "healthy"
     """Or suspect, slow_disk, read_only, late, hung or down."""
     health_reason: str = ""
+    unissued_bytes: int = 0
+    """What lies in the folders of saves that the catalog never issued. Nothing deletes those."""
 
 
 class SaveInfo(msgspec.Struct):

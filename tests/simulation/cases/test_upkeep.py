@@ -22,11 +22,12 @@ from shardline.protocol.node_api import (
     PutRecordCopies,
     Rebuild,
 )
+from shardline.protocol.operator_api import GetStatus, Status
 from shardline.rpc.client import Client
 from shardline.storage.reader import SegmentReader
 from simulation import months
 from simulation.cases.test_cases import finish, start
-from simulation.cases.test_kept import keep, ls, record
+from simulation.cases.test_kept import call, keep, ls, record
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Folder, Mount
 from simulation.faults import next_message
@@ -321,3 +322,31 @@ def test_an_aging_store_keeps_only_what_it_was_told_to() -> None:
     first, *_, last = play(partial(months.live, days=7, saves_a_day=4), months.SHAPE)
     assert last["commits so far"] == 28 and last["saves on disk"] == 8 and last["fragments"] <= 8 * 18
     assert last["node tasks"] <= first["node tasks"] + 2 and last["idle messages a second"] < 130
+
+
+def test_status_reports_the_space_in_folders_that_the_catalog_never_issued() -> None:
+    async def unissued(cluster: Cluster) -> tuple[dict[str, int], list[str]]:
+        await asyncio.sleep(3)
+        status = await call(cluster, GetStatus(), Status)
+        sizes = {node.name: node.unissued_bytes for node in status.nodes if node.unissued_bytes}
+        return sizes, [each.cause for each in status.warnings if each.code == "unissued_folders"]
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        assert await unissued(cluster) == ({}, [])
+        for node, path in [
+            ("node0", "other/1/a"),
+            ("node0", "other/1/b"),
+            ("node0", "main/2/a"),
+            ("node1", "main/9/a"),
+        ]:
+            plant(cluster, node, f"{ROOT}/saves/{path}")
+        sizes, (warning,) = await unissued(cluster)
+        assert sizes == {"node0": 51, "node1": 17} and "saves/main/2, saves/main/9, saves/other/1." in warning
+        await finish(start(cluster, history, Action("restore"), Action("save")))  # this issues the serial 2
+        assert (await unissued(cluster))[0] == {"node0": 34, "node1": 17}
+        cluster.drives["node0"].watchers.clear()  # the auditor would take the operator's deletion for the node's
+        Mount(cluster.drives["node0"]).remove_tree(Path(f"{ROOT}/saves/other"))
+        assert (await unissued(cluster))[0] == {"node1": 17}
+
+    play(script, Shape(domains=3))

@@ -58,6 +58,8 @@ class Overview:
             if node.disk_fault
         ]
         sick += [problems.slow_node(node.name, each.blame) for node, each in health if each.blame]
+        if holders := [node for node, _ in health if self._unissued_bytes(node)]:
+            sick.append(self._describe_unissued(holders))
         pins, repairs = self._pins(), self._repairs()
         return Status(self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, self._runs())
 
@@ -173,7 +175,19 @@ class Overview:
             store.is_witness(node.name),
             health.state.name.lower(),
             health.sentence,
+            self._unissued_bytes(node),
         )
+
+    def _unissued_bytes(self, node: NodeState) -> int:
+        """A node that lacks some record takes the saves that this has issued for unissued, so we do not believe it."""
+        size = node.node_report.unissued_bytes if node.node_report else 0
+        return size if size and all(map(node.holds, self._registry.record_copies.values())) else 0
+
+    def _describe_unissued(self, nodes: list[NodeState]) -> Problem:
+        held = {save for node in nodes for save in node.holdings}
+        saves = [save for save in held if save.serial >= self._records.run(save.run).next_serial]
+        saves.sort(key=lambda save: (save.run, save.serial))
+        return problems.unissued_folders(sum(map(self._unissued_bytes, nodes)), [node.name for node in nodes], saves)
 
     def _pins(self) -> list[PinInfo]:
         return [

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from shardline.coordinator.nodes.health import NodeState
+from shardline.format.records import SaveId
 from shardline.limits import MIB
 from shardline.protocol.node_api import DiskFaultKind
 from shardline.protocol.operator_api import Problem, RefusedInfo
@@ -158,6 +159,16 @@ def slow_node(name: str, blame: str) -> Problem:
         f"Check the link and the load of {name}, and that every host reaches it. Restart it to have it used at once."
     )
     return Problem("slow_node", blame, remedy)
+
+
+def unissued_folders(size: int, nodes: Sequence[str], saves: Sequence[SaveId]) -> Problem:
+    folders = _some([f"saves/{save.run}/{save.serial}" for save in saves], ", ")
+    return Problem(
+        "unissued_folders",
+        f"{size / MIB:,.1f} MiB on {_some(nodes, ', ')} lie in folders that the catalog never issued: {folders}.",
+        "Nothing deletes them, since they may be checkpoints whose records were lost. If you are sure that nobody "
+        "needs them, remove them by hand. The nodes can keep running.",
+    )
 
 
 def no_room_for_another(run: str, size: int, free: int) -> Problem:
