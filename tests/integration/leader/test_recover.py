@@ -129,6 +129,18 @@ def test_force_gives_up_on_nodes_that_are_gone_for_good(cluster: Cluster) -> Non
     cluster.assert_restores("run", 1)
 
 
+def test_force_does_not_cancel_a_drain(cluster: Cluster) -> None:
+    with cluster.launch("run", 1) as job:
+        job.commit(1)
+    cluster.until_full_width("run")
+    Admin(cluster.store).drain("node-5", wait=False)  # it cannot end, since the stripes need all six nodes
+    for name in ("node-0", "node-1", "coordinator-0"):
+        cluster.local.kill(name)
+    cluster.local.start("coordinator-0")
+    shardline(cluster, "recover", "--force")
+    assert [node.name for node in cluster.status().nodes if node.draining] == ["node-5"]
+
+
 def test_recovering_a_healthy_store_changes_nothing(healthy: Cluster) -> None:
     assert shardline(healthy, "recover") == "Serving.\n"
 
