@@ -3,6 +3,7 @@
 python benchmarks/copies.py
 """
 
+import argparse
 import math
 import time
 from collections.abc import Callable
@@ -90,6 +91,7 @@ def measure_detection() -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter).parse_args()
     torch.set_num_threads(1)
     measure_stalls()
     measure_detection()

@@ -3,6 +3,7 @@
 python benchmarks/dead_nodes.py
 """
 
+import argparse
 import contextlib
 import os
 import resource
@@ -103,4 +104,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter).parse_args()
     main()

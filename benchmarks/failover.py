@@ -3,6 +3,7 @@
 python benchmarks/failover.py
 """
 
+import argparse
 import contextlib
 import os
 import signal
@@ -97,4 +98,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter).parse_args()
     main()

@@ -3,6 +3,7 @@
 It takes its orders as JSON in its argument, and prints what it measured as JSON, in seconds of the real job.
 """
 
+import argparse
 import contextlib
 import itertools
 import json
@@ -168,4 +169,6 @@ def main(system: dict[str, Any], failures: list[Any], speedup: float, folder: st
 
 
 if __name__ == "__main__":
-    main(**json.loads(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("settings", type=json.loads, help="as JSON, from lost_time.py")
+    main(**parser.parse_args().settings)

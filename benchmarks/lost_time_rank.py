@@ -3,6 +3,7 @@
 Its state is a function of the step and the global position, so that a rank of any layout can check every byte.
 """
 
+import argparse
 import contextlib
 import itertools
 import json
@@ -153,7 +154,9 @@ def answer(value: Any) -> None:
 
 
 if __name__ == "__main__":
-    rank = Rank(Place(**json.loads(sys.argv[1])))
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("place", type=json.loads, help="as JSON, from lost_time_job.py")
+    rank = Rank(Place(**parser.parse_args().place))
     answer("ready")
     for verb, *arguments in map(json.loads, sys.stdin):
         answer(getattr(rank, verb)(*arguments))

@@ -3,6 +3,7 @@
 python benchmarks/overlap.py
 """
 
+import argparse
 import os
 import secrets
 import statistics
@@ -58,6 +59,7 @@ def measure_preparing(store: str) -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter).parse_args()
     torch.set_num_threads(1)
     with tempfile.TemporaryDirectory() as folder, LocalStore(Path(folder, "store"), nodes=3) as local:
         os.environ.update(local.env, SHARDLINE_AGENT_IDLE_SECONDS="5", SHARDLINE_LOG_DIR=folder)

@@ -1,11 +1,10 @@
 """Draws docs/performance.svg from the figures in benchmarks/results. Needs matplotlib."""
 
+import argparse
 import json
 from pathlib import Path
 from statistics import median
 from typing import Any
-
-import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
 
@@ -55,6 +54,9 @@ def headroom(axes: Any) -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter).parse_args()
+    import matplotlib.pyplot as plt  # only now, so that --help works without it
+
     plt.rcParams["svg.fonttype"] = "none"
     figure, panels = plt.subplots(1, 3, figsize=(13, 3.8), layout="constrained")
     for draw, panel in zip((full_count, scaling, headroom), panels, strict=True):

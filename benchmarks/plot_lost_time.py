@@ -1,9 +1,9 @@
 """Draws docs/lost-time.svg from benchmarks/results/lost_time.json. Needs matplotlib."""
 
+import argparse
 from pathlib import Path
 from typing import Any
 
-import matplotlib.pyplot as plt
 from lost_time_report import Results
 
 HERE = Path(__file__).parent
@@ -33,6 +33,9 @@ def draw(results: Results) -> Any:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter).parse_args()
+    import matplotlib.pyplot as plt  # only now, so that --help works without it
+
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "lost-time"})
     draw(Results.read(HERE / "results/lost_time.json")).savefig(
         HERE.parent / "docs/lost-time.svg", metadata={"Date": None}

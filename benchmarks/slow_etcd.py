@@ -3,9 +3,9 @@
 python benchmarks/slow_etcd.py SECONDS
 """
 
+import argparse
 import contextlib
 import subprocess
-import sys
 import time
 from collections.abc import Iterator
 
@@ -59,4 +59,6 @@ def main(seconds: float) -> None:
 
 
 if __name__ == "__main__":
-    main(float(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("seconds", type=float, help="the delay of each fdatasync")
+    main(parser.parse_args().seconds)

@@ -3,6 +3,7 @@
 python first_job.py RANK WORLD_SIZE LAUNCH
 """
 
+import argparse
 import os
 import sys
 
@@ -12,7 +13,12 @@ from shardline import Checkpointer, Shard
 
 SIZE = 1 << 24
 
-rank, world_size, launch = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+parser.add_argument("rank", type=int)
+parser.add_argument("world_size", type=int)
+parser.add_argument("launch", help="the same on all ranks, and new at each start")
+options = parser.parse_args()
+rank, world_size, launch = options.rank, options.world_size, options.launch
 mine = np.arange(SIZE * rank // world_size, SIZE * (rank + 1) // world_size)
 weights = mine.copy()
 state = {"weights": Shard(weights, global_shape=(SIZE,), offset=(mine[0],))}

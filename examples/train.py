@@ -85,15 +85,16 @@ def train(ckpt: Checkpointer, state: dict[str, Any], steps: int) -> Iterator[tup
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser()
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--store", required=True)
-    parser.add_argument("--run", default="sequences")
+    # This cannot be --run, which torchrun would take for an abbreviation of its own --run-path.
+    parser.add_argument("--name", default="sequences", help="the name of the run")
     parser.add_argument("--steps", type=int, default=200)
     parser.add_argument("--commit-every", type=float, default=1200, help="seconds")
     options = parser.parse_args()
 
     dist.init_process_group("gloo")
-    with Checkpointer(options.store, options.run, commit_every=options.commit_every) as ckpt:
+    with Checkpointer(options.store, options.name, commit_every=options.commit_every) as ckpt:
         for step, loss in train(ckpt, build(), options.steps):
             if ckpt.rank == 0:
                 print(f"step {step}: loss {loss:.4f}", flush=True)

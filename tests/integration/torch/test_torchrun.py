@@ -115,11 +115,12 @@ def test_an_elastic_restart_with_two_agents_resumes_by_itself(cluster: Cluster, 
 def test_the_example_learns_and_resumes(cluster: Cluster) -> None:
     lines: list[str] = []
     for steps in (30, 60):
-        options = "--store", cluster.store, "--steps", steps
+        options = "--store", cluster.store, "--name", "named", "--steps", steps
         with torchrun(cluster, 2, ROOT / "examples" / "train.py", *options) as launcher:
             lines += [line for line in output_of(launcher).splitlines() if line.startswith("step")]
     assert [line.split(":")[0] for line in lines] == [f"step {step}" for step in range(1, 61)]
     assert float(lines[-1].split()[-1]) < 0.9 * float(lines[0].split()[-1])
+    assert cluster.steps("named")[-1] == 60
 
 
 def test_the_pytorch_example_in_the_readme_runs(cluster: Cluster, tmp_path: Path) -> None:
