@@ -64,6 +64,22 @@ def test_a_node_that_was_away_deletes_the_old_run_and_not_the_new_one_of_that_na
     assert not cluster.listing("run")[0].kept
 
 
+def test_a_removed_run_stays_removed_when_the_catalog_is_recovered_from_a_node_that_still_has_it(
+    cluster: Cluster,
+) -> None:
+    with cluster.launch("run", 2) as job:
+        job.commit(1)
+    cluster.until_full_width("run")
+    cluster.local.kill("node-0")
+    shardline(cluster, "rm", "run", "--all", "--yes")
+    cluster.local.kill("coordinator-0")
+    cluster.local.start("node-0")
+    cluster.restart("coordinator-0", emptied=True)
+    shardline(cluster, "recover")
+    assert cluster.steps("run") == []
+    eventually(lambda: not cluster.fragments("run"))
+
+
 def test_a_step_is_given_up_only_if_it_is_lost_and_not_if_it_is_out_of_reach(cluster: Cluster) -> None:
     with cluster.launch("run", 2) as job:
         job.commit(1)
