@@ -386,8 +386,8 @@ class Records:
         if is_commit := run.checkpoints[-1:] != before.checkpoints[-1:]:
             await self._require_witnesses_at_hand()
         record_copy = self._next_record_copy(key, msgspec.msgpack.encode(run), run, is_commit)
-        # Restores wait for a rewind however long it takes, or they would resume from the steps that it abandons.
-        if is_commit and run.checkpoints[-1] not in before.checkpoints:
+        # Restores wait for a rewind or a removal however long it takes, or they would resume from a step that it drops.
+        if is_commit and run.checkpoints and run.checkpoints[-1] not in before.checkpoints:
             record_copy = msgspec.structs.replace(record_copy, settled_body=msgspec.msgpack.encode(before))
         await self._record(record_copy, is_commit)
 
