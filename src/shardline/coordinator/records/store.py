@@ -339,7 +339,7 @@ class Records:
             names = [name for name in nodes if name in vouching] or nodes
             witnesses = [NodeState(name, nodes[name], domain=domains.get(name, name)) for name in names]
             # The others are witnesses no longer. They stay nodes, or what they hold would be reported as lost.
-            store = Store(self.store.nodes | nodes, [], drained, domains, quorum.quorum_of(witnesses))
+            store = Store(self.store.nodes | nodes, self.store.draining, drained, domains, quorum.quorum_of(witnesses))
             self.store = self._newest_store = store
             await self.begin_term()
 
@@ -410,8 +410,8 @@ class Records:
         if is_commit := run.checkpoints[-1:] != before.checkpoints[-1:]:
             await self._require_witnesses_at_hand()
         record_copy = self._next_record_copy(key, msgspec.msgpack.encode(run), run, is_commit)
-        # Restores wait for a rewind however long it takes, or they would resume from the steps that it abandons.
-        if is_commit and run.checkpoints[-1] not in before.checkpoints:
+        # Restores wait for a rewind or a removal however long it takes, or they would resume from a step that it drops.
+        if is_commit and run.checkpoints and run.checkpoints[-1] not in before.checkpoints:
             record_copy = msgspec.structs.replace(record_copy, settled_body=msgspec.msgpack.encode(before))
         await self._record(record_copy, is_commit)
 
