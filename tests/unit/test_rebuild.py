@@ -30,13 +30,13 @@ class Bench:
         self.rebuilder = rebuild.Rebuilder(mock.Mock(), mock.Mock(), mock.Mock(call=self._write))
         self.rebuilder._reader = mock.Mock(read=self._read)
 
-    async def run(self) -> None:
+    async def run(self, is_urgent: bool = False) -> None:
         def encode(segment: Segment, spans: object, coded: list[memoryview], section: int) -> None:
             coded[0][0] = section
 
         with mock.patch.object(rebuild, "encode", encode):
             await self.rebuilder.rebuild(
-                PartialFragment(Fragment(SaveId("run", 1), SEGMENT, 0)), Placement(SEGMENT, [])
+                PartialFragment(Fragment(SaveId("run", 1), SEGMENT, 0)), Placement(SEGMENT, []), is_urgent
             )
         assert self.written == list(range(SEGMENT.sections))
 
@@ -72,6 +72,15 @@ def test_a_rebuild_that_has_begun_makes_way_for_a_save_and_hurries_on_after_it()
     bench = Bench(0.01)
     Loop(0).run(main())
     assert 9 <= sum(0.1 < when < 10.1 for when in bench.read_at) <= 10  # 32 MiB a second
+
+
+@pytest.mark.parametrize("read_seconds", [0.02, 5])
+def test_a_rebuild_with_no_margin_left_gets_half_of_the_time_on_a_busy_store(read_seconds: float) -> None:
+    bench = Bench(read_seconds)
+    bench.rebuilder.throttle.set_busy(True)
+    Loop(0).run(bench.run(is_urgent=True))
+    share = read_seconds * (SEGMENT.sections - 1) / (bench.read_at[-1] - bench.read_at[0])
+    assert 0.4 < share < 0.6 and bench.most_reading == 1
 
 
 def test_the_scrub_of_a_large_disk_takes_three_days() -> None:

@@ -1,7 +1,8 @@
 """Makes a fragment from k others, a section at a time.
 
 One section is coded and written while the next two are read, so an idle store is repaired as fast as its links and
-disks allow. While the store saves or restores, sections are read singly, with pauses between them.
+disks allow. While a training job saves or restores, sections are read singly, with pauses between them. The pauses are
+short if the segment has no margin left.
 """
 
 import asyncio
@@ -44,7 +45,7 @@ class Throttle:
         self._changed.fire()
 
     @contextlib.asynccontextmanager
-    async def reading(self, size: int) -> AsyncIterator[None]:
+    async def reading(self, size: int, is_urgent: bool) -> AsyncIterator[None]:
         async with self._queue:
             await self._changed.until(self._has_room, None)
             await self._changed.until(lambda: not self._is_store_busy, self._rests_until - clock.now())
@@ -55,6 +56,8 @@ class Throttle:
             seconds = clock.now() - began
             # A rate alone is no limit on a link that is slower still, so repair also gets only a share of the time.
             pause = max(size / _BUSY_BYTES_PER_SECOND - seconds, min(_BUSY_PAUSE_RATIO * seconds, _PAUSE_SECONDS_MAX))
+            if is_urgent:  # one more failure would lose the checkpoint, so repair gets half of the time
+                pause = min(seconds, _PAUSE_SECONDS_MAX)
             self._is_brisk, self._rests_until = seconds < _BRISK_SECONDS, clock.now() + pause
         finally:
             self._reads -= 1
@@ -74,18 +77,21 @@ class Rebuilder:
         self._one_at_a_time = asyncio.Lock()
         self._appended = Notifier()
 
-    async def rebuild(self, partial: PartialFragment, placement: Placement) -> None:
+    async def rebuild(self, partial: PartialFragment, placement: Placement, is_urgent: bool = False) -> None:
         """Every block is checked against the checksum made where it was staged, so rot is never copied."""
         async with self._one_at_a_time:
             sections = range(placement.segment.sections)
-            await run_all((self._rebuild_section(partial, placement, each) for each in sections), _SECTIONS_AT_ONCE)
+            jobs = (self._rebuild_section(partial, placement, each, is_urgent) for each in sections)
+            await run_all(jobs, _SECTIONS_AT_ONCE)
 
-    async def _rebuild_section(self, partial: PartialFragment, placement: Placement, section: int) -> None:
+    async def _rebuild_section(
+        self, partial: PartialFragment, placement: Placement, section: int, is_urgent: bool
+    ) -> None:
         segment, blocks = placement.segment, placement.segment.section(section)
         async with self._buffers.borrow() as buffer:
             plain = buffer[: segment.plain_size(blocks)]
             coded = carve(buffer[SECTION_BYTES:], segment.width, segment.records_size(blocks))
-            async with self.throttle.reading(len(plain)):
+            async with self.throttle.reading(len(plain), is_urgent):
                 await self._reader.read(partial.fragment.save, placement, blocks, plain)
             await in_thread(encode, segment, spans_of(plain), coded, section)
             await self._appended.until(lambda: partial.sections == section, None)

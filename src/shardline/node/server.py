@@ -111,7 +111,7 @@ class Node:
                 self._require_not_dropping(fragment)  # a deletion that waits for the disk would take the new file
                 async with sending_keepalives(connection):
                     with self._writing_partial(fragment, is_from_job=False) as partial:
-                        await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders))
+                        await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders), request.is_urgent)
             case api.PutRecordCopies(record_copies):
                 for record_copy in record_copies:
                     await self._monitor.call("write", self._disk.keep, record_copy, record_copies)

@@ -53,6 +53,8 @@ class Rebuild(Message):
 
     fragment: Fragment
     holders: list[tuple[int, str]]
+    is_urgent: bool = False
+    """The segment could not survive the loss of another domain, so this rebuild yields less to a busy store."""
 
 
 class PutRecordCopies(Message):
@@ -123,7 +125,7 @@ class PollNode(Message):
     wanted: list[SaveId] = []
     """The page includes these saves as they are on the disk now, even if the node would not have listed them yet."""
     is_store_busy: bool = False
-    """A save or a restore is under way, so the node must throttle its rebuilds, including those that have begun."""
+    """A training job saves or restores, so the node must throttle its rebuilds, including those that have begun."""
 
 
 class SaveListing(msgspec.Struct, array_like=True, gc=False):

@@ -22,11 +22,12 @@ from shardline.protocol.node_api import (
     PutRecordCopies,
     Rebuild,
 )
+from shardline.protocol.operator_api import GetStatus, Status
 from shardline.rpc.client import Client
 from shardline.storage.reader import SegmentReader
 from simulation import months
 from simulation.cases.test_cases import finish, start
-from simulation.cases.test_kept import keep, ls, record
+from simulation.cases.test_kept import call, keep, ls, record
 from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.disk import Folder, Mount
 from simulation.faults import next_message
@@ -118,6 +119,34 @@ def test_the_nodes_hear_when_the_store_is_busy_and_when_it_is_idle_again() -> No
         assert any(each.is_store_busy for each in polls) and not polls[-1].is_store_busy
 
     play(script, Shape(domains=3, sync_seconds=0.3))
+
+
+@pytest.mark.parametrize("read_only", [False, True])
+def test_the_pin_of_a_training_job_slows_repair_and_that_of_an_evaluator_does_not(read_only: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        Job(cluster, history, Model("main"), Program([Action("restore")], 1, read_only=read_only))
+        await next_message(cluster, "Locate", 10)
+        cluster.power_off("host0")
+        await asyncio.sleep(2)
+        polls = record(cluster, PollNode)
+        await asyncio.sleep(2)
+        assert (await call(cluster, GetStatus(), Status)).pins
+        assert {each.is_store_busy for each in polls} == {not read_only}
+
+    play(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize(("domains", "is_urgent"), [(3, True), (6, False)])
+def test_a_node_is_told_whether_a_segment_has_any_margin_left(domains: int, is_urgent: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        rebuilds = record(cluster, Rebuild)
+        replace_disk(cluster, "node0")
+        await asyncio.sleep(5)
+        assert {each.is_urgent for each in rebuilds} == {is_urgent}
+
+    play(script, Shape(domains=domains))
 
 
 def test_the_scrub_goes_on_after_a_restart_where_it_was(monkeypatch: pytest.MonkeyPatch) -> None:

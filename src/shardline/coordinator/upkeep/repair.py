@@ -118,7 +118,8 @@ class Repair:
         """Update `is_store_busy` and `headroom`. It is a task apart, since a round can wait long for a manifest."""
         while True:
             launches = (launch for run in self._records.runs.values() for launch in run.launches)
-            self._registry.is_store_busy = any(launch.open or launch.pins for launch in launches)
+            # No training waits for a read-only launch, and an evaluator may hold one pin after another for weeks.
+            self._registry.is_store_busy = any(each.open or (each.pins and not each.read_only) for each in launches)
             self._registry.headroom = headroom_fraction(self._records.runs.values(), self._registry.staying())
             await asyncio.sleep(NODE_POLL_SECONDS)
 
@@ -241,7 +242,7 @@ class Repair:
             save, key = job.fragment.save, (job.fragment.segment.id, node)
             if self._registry.is_dead(save):
                 continue
-            request = Rebuild(job.fragment, self._least_read_first(job))
+            request = Rebuild(job.fragment, self._least_read_first(job), is_urgent=job.margin <= 0)
             self._held_until[key] = math.inf
             try:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
