@@ -66,6 +66,8 @@ class NodeRegistry:
         self.changed = Notifier()
         self.admission = Admission()
         self.is_store_busy = False
+        self.is_repairing = False
+        """Whether some fragment is lacking that has a node to go to."""
         self.headroom = 0.0
         """The fraction of each disk that is kept for the next saves."""
         self.suspects = Suspects(self.nodes)

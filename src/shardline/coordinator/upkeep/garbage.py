@@ -8,6 +8,8 @@ Duplicates are left when a node comes back whose fragments were rebuilt elsewher
 should go. Its node first has the other copy read in full, and keeps its own if that one is about to go too. A duplicate
 on a disk that is short of room goes first, and does not wait for `CALM_SECONDS` or for an idle store.
 
+When it has no duplicates to delete, the collector makes some on emptier disks, to level the disks (level.py).
+
 Nothing else is collected here. In particular, a save is never deleted just because the catalog does not know it.
 """
 
@@ -26,6 +28,7 @@ from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.upkeep.headroom import is_short_of_room
+from shardline.coordinator.upkeep.level import Batch
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX, Checkpoint, SaveId
 from shardline.format.segments import Segment
@@ -43,6 +46,8 @@ _PAUSE_SECONDS = 10.0
 CALM_SECONDS = 600.0
 """Duplicates stay until no node has come, gone or changed for this long, since another failure may need them."""
 _DUPLICATES_AT_ONCE = 1024
+_BATCH_SECONDS, _BATCH_SEGMENTS_IN_VAIN = 300.0, 4096
+"""A batch of copies ends after this long, or after a search of this many segments has found nothing to copy."""
 
 
 class Duplicate(NamedTuple):
@@ -89,6 +94,8 @@ class GarbageCollector:
         """The version of each checkpoint's holdings in the last round."""
         self._clean: dict[SaveId, object] = {}
         """For each checkpoint with nothing to collect, its version then, and whether the store was calm."""
+        self._copied: set[SaveId] = set()
+        """The checkpoints that may still have duplicates from the last batch of copies."""
         self._no_room: set[NodeState] = set()
         self._nodes_version = 0
         self._nodes_changed_at = clock.now()
@@ -104,6 +111,7 @@ class GarbageCollector:
                 self._clean = {}
             self._no_room = no_room
             self._clean = {save: each for save, each in self._clean.items() if save in checkpoints}
+            may_level = is_calm
             for save, version in self._seen.items():
                 is_clean = self._clean.get(save) in ((version, True), (version, is_calm))
                 if before.get(save) == version and not is_clean and self._registry.is_listed(save):
@@ -111,8 +119,37 @@ class GarbageCollector:
                     with contextlib.suppress(ShardlineError):  # the manifest is out of reach, or has been retired
                         has_orphans = await self._drop_orphans(save, checkpoints[save])
                         has_duplicates = await self._drop_duplicates(save, is_calm)
+                        may_level &= not has_duplicates
                         if not (has_orphans or has_duplicates):
                             self._clean[save] = version, is_calm
+            # A disk looks fuller than it will be until its duplicates are gone, and would be relieved twice.
+            self._copied = {save for save in self._copied if save in checkpoints and save not in self._clean}
+            if may_level and not self._copied:
+                with contextlib.suppress(ShardlineError):  # a later round tries again
+                    await self._level([save for save, each in self._clean.items() if each == (self._seen[save], True)])
+
+    async def _level(self, saves: list[SaveId]) -> None:
+        """Have one batch of fragments copied to emptier disks, one at a time, while nothing else needs the links."""
+        registry, stop, in_vain = self._registry, clock.now() + _BATCH_SECONDS, 0
+        nodes = [node for node in registry.staying() if node.own_health.can_free_space]
+        batch = Batch(nodes, {*registry.repair_avoids(), *(node.address for node in self._no_room)})
+
+        def may_go_on() -> bool:
+            is_idle = not (registry.is_store_busy or registry.is_repairing)
+            return is_idle and clock.now() < stop and in_vain < _BATCH_SEGMENTS_IN_VAIN and self._is_calm()
+
+        while saves and batch.is_uneven and may_go_on():
+            await asyncio.sleep(0)
+            save = saves.pop(clock.random().randrange(len(saves)))
+            fragment_map = await self._manifest_store.fragment_map(save)
+            in_vain += len(fragment_map.segments)
+            for address, request in await ask(fragment_map.among(nodes), partial(batch.plan, save)):
+                in_vain = 0
+                if not may_go_on():
+                    return
+                self._copied.add(save)
+                self._clean.pop(save, None)
+                await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
 
     def _is_calm(self) -> bool:
         if (version := self._registry.nodes_version()) != self._nodes_version:

@@ -24,6 +24,7 @@ from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.upkeep.drain import Drainer
 from shardline.coordinator.upkeep.headroom import headroom_fraction, is_short_of_room
+from shardline.coordinator.upkeep.level import underfilled
 from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Health, RepairJob, assess, list_jobs
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, SaveId
@@ -48,6 +49,8 @@ _LISTING_SECONDS = 0.1
 """After this long, a round lists the jobs of no further checkpoint. The leader has other work too."""
 _LONG_LIST_JOBS, _LONG_LIST_SECONDS = 32, 10.0
 """While a checkpoint only gets better, repair reuses a list with more jobs than this for this long, to save time."""
+_UNDERFILLED_SECONDS = 10.0
+"""Repair keeps to its choice of underfilled nodes for this long, since a change can have a fragment rebuilt twice."""
 
 
 @dataclass
@@ -83,6 +86,8 @@ class Repair:
         self._avoid_until: dict[str, float] = {}
         self._avoided: set[str] = set()
         self._no_room: set[str] = set()
+        self._underfilled: set[str] = set()
+        self._underfilled_until = 0.0
         self._bytes_unreported: Counter[str] = Counter()
         """For each node, what it has rebuilt so lately that its last poll may not count it."""
         self._bytes_read: Counter[str] = Counter()
@@ -102,6 +107,7 @@ class Repair:
                         self._working[node] = group.create_task(self._work(node))
                 if not self._working:
                     self._bytes_read.clear()
+                self._registry.is_repairing = any(each.lacking > each.homeless for each in self.health.values())
                 if self._records.store.draining and not any(each.lacking for each in self.health.values()):
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
                         await self._drain.release()
@@ -138,11 +144,22 @@ class Repair:
                 if finding.fragment_map:
                     finding.version = finding.jobs = None
         await self._examine_changed()
+        self._find_underfilled()
         queues: dict[str, deque[RepairJob]] = defaultdict(deque)
         for node, job in self._not_held(await self._list_most_urgent()):
             queues[node].append(job)
         self._queues = dict(queues)
         return self._queues
+
+    def _find_underfilled(self) -> None:
+        if not any(finding.fragment_map for finding in self._findings.values()):
+            self._underfilled_until = 0
+        elif clock.now() >= self._underfilled_until:
+            before, self._underfilled = self._underfilled, underfilled(self._registry.staying())
+            self._underfilled_until = clock.now() + _UNDERFILLED_SECONDS
+            if self._underfilled != before:
+                for finding in self._findings.values():
+                    finding.jobs = None
 
     async def _examine_changed(self) -> None:
         registry, findings, nodes_look = self._registry, {}, self._nodes_look()
@@ -197,7 +214,15 @@ class Repair:
                 await asyncio.sleep(0)
                 expected = [*finding.up, *finding.returning]
                 no_room = () if self._may_use_headroom(save) else self._no_room
-                listing = partial(list_jobs, save, finding.up, expected, avoided=self._avoided, no_room=no_room)
+                listing = partial(
+                    list_jobs,
+                    save,
+                    finding.up,
+                    expected,
+                    avoided=self._avoided,
+                    no_room=no_room,
+                    underfilled=self._underfilled,
+                )
                 finding.jobs = await ask(fragment_map, listing)
             for node, job in finding.jobs:
                 if (job.margin <= 0) == is_urgent:

@@ -48,13 +48,14 @@ def assign(
     readable: Container[int] = (),
     away: Container[int] = (),
     avoided: Container[str] = (),
+    preferred: Container[str] = (),
 ) -> dict[int, str]:
     """Find a node for each fragment that is not `held`, in a domain that has fewer than `limit` of them.
 
     A damaged fragment is rebuilt on its own node if possible, and any other on a node with no fragment of the segment.
     If room is short, lost fragments come first. Then come those on a node that is `away` and may return, and last those
     still `readable` on a draining node or in a crowded domain, since a second copy adds no margin. An `avoided` node is
-    chosen only if no other has room.
+    chosen only if no other has room, and of the others a `preferred` one comes first.
     """
     used, assigned = Counter(domains[node] for node in held.values()), dict[int, str]()
     lacking = set(range(segment.width)) - held.keys()
@@ -62,7 +63,8 @@ def assign(
         taken = {*held.values(), *assigned.values()}
         if free := [node for node in nodes if used.get(domains[node], 0) < limit and node not in taken]:
             free = [node for node in free if node not in avoided] or free
-            assigned[index] = damaged[index] if damaged.get(index) in free else _pick(segment, free)
+            choices = [node for node in free if node in preferred] or free
+            assigned[index] = damaged[index] if damaged.get(index) in free else _pick(segment, choices)
             used[domains[assigned[index]]] += 1
     return assigned
 
@@ -93,6 +95,7 @@ def list_jobs(
     fragment_map: FragmentMap,
     avoided: Container[str] = (),
     no_room: Container[str] = (),
+    underfilled: Container[str] = (),
 ) -> list[tuple[str, RepairJob]]:
     """List the jobs, the least margin first, each with the address of the node that should do it."""
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
@@ -102,7 +105,9 @@ def list_jobs(
     parts = (
         fragment_map.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE)
     )
-    needs = chain.from_iterable(_needs(save, part, up, staying, awaited, avoided, no_room) for part in parts)
+    needs = chain.from_iterable(
+        _needs(save, part, up, staying, awaited, avoided, no_room, underfilled) for part in parts
+    )
     return list(islice(needs, JOBS_MAX))
 
 
@@ -114,6 +119,7 @@ def _needs(
     awaited: Sequence[NodeState],
     avoided: Container[str],
     no_room: Container[str],
+    underfilled: Container[str],
 ) -> Iterator[tuple[str, RepairJob]]:
     down = [node for node in fragment_map.nodes if node not in up]
     addresses, reachable = (
@@ -138,7 +144,9 @@ def _needs(
             else:
                 # Replacing a damaged fragment where it lies takes no room.
                 nodes = roomy + [node for node in damaged.values() if node in no_room and node in addresses]
-                targets = assign(segment, held, damaged, nodes, domains, limit, readable, away, avoided)
+                # With no margin left, speed comes first, and all nodes together are faster than the emptiest.
+                preferred = underfilled if margin > 0 else ()
+                targets = assign(segment, held, damaged, nodes, domains, limit, readable, away, avoided, preferred)
             sound = [node for node in in_place.values() if node not in avoided]
             for index, node in targets.items():
                 yield node, RepairJob(margin, Fragment(save, segment, index), copies, sound)
