@@ -69,6 +69,7 @@ class Operator:
             self._verify: 1,
             self._import: 1,
             self._drain: 1,
+            self._maintenance: 1,
             self._recover: 1,
         }
         if self.flushes:
@@ -116,7 +117,7 @@ class Operator:
         run = self._random.choice(self._models).run
         return run, self._random.choice([each.step for each in self._history.committed(run)[-4:]] or [1])
 
-    async def _ask(self, request: api.Keep | api.Remove | api.Rewind | api.Drain) -> None:
+    async def _ask(self, request: api.Keep | api.Remove | api.Rewind | api.Drain | api.AnnounceMaintenance) -> None:
         self._cluster.note(f"asks for {request}")
         await self._leader.call(request, Done)
         self._cluster.note(f"is granted {request}")
@@ -218,6 +219,10 @@ class Operator:
         name = self._random.choice(draining or list(self._cluster.nodes))
         self._auditor.asked_to_drain.add(name)
         await self._ask(api.Drain(name, not draining))
+
+    async def _maintenance(self) -> None:
+        domain = self._random.choice(list(self._cluster.nodes.values()))
+        await self._ask(api.AnnounceMaintenance(domain, self._random.choice([None, 2, 10])))
 
     async def _recover(self) -> None:
         """With `--force` the operator gives up commits, so it is used only where the catalog has lost none."""

@@ -16,9 +16,9 @@ def refuse(name: str, wanted: str, value: object) -> NoReturn:
     raise InvalidInputError(f"`{name}` must be {wanted}, and is {value!r}.")
 
 
-def check_timeout(timeout: object) -> float:
+def check_timeout(timeout: object, name: str = "timeout") -> float:
     if not isinstance(timeout, numbers.Real) or not float(timeout) >= 0:
-        refuse("timeout", "a number of seconds", timeout)
+        refuse(name, "a number of seconds", timeout)
     return float(timeout)
 
 

@@ -35,6 +35,7 @@ from shardline.protocol.coordinator_api import (
 )
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.operator_api import (
+    AnnounceMaintenance,
     AwaitRescue,
     Deletion,
     Drain,
@@ -181,6 +182,15 @@ class Admin:
         self._change(Drain(node, not undo))
         if wait and not undo:
             self.converse(lambda leader: _until_drained(leader, node, progress))
+
+    def maintenance(self, domain: str, *, seconds: float | None = None, undo: bool = False) -> None:
+        """Announce that a failure domain will be away for this long. Only what has no margin left is then rebuilt."""
+        if not isinstance(domain, str):
+            refuse("domain", "the name of one failure domain", domain)
+        check_flags(undo=undo)
+        if undo and seconds is not None:
+            refuse("seconds", "left out with `undo`", seconds)
+        self._ask(AnnounceMaintenance(domain, None if undo else check_timeout(seconds, "seconds")), Done)
 
     def recover(
         self,

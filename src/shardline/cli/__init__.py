@@ -26,6 +26,7 @@ _VERBS = (
     "rewind",
     "flush",
     "drain",
+    "maintenance",
     "import",
     "export",
     "recover",

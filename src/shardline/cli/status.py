@@ -82,6 +82,11 @@ def _describe(status: Status) -> Iterator[RenderableType]:
             yield f"  {host.host} ({host.ranks}): {host.doing}, {host.seconds:.1f} s"
     for pin in status.pins:
         yield f"Pinned: step {pin.step} of {pin.run}, by the {pin.world_size} ranks of launch {pin.launch}."
+    if status.maintenance:
+        yield (
+            f"Maintenance: domain {status.maintenance.domain}, for {_duration(status.maintenance.seconds_left)} more. "
+            "While a node of it is down, only what has no margin left is rebuilt."
+        )
     yield f"Repair: {_describe_repair(status.repair)}"
 
 

@@ -9,6 +9,7 @@ from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.status.traces import RecentTraces
+from shardline.coordinator.upkeep.maintenance import MaintenanceTimer
 from shardline.coordinator.upkeep.tolerance import Tolerances
 from shardline.rpc.client import Client
 from shardline.runtime.tasks import TaskScope
@@ -33,6 +34,7 @@ class LeaderContext:
         self.records = Records(leadership, self.registry)
         self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
         self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)
+        self.maintenance = MaintenanceTimer(self.records, self.registry, self.manifest_store)
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()
         self.figures = defaultdict[str, RunMeasurements](RunMeasurements)

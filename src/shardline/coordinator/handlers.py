@@ -40,6 +40,7 @@ _OfOperator = (
     | operator_api.Rewind
     | operator_api.Flush
     | operator_api.Drain
+    | operator_api.AnnounceMaintenance
 )
 
 JobRequest = _OfLaunch | _OfManifest | _Listing
@@ -173,6 +174,8 @@ class Handlers:
                 if is_draining and (reason := self._registry.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
                 await self._records.update_store(lambda store: set_draining(store, node, is_draining))
+            case operator_api.AnnounceMaintenance(domain, seconds):
+                await self._context.maintenance.announce(domain, seconds)
         return Done()
 
     def _save_in_flight(self, operation: api.OperationId) -> TraceBuilder | None:

@@ -66,7 +66,7 @@ class Leader:
         context = LeaderContext(leadership, client, self._background, settings.nodes)
         self._registry, self._records = context.registry, context.records
         self._records.location = settings.catalog
-        self._tolerances = context.tolerances
+        self._tolerances, self._maintenance = context.tolerances, context.maintenance
         self._admission = context.registry.admission
         self._repair = Repair(client, context.records, context.registry, context.manifest_store)
         self._collector = GarbageCollector(client, context.registry, context.manifest_store)
@@ -189,6 +189,7 @@ class Leader:
         self._spawn_vital(self._repair.run())
         self._spawn_vital(self._collector.run())
         self._spawn_vital(self._tolerances.run())
+        self._spawn_vital(self._maintenance.run())
         self._is_serving = True
         log.info("Leading, with %d of %d nodes up", len(self._registry.up()), len(self._registry.nodes))
 

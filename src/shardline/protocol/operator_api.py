@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from shardline.format.records import SaveId
+from shardline.format.records import Maintenance, SaveId
 from shardline.protocol.coordinator_api import SlowHost
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import DiskFault
@@ -144,6 +144,7 @@ class Status(Message):
     warnings: list[Problem] = []
     """What the store works around, and an operator should still mend."""
     runs: list[RunInfo] = []
+    maintenance: Maintenance | None = None
 
 
 class Deletion(msgspec.Struct, frozen=True, order=True):
@@ -219,6 +220,12 @@ class Flushed(Message):
 class Drain(Message):
     node: str
     is_draining: bool
+
+
+class AnnounceMaintenance(Message):
+    domain: str
+    seconds: float | None
+    """From now. None ends the maintenance."""
 
 
 class LocateAll(Message):

@@ -117,6 +117,7 @@ def test_the_job_token_is_enough_to_train_and_no_more(healthy: Cluster, monkeypa
     assert "int32" in shardline(healthy, "show", run)
     for words in (["status"], ["verify", run], ["rm", run, "1"], ["keep", run, "1"], ["drain", "node-0"], ["recover"]):
         assert "operator's token" in shardline(healthy, *words, exits=4)
+    assert "operator's token" in shardline(healthy, "maintenance", "domain-0", "--for", "1m", exits=4)
 
 
 @pytest.mark.parametrize("role", ["node", "coordinator"])

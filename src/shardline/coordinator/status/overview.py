@@ -58,8 +58,11 @@ class Overview:
             if node.disk_fault
         ]
         sick += [problems.slow_node(node.name, each.blame) for node, each in health if each.blame]
-        pins, repairs = self._pins(), self._repairs()
-        return Status(self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, self._runs())
+        pins, repairs, runs = self._pins(), self._repairs(), self._runs()
+        maintenance = self._context.maintenance.current()
+        return Status(
+            self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, runs, maintenance
+        )
 
     def metrics(self) -> Iterator[Metric]:
         runs, infos, repairs = self._records.runs, self._runs(), self._repairs()

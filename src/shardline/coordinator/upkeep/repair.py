@@ -3,6 +3,7 @@
 The nodes move the bytes (node/rebuild.py); this decides in which order, and from where. Segments with no margin left
 come first. Then comes each run's newest checkpoint, which a restart would read, then each run's second, and so on.
 Repair leaves room on each disk for the next saves (headroom.py), unless a run's latest checkpoint has no margin left.
+While a domain is away for maintenance, it rebuilds only segments with no margin left.
 
 A checkpoint is examined again only when the nodes, or what they hold of it, have changed. Its jobs are listed only when
 their turn is near.
@@ -143,10 +144,12 @@ class Repair:
             for finding in self._findings.values():
                 if finding.fragment_map:
                     finding.version = finding.jobs = None
+        # Ask first, or a node that returns while we examine would be rebuilt for being absent from the findings.
+        is_urgent_only = self._is_away_for_maintenance()
         await self._examine_changed()
         self._find_underfilled()
         queues: dict[str, deque[RepairJob]] = defaultdict(deque)
-        for node, job in self._not_held(await self._list_most_urgent()):
+        for node, job in self._not_held(await self._list_most_urgent(is_urgent_only)):
             queues[node].append(job)
         self._queues = dict(queues)
         return self._queues
@@ -200,13 +203,15 @@ class Repair:
             finding.jobs, finding.listed_at, finding.version = left, last.listed_at, None
         return finding
 
-    async def _list_most_urgent(self) -> list[tuple[str, RepairJob]]:
+    async def _list_most_urgent(self, is_urgent_only: bool) -> list[tuple[str, RepairJob]]:
         """Stop once every node has enough to do. What this round has no time to list, the next ones will."""
         room = {node.address: _QUEUE_BYTES for node in self._registry.staying() if node.is_writable}
         needy = [(save, each, each.fragment_map) for save, each in self._findings.items() if each.fragment_map]
         turns = [(True, *each) for each in needy if self.health[each[0]].tolerates <= 0]
+        if not is_urgent_only:
+            turns += [(False, *each) for each in needy]
         jobs, stop = list[tuple[str, RepairJob]](), math.inf
-        for is_urgent, save, finding, fragment_map in (*turns, *((False, *each) for each in needy)):
+        for is_urgent, save, finding, fragment_map in turns:
             if finding.jobs is None:
                 if clock.now() > stop:
                     continue
@@ -231,6 +236,12 @@ class Repair:
             if len(jobs) >= JOBS_MAX or max(room.values(), default=0) <= 0:
                 break
         return jobs
+
+    def _is_away_for_maintenance(self) -> bool:
+        """Other losses then wait too, since a new leader cannot tell them from what the absent nodes hold."""
+        maintenance = self._records.store.maintenance
+        down = (node for node in self._registry.nodes.values() if not node.up)
+        return maintenance is not None and any(node.domain == maintenance.domain for node in down)
 
     def _has_no_room(self, node: NodeState) -> bool:
         return is_short_of_room(node, self._registry.headroom, self._bytes_unreported[node.address])
