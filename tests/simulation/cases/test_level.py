@@ -55,10 +55,13 @@ async def assert_comes_to_rest_level(cluster: Cluster) -> None:
     assert set(Counter(path for paths in held.values() for path in paths).values()) == {1}
 
 
-def test_a_disk_that_is_replaced_at_once_gets_most_of_its_fragments_back_from_repair() -> None:
+@pytest.mark.parametrize("seconds_down", [0, 1])
+def test_a_disk_that_is_replaced_at_once_gets_most_of_its_fragments_back_from_repair(seconds_down: float) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await save(cluster, history, KEPT)
         before = len(fragments_on(cluster, "node0"))
+        cluster.kill("node0")
+        await asyncio.sleep(seconds_down)
         replace_disk(cluster, "node0")
         await asyncio.sleep(15)
         assert await ls(cluster) == [2] * KEPT and len(fragments_on(cluster, "node0")) > 0.8 * before

@@ -55,7 +55,8 @@ class Batch:
     def plan(self, save: SaveId, fragment_map: FragmentMap) -> list[tuple[str, Rebuild]]:
         """Return each receiver's address and request. The map must be among the batch's nodes."""
         is_whole = (fragment_map.lacking() == 0) & ~fragment_map.has_duplicates() & ~fragment_map.has_damage()
-        whole, used = fragment_map.only(np.flatnonzero(is_whole)), self._used
+        # Go backwards, since the manifest's segments come first and are too small to be worth a move.
+        whole, used = fragment_map.only(np.flatnonzero(is_whole)[::-1]), self._used
         copies, receivers = list[tuple[str, Rebuild]](), self._emptiest_first()
         for segment, holders in zip(whole.segments, whole.copies(), strict=True):
             indexes, by_domain = {node: index for index, node in holders}, defaultdict[str, list[str]](list)

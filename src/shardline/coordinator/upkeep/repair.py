@@ -51,7 +51,7 @@ _LISTING_SECONDS = 0.1
 _LONG_LIST_JOBS, _LONG_LIST_SECONDS = 32, 10.0
 """While a checkpoint only gets better, repair reuses a list with more jobs than this for this long, to save time."""
 _UNDERFILLED_SECONDS = 10.0
-"""Repair keeps to its choice of underfilled nodes for this long, since a change can have a fragment rebuilt twice."""
+"""Unless the nodes change, repair keeps preferring the same ones this long. A change can rebuild a fragment twice."""
 
 
 @dataclass
@@ -88,7 +88,7 @@ class Repair:
         self._avoided: set[str] = set()
         self._no_room: set[str] = set()
         self._underfilled: set[str] = set()
-        self._underfilled_until = 0.0
+        self._underfilled_until, self._underfilled_version = 0.0, 0
         self._bytes_unreported: Counter[str] = Counter()
         """For each node, what it has rebuilt so lately that its last poll may not count it."""
         self._bytes_read: Counter[str] = Counter()
@@ -157,9 +157,10 @@ class Repair:
     def _find_underfilled(self) -> None:
         if not any(finding.fragment_map for finding in self._findings.values()):
             self._underfilled_until = 0
-        elif clock.now() >= self._underfilled_until:
+        elif clock.now() >= self._underfilled_until or self._registry.nodes_version() != self._underfilled_version:
             before, self._underfilled = self._underfilled, underfilled(self._registry.staying())
             self._underfilled_until = clock.now() + _UNDERFILLED_SECONDS
+            self._underfilled_version = self._registry.nodes_version()
             if self._underfilled != before:
                 for finding in self._findings.values():
                     finding.jobs = None
