@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from shardline.coordinator.upkeep import repair
 from shardline.protocol.node_api import DropDuplicates, Rebuild
 from simulation.cases.test_cases import finish
 from simulation.cases.test_kept import ls, record
@@ -66,6 +67,18 @@ def test_a_disk_that_is_replaced_at_once_gets_most_of_its_fragments_back_from_re
         await asyncio.sleep(15)
         assert await ls(cluster) == [2] * KEPT and len(fragments_on(cluster, "node0")) > 0.8 * before
 
+    play(script, WIDE)
+
+
+def test_a_large_repair_does_not_wait_for_the_link_of_the_new_disk(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await save(cluster, history, KEPT)
+        before = len(fragments_on(cluster, "node0"))
+        replace_disk(cluster, "node0")
+        await asyncio.sleep(2)
+        assert await ls(cluster) == [2] * KEPT and len(fragments_on(cluster, "node0")) < before / 2
+
+    monkeypatch.setattr(repair, "_SMALL_REPAIR_FRAGMENTS", 8)
     play(script, WIDE)
 
 

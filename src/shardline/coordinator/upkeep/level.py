@@ -1,8 +1,9 @@
 """Keeps the disks equally full. Pure.
 
-Saves load each disk in proportion to its size, so they keep the disks level, but do not make them so. Repair therefore
-prefers a disk that is new or was emptied. What then remains uneven, the garbage collector evens out: it has fragments
-copied to emptier disks, and later deletes each duplicate from the fuller one. So a move never lowers a margin.
+Saves load each disk in proportion to its size, so they keep the disks level, but do not make them so. A small repair
+prefers a disk that is new or was emptied. A large one uses all nodes, to restore the margin soon. The garbage collector
+evens out the rest: it has fragments copied to emptier disks, and later deletes each duplicate from the fuller disk. So
+a move never lowers a margin.
 """
 
 import math

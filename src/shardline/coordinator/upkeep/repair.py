@@ -50,6 +50,8 @@ _LISTING_SECONDS = 0.1
 """After this long, a round lists the jobs of no further checkpoint. The leader has other work too."""
 _LONG_LIST_JOBS, _LONG_LIST_SECONDS = 32, 10.0
 """While a checkpoint only gets better, repair reuses a list with more jobs than this for this long, to save time."""
+_SMALL_REPAIR_FRAGMENTS = 512
+"""Only a repair this small prefers underfilled nodes. One link needs minutes for it, but a day for a large disk."""
 _UNDERFILLED_SECONDS = 10.0
 """Unless the nodes change, repair keeps preferring the same ones this long. A change can rebuild a fragment twice."""
 
@@ -108,7 +110,7 @@ class Repair:
                         self._working[node] = group.create_task(self._work(node))
                 if not self._working:
                     self._bytes_read.clear()
-                self._registry.is_repairing = any(each.lacking > each.homeless for each in self.health.values())
+                self._registry.is_repairing = self._count_repairable() > 0
                 if self._records.store.draining and not any(each.lacking for each in self.health.values()):
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
                         await self._drain.release()
@@ -154,11 +156,15 @@ class Repair:
         self._queues = dict(queues)
         return self._queues
 
+    def _count_repairable(self) -> int:
+        return sum(max(each.lacking - each.homeless, 0) for each in self.health.values())
+
     def _find_underfilled(self) -> None:
         if not any(finding.fragment_map for finding in self._findings.values()):
             self._underfilled_until = 0
         elif clock.now() >= self._underfilled_until or self._registry.nodes_version() != self._underfilled_version:
-            before, self._underfilled = self._underfilled, underfilled(self._registry.staying())
+            is_small = self._count_repairable() <= _SMALL_REPAIR_FRAGMENTS
+            before, self._underfilled = self._underfilled, underfilled(self._registry.staying()) if is_small else set()
             self._underfilled_until = clock.now() + _UNDERFILLED_SECONDS
             self._underfilled_version = self._registry.nodes_version()
             if self._underfilled != before:
