@@ -142,6 +142,8 @@ class GarbageCollector:
             await asyncio.sleep(0)
             save = saves.pop(clock.random().randrange(len(saves)))
             fragment_map = await self._manifest_store.fragment_map(save)
+            if not self._is_calm():  # a node may have another address than the batch knows
+                return
             in_vain += len(fragment_map.segments)
             for address, request in await ask(fragment_map.among(nodes), partial(batch.plan, save)):
                 in_vain = 0
