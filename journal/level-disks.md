@@ -41,17 +41,17 @@ of six points, and only if the receiver stays the emptier of the two. The script
 
 ## On real processes
 
-Twelve nodes had a file system of 128 MiB each, and 90 kept steps of 8 MiB. The wait for calm was cut to 20 s. These runs were made before the limit of 512 and the two corrections below. `ls` was read every second, and never showed less than the full margin.
+Twelve nodes had a file system of 128 MiB each, and 90 kept steps of 8 MiB. The wait for calm was cut to 20 s. Each row is one run, with a look every 30 s. `ls` was read every second, and never showed less than the full margin.
 
 | Case | Used when the nodes were back, % | At rest, % | After |
 |---|---|---|---|
-| A disk is replaced after 30 s | 0, and 62 to 66 | 54 to 60 | 90 s |
-| Two nodes are away during 60 saves | 20, 21, and 71 | 55 to 60 | 180 s |
+| A disk is replaced after 30 s | 0, and 61 to 67 | 54 to 60 | 60 s |
+| Two nodes are away during 60 saves | 20, 21, and 71 | 55 to 60 | 120 s |
 
 ## What we got wrong
 
 - Repair keeps its choice of underfilled nodes for 10 s. The scripted case passed, but on real processes the new disk got 6 of 48 fragments: the choice had been made while that node was down. It is now made anew
-  when the nodes change. The disk then got 44 of 48 in three runs of three, and the scripted case has a variant with a second of absence.
+  when the nodes change. The disk then got 43 or 44 of 48 in four runs of four, and the scripted case has a variant with a second of absence.
 - The first batch on real processes made 90 copies and filled nothing, since it took each checkpoint's first segment, which is the manifest. It now goes backwards.
 
 ## What is left
