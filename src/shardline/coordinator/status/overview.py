@@ -60,8 +60,11 @@ class Overview:
         sick += [problems.slow_node(node.name, each.blame) for node, each in health if each.blame]
         if holders := [node for node, _ in health if self._unissued_bytes(node)]:
             sick.append(self._describe_unissued(holders))
-        pins, repairs = self._pins(), self._repairs()
-        return Status(self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, self._runs())
+        pins, repairs, runs = self._pins(), self._repairs(), self._runs()
+        maintenance = self._context.maintenance.current()
+        return Status(
+            self._address, nodes, writes, saves, pins, repairs, drained, found, refused, sick, runs, maintenance
+        )
 
     def metrics(self) -> Iterator[Metric]:
         runs, infos, repairs = self._records.runs, self._runs(), self._repairs()

@@ -3,6 +3,7 @@
 The nodes move the bytes (node/rebuild.py); this decides in which order, and from where. Segments with no margin left
 come first. Then comes each run's newest checkpoint, which a restart would read, then each run's second, and so on.
 Repair leaves room on each disk for the next saves (headroom.py), unless a run's latest checkpoint has no margin left.
+While a domain is away for maintenance, it rebuilds only segments with no margin left.
 
 A checkpoint is examined again only when the nodes, or what they hold of it, have changed. Its jobs are listed only when
 their turn is near.
@@ -24,6 +25,7 @@ from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.upkeep.drain import Drainer
 from shardline.coordinator.upkeep.headroom import headroom_fraction, is_short_of_room
+from shardline.coordinator.upkeep.level import underfilled
 from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Health, RepairJob, assess, list_jobs
 from shardline.errors import ShardlineError
 from shardline.format.records import Checkpoint, SaveId
@@ -48,6 +50,10 @@ _LISTING_SECONDS = 0.1
 """After this long, a round lists the jobs of no further checkpoint. The leader has other work too."""
 _LONG_LIST_JOBS, _LONG_LIST_SECONDS = 32, 10.0
 """While a checkpoint only gets better, repair reuses a list with more jobs than this for this long, to save time."""
+_SMALL_REPAIR_FRAGMENTS = 512
+"""Only a repair this small prefers underfilled nodes. One link needs minutes for it, but a day for a large disk."""
+_UNDERFILLED_SECONDS = 10.0
+"""Unless the nodes change, repair keeps preferring the same ones this long. A change can rebuild a fragment twice."""
 
 
 @dataclass
@@ -83,6 +89,8 @@ class Repair:
         self._avoid_until: dict[str, float] = {}
         self._avoided: set[str] = set()
         self._no_room: set[str] = set()
+        self._underfilled: set[str] = set()
+        self._underfilled_until, self._underfilled_version = 0.0, 0
         self._bytes_unreported: Counter[str] = Counter()
         """For each node, what it has rebuilt so lately that its last poll may not count it."""
         self._bytes_read: Counter[str] = Counter()
@@ -102,6 +110,7 @@ class Repair:
                         self._working[node] = group.create_task(self._work(node))
                 if not self._working:
                     self._bytes_read.clear()
+                self._registry.is_repairing = self._count_repairable() > 0
                 can_repair_more = any(each.lacking and each.tolerates >= 0 for each in self.health.values())
                 if self._records.store.draining and not can_repair_more:
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
@@ -119,7 +128,8 @@ class Repair:
         """Update `is_store_busy` and `headroom`. It is a task apart, since a round can wait long for a manifest."""
         while True:
             launches = (launch for run in self._records.runs.values() for launch in run.launches)
-            self._registry.is_store_busy = any(launch.open or launch.pins for launch in launches)
+            # No training waits for a read-only launch, and an evaluator may hold one pin after another for weeks.
+            self._registry.is_store_busy = any(each.open or (each.pins and not each.read_only) for each in launches)
             self._registry.headroom = headroom_fraction(self._records.runs.values(), self._registry.staying())
             await asyncio.sleep(NODE_POLL_SECONDS)
 
@@ -137,12 +147,30 @@ class Repair:
             for finding in self._findings.values():
                 if finding.fragment_map:
                     finding.version = finding.jobs = None
+        # Ask first, or a node that returns while we examine would be rebuilt for being absent from the findings.
+        is_urgent_only = self._is_away_for_maintenance()
         await self._examine_changed()
+        self._find_underfilled()
         queues: dict[str, deque[RepairJob]] = defaultdict(deque)
-        for node, job in self._not_held(await self._list_most_urgent()):
+        for node, job in self._not_held(await self._list_most_urgent(is_urgent_only)):
             queues[node].append(job)
         self._queues = dict(queues)
         return self._queues
+
+    def _count_repairable(self) -> int:
+        return sum(max(each.lacking - each.homeless, 0) for each in self.health.values())
+
+    def _find_underfilled(self) -> None:
+        if not any(finding.fragment_map for finding in self._findings.values()):
+            self._underfilled_until = 0
+        elif clock.now() >= self._underfilled_until or self._registry.nodes_version() != self._underfilled_version:
+            is_small = self._count_repairable() <= _SMALL_REPAIR_FRAGMENTS
+            before, self._underfilled = self._underfilled, underfilled(self._registry.staying()) if is_small else set()
+            self._underfilled_until = clock.now() + _UNDERFILLED_SECONDS
+            self._underfilled_version = self._registry.nodes_version()
+            if self._underfilled != before:
+                for finding in self._findings.values():
+                    finding.jobs = None
 
     async def _examine_changed(self) -> None:
         registry, findings, nodes_look = self._registry, {}, self._nodes_look()
@@ -183,13 +211,15 @@ class Repair:
             finding.jobs, finding.listed_at, finding.version = left, last.listed_at, None
         return finding
 
-    async def _list_most_urgent(self) -> list[tuple[str, RepairJob]]:
+    async def _list_most_urgent(self, is_urgent_only: bool) -> list[tuple[str, RepairJob]]:
         """Stop once every node has enough to do. What this round has no time to list, the next ones will."""
         room = {node.address: _QUEUE_BYTES for node in self._registry.staying() if node.is_writable}
         needy = [(save, each, each.fragment_map) for save, each in self._findings.items() if each.fragment_map]
         turns = [(True, *each) for each in needy if self.health[each[0]].tolerates <= 0]
+        if not is_urgent_only:
+            turns += [(False, *each) for each in needy]
         jobs, stop = list[tuple[str, RepairJob]](), math.inf
-        for is_urgent, save, finding, fragment_map in (*turns, *((False, *each) for each in needy)):
+        for is_urgent, save, finding, fragment_map in turns:
             if finding.jobs is None:
                 if clock.now() > stop:
                     continue
@@ -197,7 +227,15 @@ class Repair:
                 await asyncio.sleep(0)
                 expected = [*finding.up, *finding.returning]
                 no_room = () if self._may_use_headroom(save) else self._no_room
-                listing = partial(list_jobs, save, finding.up, expected, avoided=self._avoided, no_room=no_room)
+                listing = partial(
+                    list_jobs,
+                    save,
+                    finding.up,
+                    expected,
+                    avoided=self._avoided,
+                    no_room=no_room,
+                    underfilled=self._underfilled,
+                )
                 finding.jobs = await ask(fragment_map, listing)
             for node, job in finding.jobs:
                 if (job.margin <= 0) == is_urgent:
@@ -206,6 +244,12 @@ class Repair:
             if len(jobs) >= JOBS_MAX or max(room.values(), default=0) <= 0:
                 break
         return jobs
+
+    def _is_away_for_maintenance(self) -> bool:
+        """Other losses then wait too, since a new leader cannot tell them from what the absent nodes hold."""
+        maintenance = self._records.store.maintenance
+        down = (node for node in self._registry.nodes.values() if not node.up)
+        return maintenance is not None and any(node.domain == maintenance.domain for node in down)
 
     def _has_no_room(self, node: NodeState) -> bool:
         return is_short_of_room(node, self._registry.headroom, self._bytes_unreported[node.address])
@@ -242,7 +286,7 @@ class Repair:
             save, key = job.fragment.save, (job.fragment.segment.id, node)
             if self._registry.is_dead(save):
                 continue
-            request = Rebuild(job.fragment, self._least_read_first(job))
+            request = Rebuild(job.fragment, self._least_read_first(job), is_urgent=job.margin <= 0)
             self._held_until[key] = math.inf
             try:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
