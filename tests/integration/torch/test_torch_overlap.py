@@ -219,3 +219,24 @@ def test_detached_weights_and_moments_are_not_cloned_and_are_searched_for_once(c
         assert ckpt.save(2, state, overlap=True).wait(PATIENCE) == Outcome("committed")
         assert tracemalloc.get_traced_memory()[1] < model[0].weight.nbytes  # type: ignore[operator]
     assert (search.call_count, len(optimizer.state)) == (1, 6)
+
+
+class Container(torch.optim.Optimizer):
+    """As torchtitan's, it has the parameters, and only the optimizers within it have their state."""
+
+    def __init__(self, *optimizers: torch.optim.Optimizer) -> None:
+        super().__init__([each for optimizer in optimizers for each in optimizer.param_groups[0]["params"]], {})
+        self.optimizers = list(optimizers)
+
+    def state_dict(self) -> dict[str, Any]:
+        return {f"{number}": each.state_dict()["state"] for number, each in enumerate(self.optimizers)}
+
+
+@pytest.mark.usefixtures("nothing_is_small")
+def test_shards_and_the_optimizers_within_another_need_no_search(ckpt: Checkpointer) -> None:
+    train(model := nn.Linear(4, 4), optimizer := torch.optim.AdamW(model.parameters()))
+    state = {"optimizer": Container(optimizer), "rows": Shard(model.weight.detach(), (4, 4), (0, 0))}
+    with mock.patch.object(overlap, "_find_modules_and_optimizers", side_effect=AssertionError("it has searched")):
+        assert ckpt.save(1, state, overlap=True).wait(PATIENCE) == Outcome("committed")
+        change = optimizer.state[model.weight]["exp_avg"].data.zero_
+        assert_failed_for(save_around(ckpt, state, change, 2), "exp_avg")
