@@ -58,6 +58,8 @@ class Tree:
         self.tensors: dict[str, torch.Tensor] = {}
         self.shards: dict[str, list[Shard]] = {}
         """The entries that the program gave as Shards."""
+        self.shard_storages: list[tuple[str, torch.UntypedStorage]] = []
+        """For each of those Shards whose data is a tensor, its name and that tensor's storage."""
         self.objects: dict[str, Any] = {}
         """Those whose `state_dict()` was taken."""
         self._numbered: dict[str, tuple[Any, Any]] = {}
@@ -78,7 +80,8 @@ class Tree:
         elif isinstance(value, np.ndarray):
             self._add(name, value)
         elif _is_array(value):
-            self.shards[name] = [_viewed(name, each) for each in ([value] if isinstance(value, Shard) else value)]
+            shards = [value] if isinstance(value, Shard) else value
+            self.shards[name] = [self._viewed(name, each) for each in shards]
             self._add(name, self.shards[name])
         elif isinstance(value, PerRank):
             self._add(name, self._per_rank(name, value))
@@ -90,6 +93,14 @@ class Tree:
             self._enter(name, value)
         else:
             self._add(name, self._plain(name, value))
+
+    def _viewed(self, name: str, shard: Shard) -> Shard:
+        """A program may give a Shard whose data is a tensor."""
+        if not isinstance(shard.data, torch.Tensor):
+            return shard
+        data = data_of(name, shard.data)
+        self.shard_storages.append((name, shard.data.untyped_storage()))
+        return Shard(data, shard.global_shape, shard.offset, shard.replica, shard.replicas)
 
     def _visit_low_bit(self, name: str, tensor: torch.Tensor) -> None:
         for part in low_bit_parts(tensor):
@@ -348,11 +359,6 @@ def _unshared(value: Any) -> Any:
     if type(value) is list:
         return [_unshared(item) for item in value]
     return value.clone() if isinstance(value, torch.Tensor) else value
-
-
-def _viewed(name: str, shard: Shard) -> Shard:
-    """A program may give a Shard whose data is a tensor."""
-    return replace(shard, data=data_of(name, shard.data)) if isinstance(shard.data, torch.Tensor) else shard
 
 
 def _is_array(value: object) -> bool:

@@ -240,3 +240,15 @@ def test_shards_and_the_optimizers_within_another_need_no_search(ckpt: Checkpoin
         assert ckpt.save(1, state, overlap=True).wait(PATIENCE) == Outcome("committed")
         change = optimizer.state[model.weight]["exp_avg"].data.zero_
         assert_failed_for(save_around(ckpt, state, change, 2), "exp_avg")
+
+
+@pytest.mark.usefixtures("nothing_is_small")
+@pytest.mark.parametrize("changed", [0, 1])
+def test_a_shard_that_is_a_view_of_a_parameter_is_watched_as_that_is(ckpt: Checkpointer, changed: int) -> None:
+    """The change is to one item that the sample does not have, as when a program rescales one head of a weight."""
+    weights = nn.ParameterList([torch.ones(ITEMS), torch.ones(ITEMS)])
+    shards = [Shard(each.detach(), (2 * ITEMS,), (number * ITEMS,)) for number, each in enumerate(weights)]
+    state = {"w": shards, "optimizer": torch.optim.SGD(weights.parameters())}
+    assert save_around(ckpt, state, lambda: None) == Outcome("committed")
+    with torch.no_grad():
+        assert_failed_for(save_around(ckpt, state, lambda: weights[changed][1].zero_(), 2), "'w'")
