@@ -278,3 +278,16 @@ def test_the_loop_in_the_documentation_runs_and_resumes(healthy: Cluster) -> Non
     for last in (None, 100):
         printed = subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"STORE": healthy.store})
         assert printed.decode() == f"resuming after step {last}\n"
+
+
+@pytest.mark.parametrize(("at_first", "later"), [(None, 0.5), ([], [0.5]), ([0.5], [0.5, 0.4]), ({}, {"a": 0.5})])
+def test_a_restore_says_what_has_no_place_yet(
+    ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, at_first: Any, later: Any
+) -> None:
+    """JAX takes None and an empty container for no leaf at all, so the restore would not ask for what was saved."""
+    ckpt.commit(1, {"step": 1, "best": later, "best_step": 1})
+    ckpt.restore({"best": later})
+    assert caplog.messages == []
+    assert ckpt.restore({"step": 0, "best": at_first}) == (1, {"step": 1, "best": at_first})
+    (warning,) = caplog.messages
+    assert warning.startswith("'best") and "and 0 more were saved, but" in warning

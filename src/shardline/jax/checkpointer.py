@@ -1,5 +1,6 @@
 """The `Checkpointer` for a JAX training loop."""
 
+import logging
 import secrets
 from typing import TYPE_CHECKING, Any, TypeVar, Unpack
 
@@ -8,12 +9,14 @@ import numpy as np
 from jax.experimental import multihost_utils
 
 import shardline
-from shardline import InvalidInputError, RestoreOptions, Save, State, check_restore_options
+from shardline import InvalidInputError, Pinned, RestoreOptions, Save, State, check_restore_options
 from shardline.jax.arrays import is_array
 from shardline.jax.restoring import read_leaves
 from shardline.jax.saving import shards_of
 
 Tree = TypeVar("Tree")
+
+log = logging.getLogger("shardline")
 
 
 class Checkpointer(shardline.Checkpointer):
@@ -50,6 +53,8 @@ class Checkpointer(shardline.Checkpointer):
         with self.pin(step, rewind=rewind) as pinned:
             if pinned:
                 tree = jax.tree.unflatten(jax.tree.structure(like), read_leaves(pinned, leaves, **options))
+                if self.rank == 0:
+                    _warn_of_passed_over(pinned, like, leaves, **options)
         self.prepare_adapted(self.adapt(tree, False))
         return pinned.step if pinned else None, tree
 
@@ -78,6 +83,21 @@ def _named_leaves(tree: Any) -> dict[str, Any]:
             raise InvalidInputError(f"The leaves {first} and {second} would both be named {name!r}. Rename one.")
         leaves[name], paths[name] = leaf, path
     return leaves
+
+
+def _warn_of_passed_over(pinned: Pinned, like: Any, leaves: dict[str, Any], **options: Unpack[RestoreOptions]) -> None:
+    """A None, a list or an empty dict may have gained leaves in training. Any other subset may be meant."""
+    contents, names = pinned.contents(**options), set[str]()
+
+    def visit(path: Any, node: Any) -> bool:
+        if node is None or isinstance(node, list) or (isinstance(node, dict) and not node):
+            name = jax.tree_util.keystr(path, simple=True, separator=".")
+            names.update(each.name for each in contents.under(name) if f"{each.name}.".startswith(f"{name}."))
+        return False
+
+    jax.tree.leaves_with_path(like, visit, is_leaf_takes_path=True)
+    if lost := sorted(names - leaves.keys()):
+        log.warning("%r and %d more were saved, but `like` has no leaf for them yet.", lost[0], len(lost) - 1)
 
 
 def _new_launch() -> str:
