@@ -17,7 +17,7 @@ import torch.distributed as dist
 from megatron.core import dist_checkpointing
 from megatron.core.dist_checkpointing.dict_utils import nested_values
 
-from shardline import Save
+from shardline import PerRank, Save
 from shardline.megatron import Checkpointer
 
 
@@ -64,6 +64,12 @@ class Rank:
         assert self.ckpt.load({})["args"] == loaded["args"]  # type: ignore[index]
         self.gpt.take({key: value for key, value in loaded.items() if key not in without})
         return int(loaded["iteration"])
+
+    def commit_with(self, step: int, entries: list[dict[str, Any]]) -> None:
+        self.ckpt.commit(step, self._state(step) | entries[dist.get_rank()])
+
+    def load_per_rank(self, key: str) -> Any:
+        return (self.ckpt.load({key: PerRank(None)}) or {})[key].value
 
     def save_with_megatron(self, folder: str, step: int, sharding: str) -> None:
         dist_checkpointing.save(self.gpt.state(step, stock={"distrib_optim_sharding_type": sharding}), folder)

@@ -11,6 +11,7 @@ import pytest
 from commands import shardline
 from harness import Cluster, eventually
 
+from shardline import PerRank
 from trainers.megatron_job import MegatronJob
 
 SPLIT: dict[str, Any] = {"tp": 2, "pp": 2}
@@ -122,7 +123,9 @@ def test_other_models_and_splits_resume(
     healthy: Cluster, four: MegatronJob, name: str, model: Any, saved_on: Any, resumed_on: Any, tolerance: float
 ) -> None:
     start(four, healthy, name, **model, **saved_on).train(1, 2, 3)
+    four.call("warnings")
     four.call("commit", 3)
+    assert not any(four.call("warnings"))
     losses, digests = four.train(*LATER_STEPS), four.call("digest")
     assert resume(four, healthy, name, **model, **saved_on) == losses
     assert four.call("digest") == digests
@@ -140,6 +143,20 @@ def test_losses_differ_without_the_optimizer_and_the_load_says_so(healthy: Clust
     assert warning.startswith("'optimizer.state.") and "no rank has loaded them" in warning
     resumed = four.train(*LATER_STEPS)
     assert resumed[0] == losses[0] and resumed[1:] != close_to(losses[1:], 1e-3)
+
+
+def test_what_is_not_sharded_and_differs_by_rank_is_never_lost_in_silence(healthy: Cluster, four: MegatronJob) -> None:
+    start(four, healthy, "by-rank").train(1)
+    for step, entries, name in (
+        (1, [{"position": rank} for rank in range(4)], "'not_sharded.position'"),
+        (2, [{}, {}, {}, {"position": 3}], "'not_sharded'"),
+    ):
+        four.call("warnings")
+        four.call("commit_with", step, entries)
+        assert f"{name} differs between ranks" in "".join(four.call("warnings")[0])
+    four.call("commit_with", 3, [{"position": PerRank(rank)} for rank in range(4)])
+    assert not any(four.call("warnings"))
+    assert four.call("load_per_rank", "position") == [0, 1, 2, 3]
 
 
 @pytest.mark.parametrize("rows", [104, 256])

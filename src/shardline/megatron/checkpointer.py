@@ -14,13 +14,15 @@ from megatron.core.dist_checkpointing.state_dict_utils import load_preprocess, s
 from megatron.core.dist_checkpointing.utils import extract_sharded_base
 
 import shardline.torch
-from shardline import InvalidInputError, NotFoundError, Pinned
+from shardline import InvalidInputError, Keyed, NotFoundError, PerRank, Pinned
 from shardline.megatron.sharded import is_saved_here, model_shards, optimizer_shards, split_off_optimizers
 
 log = logging.getLogger("shardline")
 
 _COMMON = "common_state/shard_0_1"
 """Megatron's name for everything in the state that is not sharded."""
+_NOT_COMPARED = {"args", "optimizer"}
+"""In Megatron-LM, `args` has each rank's own number, and an optimizer's groups may be in another order on each rank."""
 
 
 class Checkpointer(shardline.torch.Checkpointer):
@@ -48,7 +50,10 @@ class Checkpointer(shardline.torch.Checkpointer):
     def adapt(self, state: Mapping[str, Any], overlap: bool) -> Mapping[str, Any]:
         optimizers, others = split_off_optimizers(state)
         sharded, common = save_preprocess(others, validate_access_integrity=False)  # The store checks the tiling.
-        flat: dict[str, Any] = {}
+        flat = _take_per_rank(common)
+        # A load gives rank 0's part to all ranks. With these copies, the store warns if another rank's differs.
+        flat["not_sharded"] = tuple(compared := sorted(common.keys() - _NOT_COMPARED, key=str))
+        flat |= {f"not_sharded.{key}": (common[key],) for key in compared}
         for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, False)):
             if is_saved_here(item):
                 flat.setdefault(name, []).extend(shards)
@@ -88,9 +93,11 @@ class Checkpointer(shardline.torch.Checkpointer):
                 "the weights, or import a checkpoint that was saved with --dist-ckpt-optim-fully-reshardable."
             )
         self._leave_out_generators_of_other_layouts(pinned, others)
+        per_rank = _take_per_rank(others)
         sharded, local, factories = load_preprocess(others)
         sharded, _ = extract_sharded_base(sharded)
         flat: dict[str, Any] = {item.unique_key: None for item in nested_values(sharded) if _is_object(item)}
+        flat |= per_rank
         flat[_COMMON], resized = None, set()
         for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, True)):
             flat.setdefault(name, []).extend(shards)
@@ -104,7 +111,7 @@ class Checkpointer(shardline.torch.Checkpointer):
             self._warn_of_unloaded_tensors(pinned, flat)
         dict_list_map_inplace(lambda item: flat[item.unique_key][0] if _is_object(item) else item.data, sharded)
         loaded: dict[str, Any] = apply_factory_merges(merge(merge(flat[_COMMON][0], local), sharded), factories)
-        return loaded
+        return loaded | per_rank
 
     def _leave_out_generators_of_other_layouts(self, pinned: Pinned, state: dict[str, Any]) -> None:
         """Megatron keeps one state for each pipeline stage and tensor-parallel rank, so no other layout can use it."""
@@ -125,6 +132,10 @@ class Checkpointer(shardline.torch.Checkpointer):
             log.warning(
                 "%r and %d more tensors were saved, but no rank has loaded them.", unloaded[0], len(unloaded) - 1
             )
+
+
+def _take_per_rank(state: dict[str, Any]) -> dict[str, Any]:
+    return {key: state.pop(key) for key in list(state) if isinstance(state[key], PerRank | Keyed)}
 
 
 def _is_object(item: object) -> bool:
