@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import jax
 import jax.numpy as jnp
@@ -200,6 +201,20 @@ def test_a_step_that_hangs_fails_the_save_at_the_stall_limit(healthy: Cluster) -
         patch.setattr(saving, "local_data", lambda leaf: {leaf.device: Hanging()})
         outcome = ckpt.save(1, {"w": jnp.ones(3)}).wait(PATIENCE)
         assert outcome.status == "failed" and "stall_limit" in outcome.reason
+
+
+def test_a_commit_waits_for_the_steps_that_are_queued(ckpt: Checkpointer) -> None:
+    """JAX returns from a step before it has run. The time until it has must not count toward `stall_limit`."""
+    train = jax.jit(lambda weights: jnp.linalg.matrix_power(weights, 1024))
+    were_ready, save = [], ckpt.save
+
+    def note_and_save(step: int, state: Any) -> Any:
+        were_ready.append(state["w"].is_ready())
+        return save(step, state)
+
+    with mock.patch.object(ckpt, "save", note_and_save):
+        ckpt.commit(1, {"w": train(jnp.eye(1024))})
+    assert were_ready == [True]
 
 
 def test_a_box_that_several_devices_hold_is_given_once(ckpt: Checkpointer) -> None:

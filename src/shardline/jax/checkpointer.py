@@ -58,6 +58,15 @@ class Checkpointer(shardline.Checkpointer):
         self.prepare_adapted(self.adapt(tree, False))
         return pinned.step if pinned else None, tree
 
+    def commit(self, step: int, state: Any) -> None:
+        """Wait for the steps that compute the state, and then do as `shardline.Checkpointer.commit` does.
+
+        A loop can end dozens of steps ahead of the devices, and the copy would overrun `stall_limit` behind those.
+        """
+        leaves = jax.tree.leaves(state)
+        jax.block_until_ready([leaf for leaf in leaves if isinstance(leaf, jax.Array) and not leaf.is_deleted()])
+        super().commit(step, state)
+
     def adapt(self, state: Any, overlap: bool) -> State:
         leaves = _named_leaves(state)
         for name, leaf in leaves.items():
@@ -72,7 +81,6 @@ class Checkpointer(shardline.Checkpointer):
         def prepare(self, state: Any) -> None: ...
         def save(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
         def snapshot(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
-        def commit(self, step: int, state: Any) -> None: ...
 
 
 def _named_leaves(tree: Any) -> dict[str, Any]:
