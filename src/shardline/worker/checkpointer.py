@@ -7,6 +7,7 @@ import numbers
 import os
 import secrets
 import socket
+import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -508,7 +509,8 @@ class Checkpointer:
             raise error
 
     def _close(self, waits: bool) -> NotSavedError | None:
-        if self._is_closed or os.getpid() != self._pid:  # a forked child has nothing to close
+        # A forked child has nothing to close. In a `__del__` at exit, the threads that this would wait for have gone.
+        if self._is_closed or os.getpid() != self._pid or sys.is_finalizing():
             return None
         self._is_closed = True
         try:

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from harness import PATIENCE, Cluster, in_background
+from harness import PATIENCE, Cluster, eventually, in_background
 
 import shardline.torch
 from shardline import Checkpointer, InvalidInputError, NotSavedError, Shard
@@ -181,6 +181,25 @@ def test_close_under_atexit_knows_of_the_exception_that_ended_the_program(
     argv = [sys.executable, "-c", _CRASH_WITH_ATEXIT, healthy.store, run, healthy.host("host-0")]
     said = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE, check=False).stderr
     assert "ZeroDivisionError" in said and ("NotSavedError" in said) == waits
+
+
+_CLOSE_IN_A_FINALIZER = """
+import sys, numpy, shardline
+class Manager:
+    def __del__(self):
+        self.ckpt.close()
+manager = Manager()
+manager.ckpt = shardline.Checkpointer(sys.argv[1], "finalized", rank=0, world_size=1, launch="a", host=sys.argv[2])
+manager.ckpt.snapshot(1, {"w": numpy.ones(2)}).wait()
+sys.exit(7)
+"""
+
+
+def test_close_in_a_finalizer_lets_the_program_end(healthy: Cluster) -> None:
+    """torchtitan closes its manager in `__del__`, which after Ctrl-C runs when Python has stopped all other threads."""
+    argv = [sys.executable, "-c", _CLOSE_IN_A_FINALIZER, healthy.store, healthy.host("host-0")]
+    assert subprocess.run(argv, timeout=PATIENCE / 4, check=False).returncode == 7
+    eventually(lambda: healthy.steps("finalized") == [1])
 
 
 @pytest.mark.parametrize("restores", [False, True])
