@@ -133,9 +133,7 @@ _SNAPSHOT_BUGS = {
     "rollback-keeps-snapshots": Bug(
         "rollback",
         "coordinator/records/rules.py",
-        {
-            "if attempt.is_snapshot and attempt.restores < launch.restores": "if False",
-        },
+        {"if attempt.is_snapshot and attempt.restores < launch.restores - launch.fruitless:": "if False:"},
     ),
     "save-skipped-for-snapshots": Bug(
         "save skipped", "worker/flights.py", {"if flight.attempt.is_snapshot and not free": "if not free"}
