@@ -74,6 +74,9 @@ class Rank:
     def save_with_megatron(self, folder: str, step: int, sharding: str) -> None:
         dist_checkpointing.save(self.gpt.state(step, stock={"distrib_optim_sharding_type": sharding}), folder)
 
+    def reload_main_parameters(self) -> None:
+        self.gpt.optimizer.reload_model_params()
+
     def digest(self) -> str:
         return self.gpt.digest()
 

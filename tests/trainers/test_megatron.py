@@ -145,6 +145,18 @@ def test_losses_differ_without_the_optimizer_and_the_load_says_so(healthy: Clust
     assert resumed[0] == losses[0] and resumed[1:] != close_to(losses[1:], 1e-3)
 
 
+def test_a_load_of_only_the_weights_says_how_to_keep_them(healthy: Cluster, four: MegatronJob) -> None:
+    """In bf16 the optimizer has a copy of the weights that the job began with, and its first step puts those back."""
+    start(four, healthy, "reloaded", bf16=True).train(1, 2, 3)
+    four.call("commit", 3)
+    losses = four.train(4, 5)
+    start(four, healthy, "reloaded", bf16=True, seed=2).call("warnings")
+    four.call("load", without=("optimizer",))
+    assert "`optimizer.reload_model_params()`" in four.call("warnings")[0][0]
+    four.call("reload_main_parameters")
+    assert four.train(4, 5) == close_to(losses, 0.05)  # Without that call, the second loss is a fifth higher.
+
+
 def test_what_is_not_sharded_and_differs_by_rank_is_never_lost_in_silence(healthy: Cluster, four: MegatronJob) -> None:
     start(four, healthy, "by-rank").train(1)
     for step, entries, name in (

@@ -21,6 +21,10 @@ log = logging.getLogger("shardline")
 
 _COMMON = "common_state/shard_0_1"
 """Megatron's name for everything in the state that is not sharded."""
+_RELOAD = (
+    " After a load of only the weights, call `optimizer.reload_model_params()`, or in bf16 or fp16 the optimizer's "
+    "first step puts back the weights that the job began with."
+)
 _NOT_COMPARED = {"args", "optimizer"}
 """In Megatron-LM, `args` has each rank's own number, and an optimizer's groups may be in another order on each rank."""
 
@@ -90,7 +94,7 @@ class Checkpointer(shardline.torch.Checkpointer):
         if optimizers and not any(name.startswith("optimizer.state.") for name in pinned.tensors):
             raise NotFoundError(
                 f"Step {pinned.step} has no optimizer state that fits any layout. Leave the optimizer out to load only "
-                "the weights, or import a checkpoint that was saved with --dist-ckpt-optim-fully-reshardable."
+                "the weights, or import a checkpoint that was saved with --dist-ckpt-optim-fully-reshardable." + _RELOAD
             )
         self._leave_out_generators_of_other_layouts(pinned, others)
         per_rank = _take_per_rank(others)
@@ -129,9 +133,9 @@ class Checkpointer(shardline.torch.Checkpointer):
         dist.all_reduce(asked, dist.ReduceOp.MAX, self._process_group)
         unloaded = [name for name, is_asked in zip(names, asked.tolist(), strict=True) if not is_asked]
         if unloaded and self.rank == 0:
-            log.warning(
-                "%r and %d more tensors were saved, but no rank has loaded them.", unloaded[0], len(unloaded) - 1
-            )
+            advice = _RELOAD if any(name.startswith("optimizer.state.") for name in unloaded) else ""
+            first, more = unloaded[0], len(unloaded) - 1
+            log.warning("%r and %d more tensors were saved, but no rank has loaded them.%s", first, more, advice)
 
 
 def _take_per_rank(state: dict[str, Any]) -> dict[str, Any]:
