@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from commands import shardline
 from harness import Cluster, eventually
+from proxy import PUT, before_nodes, holding
 
 from shardline import PerRank
 from trainers.megatron_job import MegatronJob
@@ -70,6 +71,24 @@ def test_a_job_that_is_killed_during_a_save_resumes_from_the_save_before(cluster
             for agent in agents:
                 os.kill(agent, signal.SIGKILL)
     assert_resumes_on_both_layouts(cluster, losses, digests)
+
+
+def test_a_job_that_is_killed_when_a_node_has_part_of_its_save_resumes_from_the_save_before(cluster: Cluster) -> None:
+    nodes = before_nodes(cluster)
+    with MegatronJob(2) as job, MegatronJob(2) as restarted:
+        start(job, cluster, "run").train(1, 2, 3)
+        job.call("commit", 3)
+        losses, committed = job.train(*LATER_STEPS), cluster.stored_serials("run")
+        with holding(nodes[1:], PUT) as puts:
+            job.call("begin", "save", 6)
+            puts.wait()
+            eventually(lambda: cluster.stored_serials("run") > committed)
+            assert [save.step for save in cluster.status().saves] == [6]
+            for host in "host-0", "host-1":
+                os.kill(cluster.agent(host), signal.SIGKILL)
+            job.kill()
+        assert cluster.steps("run") == [3]
+        assert resume(restarted, cluster, "run") == losses
 
 
 def test_a_job_that_is_killed_with_one_of_its_hosts_resumes_from_its_snapshot(cluster: Cluster) -> None:
