@@ -34,6 +34,7 @@ class ShardlineStrategy(ModelParallelStrategy):
         self.ckpt.save(checkpoint["global_step"], self.state_with(checkpoint))
 
     def load_checkpoint(self, checkpoint_path: object, weights_only: bool | None = None) -> Any:
+        """This loads the run's latest step, even for `ckpt_path="best"`."""
         self.ckpt.restore(state := self.state_with(None))
         return state["rest"][0]
 

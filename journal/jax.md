@@ -34,7 +34,7 @@ The target was half of Orbax's best stall. We have 0.22 of it with `overlap`, an
 trainer's own cores, and most of it happens within the call. It should not on an accelerator, but that is untested.
 
 **Our restore is slower,** by a factor of 2.2 to 3.5 when warm and of 1.2 to 1.7 when cold, taking each side's best in each of three runs. Orbax reads a local folder, and we read from agents or from six nodes and verify checksums.
-Filling the NumPy arrays took about nine tenths of our time, so building the JAX arrays is not the cause. I did not look further.
+Filling the NumPy arrays took about nine tenths of our time, so building the JAX arrays is not the cause. [A later look](attacking-the-adapters.md#why-a-warm-jax-restore-is-slower-than-orbaxs) found the time in the agents.
 
 ## Smaller decisions
 

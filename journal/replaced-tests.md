@@ -264,19 +264,31 @@ The command now tries until its timeout, so the test uses the verb's default of 
 
 `before_etcd` restarts the leader alone with a proxy's URL for its etcd. That now [looks like a copy](a-catalog-that-may-be-a-copy.md), so it first does what `recover --move-catalog` does.
 It also waits until the standby's probe has passed. No fault, limit or assertion has changed.
+
+A second reader finds this change and the two above it as strict as the old tests. The proxy's steps all come before any fault, `keep` must still give the same message, and the tie must still leave every acknowledged step listed.
+
 ## Snapshots whose copies differ, and restores that raise
 
 `test_snapshots_whose_copies_differ_stop_the_job_and_close_says_so` and a test in `test_monitoring.py` took a snapshot of nine items that differed, and expected it to be whole and its commit to fail.
 Such a snapshot [now fails at once](comparing-snapshots.md). Both tests keep their assertions, with copies that differ in one item of 16 MiB, which only a commit finds.
 
 The simulator called any commit of a snapshot after an answered restore a violation. It now leaves out the restores that were [answered with an error](restores-that-raise.md). It reads those from the pins, and not from the rule's own count.
-The two planted bugs that name the changed lines plant the same faults. No second reader has checked these changes yet.
+The two planted bugs that name the changed lines plant the same faults.
+
+A second reader agrees. The case of nine items has a new test of its own, and the simulator excuses only restores that were refused or named a missing step. Its check of the ranks' own record is unchanged.
+That reader found a third planted bug, the simulator's `rollback-keeps-snapshots`, whose text had come to match only the start of its line. After a restore that raised, it undid every save and not none. It now replaces the whole condition, and is still found.
+The reader also checked `test_pipeline_stages_resume_on_any_split_in_one_read`, which now counts the reads where it forbade one kind of extra read. That is stricter.
 
 ## Killing torchtitan during a save
 
 The first version of this test paused five of six nodes, let the job train one more step and save, and waited for the sixth node to have fragments of that save. It never had any.
 The step took longer than the 3 s after which the leader takes a silent node for down, so the store rightly failed the save at once, and there was no save in flight to kill.
-The test now holds back the fragments for those five nodes in a proxy, so the fault begins with the upload. Its workload, limits and assertions are the same. No second reader has checked this yet.
+The test now holds back the fragments for those five nodes in a proxy, so the fault begins with the upload. Its workload, limits and assertions are the same.
+
+A second reader agrees, and planted a bug that shows a step as the latest once its upload begins. The tests that kill torchtitan, JAX and Megatron during a save all failed on it, Megatron's only by the text of a warning.
+With another bug, which failed the save before its upload, Megatron's test still got through its kill and both restarts, because `status` also lists a save that has not been opened. And with all nodes paused, none stores a part of that save before the kill.
+That test stays as it is, and a new one beside it kills Megatron when one node has fragments of the save. It fails on the first bug.
+
 ## A duplicate that is lost between its check and the deletion of the other
 
 In seed 10310044 node2 told node0 that its copy of a fragment was intact. Its disk was emptied 2 ms later, and node0 then deleted its own copy, which the auditor called a wrong deletion.
@@ -292,4 +304,4 @@ It now adds up the fragments of its own run. In an undisturbed seed that gives s
 ## Empty flat ranges
 
 `Shard.flat` now gives one empty box for an empty range, where it gave no box. `test_the_boxes_of_a_range_hold_exactly_its_items` still requires every box to share the caller's memory,
-except that one, which has no memory. No second reader has checked this yet.
+except that one, which has no memory. A second reader agrees: the old test had no box to check in that case, so nothing that it forbade is now allowed.

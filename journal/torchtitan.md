@@ -29,7 +29,7 @@ These are the figures of `benchmarks/trainer_torchtitan.py`, in milliseconds, fo
 
 - DCP's better mode also copies beside the next step. Our lead over it comes mostly from the missing gather, and torchtitan could adopt that.
 - **The first save misses the target.** In a profile, 394 of its 464 ms were the overlap guard's one search of the process for modules and optimizers.
-  Doing that search after step 1 would only move the stall, so it stays. The stall after step 1 is `prepare`, which has to wait until the optimizer has state.
+  Doing that search after step 1 would only move the stall, so it stayed, until the search [was made needless](attacking-the-adapters.md#torchtitans-fused-weights-and-its-first-save). The stall after step 1 is `prepare`, which has to wait until the optimizer has state.
 - Restores took 2.1 s at first. 0.8 s of that was the import of `ml_dtypes` in `describe`, which now happens only for a dtype that NumPy lacks.
 
 ## The data loader
