@@ -16,6 +16,7 @@ that any rank had heard to be committed or held, and with the right bytes. The s
 | Lightning, on 2 or 3 ranks, saves only | 4 | 4 | The losses of a job that never stopped | 0 |
 
 Only one in three of Megatron's starts followed a kill. The others opened a new Checkpointer and built a new model in the same processes.
+After the fixes below, the first three ran again with other seeds: 31 starts and 57 faults, and none was wrong.
 
 ## What following the pages found
 
