@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import jax
 import jax.numpy as jnp
@@ -202,6 +203,20 @@ def test_a_step_that_hangs_fails_the_save_at_the_stall_limit(healthy: Cluster) -
         assert outcome.status == "failed" and "stall_limit" in outcome.reason
 
 
+def test_a_commit_waits_for_the_steps_that_are_queued(ckpt: Checkpointer) -> None:
+    """JAX returns from a step before it has run. The time until it has must not count toward `stall_limit`."""
+    train = jax.jit(lambda weights: jnp.linalg.matrix_power(weights, 1024))
+    were_ready, save = [], ckpt.save
+
+    def note_and_save(step: int, state: Any) -> Any:
+        were_ready.append(state["w"].is_ready())
+        return save(step, state)
+
+    with mock.patch.object(ckpt, "save", note_and_save):
+        ckpt.commit(1, {"w": train(jnp.eye(1024))})
+    assert were_ready == [True]
+
+
 def test_a_box_that_several_devices_hold_is_given_once(ckpt: Checkpointer) -> None:
     shards = ckpt.adapt([matrix(), matrix("x")], False)
     assert [[(each.offset, each.replicas) for each in shards[name]] for name in "01"] == [
@@ -278,3 +293,16 @@ def test_the_loop_in_the_documentation_runs_and_resumes(healthy: Cluster) -> Non
     for last in (None, 100):
         printed = subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"STORE": healthy.store})
         assert printed.decode() == f"resuming after step {last}\n"
+
+
+@pytest.mark.parametrize(("at_first", "later"), [(None, 0.5), ([], [0.5]), ([0.5], [0.5, 0.4]), ({}, {"a": 0.5})])
+def test_a_restore_says_what_has_no_place_yet(
+    ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, at_first: Any, later: Any
+) -> None:
+    """JAX takes None and an empty container for no leaf at all, so the restore would not ask for what was saved."""
+    ckpt.commit(1, {"step": 1, "best": later, "best_step": 1})
+    ckpt.restore({"best": later})
+    assert caplog.messages == []
+    assert ckpt.restore({"step": 0, "best": at_first}) == (1, {"step": 1, "best": at_first})
+    (warning,) = caplog.messages
+    assert warning.startswith("'best") and "and 0 more were saved, but" in warning

@@ -10,7 +10,9 @@ import numpy as np
 import pytest
 from commands import shardline
 from harness import Cluster, eventually
+from proxy import PUT, before_nodes, holding
 
+from shardline import PerRank
 from trainers.megatron_job import MegatronJob
 
 SPLIT: dict[str, Any] = {"tp": 2, "pp": 2}
@@ -71,6 +73,24 @@ def test_a_job_that_is_killed_during_a_save_resumes_from_the_save_before(cluster
     assert_resumes_on_both_layouts(cluster, losses, digests)
 
 
+def test_a_job_that_is_killed_when_a_node_has_part_of_its_save_resumes_from_the_save_before(cluster: Cluster) -> None:
+    nodes = before_nodes(cluster)
+    with MegatronJob(2) as job, MegatronJob(2) as restarted:
+        start(job, cluster, "run").train(1, 2, 3)
+        job.call("commit", 3)
+        losses, committed = job.train(*LATER_STEPS), cluster.stored_serials("run")
+        with holding(nodes[1:], PUT) as puts:
+            job.call("begin", "save", 6)
+            puts.wait()
+            eventually(lambda: cluster.stored_serials("run") > committed)
+            assert [save.step for save in cluster.status().saves] == [6]
+            for host in "host-0", "host-1":
+                os.kill(cluster.agent(host), signal.SIGKILL)
+            job.kill()
+        assert cluster.steps("run") == [3]
+        assert resume(restarted, cluster, "run") == losses
+
+
 def test_a_job_that_is_killed_with_one_of_its_hosts_resumes_from_its_snapshot(cluster: Cluster) -> None:
     with MegatronJob(4) as job:
         start(job, cluster, "run", **SPLIT)
@@ -122,7 +142,9 @@ def test_other_models_and_splits_resume(
     healthy: Cluster, four: MegatronJob, name: str, model: Any, saved_on: Any, resumed_on: Any, tolerance: float
 ) -> None:
     start(four, healthy, name, **model, **saved_on).train(1, 2, 3)
+    four.call("warnings")
     four.call("commit", 3)
+    assert not any(four.call("warnings"))
     losses, digests = four.train(*LATER_STEPS), four.call("digest")
     assert resume(four, healthy, name, **model, **saved_on) == losses
     assert four.call("digest") == digests
@@ -140,6 +162,32 @@ def test_losses_differ_without_the_optimizer_and_the_load_says_so(healthy: Clust
     assert warning.startswith("'optimizer.state.") and "no rank has loaded them" in warning
     resumed = four.train(*LATER_STEPS)
     assert resumed[0] == losses[0] and resumed[1:] != close_to(losses[1:], 1e-3)
+
+
+def test_a_load_of_only_the_weights_says_how_to_keep_them(healthy: Cluster, four: MegatronJob) -> None:
+    """In bf16 the optimizer has a copy of the weights that the job began with, and its first step puts those back."""
+    start(four, healthy, "reloaded", bf16=True).train(1, 2, 3)
+    four.call("commit", 3)
+    losses = four.train(4, 5)
+    start(four, healthy, "reloaded", bf16=True, seed=2).call("warnings")
+    four.call("load", without=("optimizer",))
+    assert "`optimizer.reload_model_params()`" in four.call("warnings")[0][0]
+    four.call("reload_main_parameters")
+    assert four.train(4, 5) == close_to(losses, 0.05)  # Without that call, the second loss is a fifth higher.
+
+
+def test_what_is_not_sharded_and_differs_by_rank_is_never_lost_in_silence(healthy: Cluster, four: MegatronJob) -> None:
+    start(four, healthy, "by-rank").train(1)
+    for step, entries, name in (
+        (1, [{"position": rank} for rank in range(4)], "'not_sharded.position'"),
+        (2, [{}, {}, {}, {"position": 3}], "'not_sharded'"),
+    ):
+        four.call("warnings")
+        four.call("commit_with", step, entries)
+        assert f"{name} differs between ranks" in "".join(four.call("warnings")[0])
+    four.call("commit_with", 3, [{"position": PerRank(rank)} for rank in range(4)])
+    assert not any(four.call("warnings"))
+    assert four.call("load_per_rank", "position") == [0, 1, 2, 3]
 
 
 @pytest.mark.parametrize("rows", [104, 256])

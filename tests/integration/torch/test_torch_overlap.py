@@ -219,3 +219,36 @@ def test_detached_weights_and_moments_are_not_cloned_and_are_searched_for_once(c
         assert ckpt.save(2, state, overlap=True).wait(PATIENCE) == Outcome("committed")
         assert tracemalloc.get_traced_memory()[1] < model[0].weight.nbytes  # type: ignore[operator]
     assert (search.call_count, len(optimizer.state)) == (1, 6)
+
+
+class Container(torch.optim.Optimizer):
+    """As torchtitan's, it has the parameters, and only the optimizers within it have their state."""
+
+    def __init__(self, *optimizers: torch.optim.Optimizer) -> None:
+        super().__init__([each for optimizer in optimizers for each in optimizer.param_groups[0]["params"]], {})
+        self.optimizers = list(optimizers)
+
+    def state_dict(self) -> dict[str, Any]:
+        return {f"{number}": each.state_dict()["state"] for number, each in enumerate(self.optimizers)}
+
+
+@pytest.mark.usefixtures("nothing_is_small")
+def test_shards_and_the_optimizers_within_another_need_no_search(ckpt: Checkpointer) -> None:
+    train(model := nn.Linear(4, 4), optimizer := torch.optim.AdamW(model.parameters()))
+    state = {"optimizer": Container(optimizer), "rows": Shard(model.weight.detach(), (4, 4), (0, 0))}
+    with mock.patch.object(overlap, "_find_modules_and_optimizers", side_effect=AssertionError("it has searched")):
+        assert ckpt.save(1, state, overlap=True).wait(PATIENCE) == Outcome("committed")
+        change = optimizer.state[model.weight]["exp_avg"].data.zero_
+        assert_failed_for(save_around(ckpt, state, change, 2), "exp_avg")
+
+
+@pytest.mark.usefixtures("nothing_is_small")
+@pytest.mark.parametrize("changed", [0, 1])
+def test_a_shard_that_is_a_view_of_a_parameter_is_watched_as_that_is(ckpt: Checkpointer, changed: int) -> None:
+    """The change is to one item that the sample does not have, as when a program rescales one head of a weight."""
+    weights = nn.ParameterList([torch.ones(ITEMS), torch.ones(ITEMS)])
+    shards = [Shard(each.detach(), (2 * ITEMS,), (number * ITEMS,)) for number, each in enumerate(weights)]
+    state = {"w": shards, "optimizer": torch.optim.SGD(weights.parameters())}
+    assert save_around(ckpt, state, lambda: None) == Outcome("committed")
+    with torch.no_grad():
+        assert_failed_for(save_around(ckpt, state, lambda: weights[changed][1].zero_(), 2), "'w'")
