@@ -16,7 +16,7 @@ import msgspec
 import typer
 
 from history import check_snapshots, isolation
-from history.check import Violation, check, check_and_count_excuses, figures, idleness
+from history.check import Violation, check, check_and_count_excuses, figures, idleness, unmet_cases
 from history.conductor import Conductor
 from history.faults import KINDS, NEED_NAMESPACES, Faults
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
@@ -31,6 +31,8 @@ Machines = Annotated[str, typer.Option(help="Ten IP addresses, with commas: the 
 
 _CATALOGS = "A store for each, side by side. In domains-sqlite and domains-etcd, several nodes fail together."
 _RECORD = "history.jsonl"
+_FAULTS_ADDED_MAX = 170
+"""A store that cannot meet a floor even when launches aim at it must fail in the end."""
 
 
 @app.command()
@@ -54,7 +56,13 @@ def run(
         kinds = ",".join(kind for kind in kinds.split(",") if kind not in NEED_NAMESPACES)
     folders = [out / f"{n}-{catalog}" for n, catalog in enumerate(catalogs.split(","))]
     command = [*(isolation.UNSHARE if isolated else ()), sys.executable, "-m", "history", "store"]
-    arguments = [str(-(-faults // len(folders))), kinds, str(isolated), BUGS[bug].breaks if bug else ""]
+    arguments = [
+        str(-(-faults // len(folders))),
+        kinds,
+        str(isolated),
+        BUGS[bug].breaks if bug else "",
+        str(len(folders)),
+    ]
     stores = [subprocess.Popen([*command, each, str(seed * 100 + n), *arguments]) for n, each in enumerate(folders)]
     try:
         if {store.wait() for store in stores} != {0}:
@@ -66,7 +74,7 @@ def run(
 
 
 @app.command(hidden=True)
-def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_at: str) -> None:
+def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_at: str, stores: int) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     everyone, disks = names(folder.name.endswith("etcd"), "domains" in folder.name), folder / "disks"
     disks.mkdir(parents=True)
@@ -77,8 +85,7 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
     faults = Faults(roles, conductor, supervisor, walls, disks)
     with supervisor.running():
         is_working, bursts = conductor.start(), itertools.count()
-        # Whether a run meets each kind of rescue is left to chance. One that has not goes on for a while.
-        while is_working and (faults.count < count or (faults.count < 1.5 * count and _lacks_a_case(conductor))):
+        while is_working and (faults.count < count or _goes_on(conductor, faults.count, count, stores, folder.name)):
             is_working = faults.burst(f"{seed} {next(bursts)}", kinds.split(","))
             if stop_at and any(each.promise == stop_at for each in check(conductor.history[:])):
                 return
@@ -96,9 +103,12 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
     shutil.rmtree(disks, ignore_errors=True)
 
 
-def _lacks_a_case(conductor: Conductor) -> bool:
-    counts = figures(conductor.history[:])
-    return any(counts[name] < least for name, least in check_snapshots.floors(counts).items())
+def _goes_on(conductor: Conductor, faults: int, planned: int, stores: int, name: str) -> bool:
+    """Faults may have cut short every try at some case. Launches then aim at it, while the faults go on."""
+    conductor.unmet = unmet_cases(figures(conductor.history[:]), stores)
+    if conductor.unmet:
+        print(f"After {faults} faults, {name} has too few of: {'; '.join(conductor.unmet)}", flush=True)
+    return bool(conductor.unmet) and faults < planned + _FAULTS_ADDED_MAX
 
 
 @app.command()

@@ -5,19 +5,21 @@ explain is a violation. The rules about programs' and operators' mistakes are in
 and those that only snapshots have are in `check_snapshots.py`.
 """
 
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from math import inf
 
-from history import check_slips, check_snapshots, record
+from history import check_describe, check_slips, check_snapshots, record
 from history.excuses import CATALOG_FAULTS, Excuses
 from history.model import FENCED, REFUSALS, Change, Model, Restore, Save, Violation
 from history.record import DRILL, PIN_SECONDS, SLIPS, SNAP, STALL_LIMIT, WARM, Entry, Launch
 
-__all__ = ["CATALOG_FAULTS", "Violation", "check", "check_and_count_excuses", "figures", "idleness"]
+__all__ = ["CATALOG_FAULTS", "Violation", "check", "check_and_count_excuses", "figures", "idleness", "unmet_cases"]
 
 _OVERRAN = "On rank {}, the local copy failed: overran"
 _SCHEDULING_SECONDS = 0.5
+_RATES = re.compile(r"(\S+: )?(saves committed(, overlapped)?|restores|kB from \w+)( during a fault)?")
 
 
 def check(history: Sequence[Entry]) -> list[Violation]:
@@ -26,12 +28,31 @@ def check(history: Sequence[Entry]) -> list[Violation]:
 
 def check_and_count_excuses(history: Sequence[Entry]) -> tuple[list[Violation], Excuses]:
     judge = _Judge(history)
-    return [*judge.violations(), *check_slips.violations(judge), *check_snapshots.violations(judge)], judge.excuses
+    others = (each for rules in (check_slips, check_snapshots, check_describe) for each in rules.violations(judge))
+    return [*judge.violations(), *others], judge.excuses
 
 
 def idleness(history: Sequence[Entry]) -> list[Violation]:
     """Doing nothing violates nothing, so too little is a violation of its own."""
     counts = figures(history)
+    lacks = [f"only {counts[name]} {name}" for name, least in _floors(counts).items() if counts[name] < least]
+    if counts["kB from memory"]:
+        lacks.append("a cold run was served from memory, and so says too little about the nodes")
+    return [Violation("works", each) for each in lacks]
+
+
+def unmet_cases(counts: Counter[str], stores: int) -> list[str]:
+    """Return the floors that a store should go on for: its own, and its share of those that all stores meet together.
+
+    The floors on commits, restores and bytes are left out, so that a slow store gets no second chance at them.
+    """
+    least = {name: count for name, count in _floors(counts).items() if not _RATES.fullmatch(name)}
+    together = check_snapshots.floors(Counter({name: count * stores for name, count in counts.items()}))
+    least |= {name: max(least.get(name, 0), -(-count // stores)) for name, count in together.items()}
+    return [name for name, count in least.items() if counts[name] < count]
+
+
+def _floors(counts: Counter[str]) -> dict[str, int]:
     least = dict.fromkeys(["saves committed", "restores"], max(10, counts["faults"] // 2))
     least |= dict.fromkeys(["saves committed during a fault", "restores during a fault"], counts["faults"] // 10)
     least |= {"kB from peers": 1000, "kB from peers during a fault": 100 * counts["faults"]}
@@ -45,17 +66,13 @@ def idleness(history: Sequence[Entry]) -> list[Violation]:
         least |= {"swift-warm: kB from memory during a fault": least["warm: kB from memory during a fault"]}
     if counts["faults against: domain"]:
         least |= {"domains that lost all their disks": counts["faults"] // 150}
-    least |= check_slips.floors(counts) | check_snapshots.floors(counts)
-    lacks = [f"only {counts[name]} {name}" for name in least if counts[name] < least[name]]
-    if counts["kB from memory"]:
-        lacks.append("a cold run was served from memory, and so says too little about the nodes")
-    return [Violation("works", each) for each in lacks]
+    return least | check_slips.floors(counts) | check_snapshots.floors(counts) | check_describe.floors(counts)
 
 
 def figures(history: Sequence[Entry]) -> Counter[str]:
     """The warm runs, slips, drills and snapshots are counted apart, so that they cannot make up for the others."""
     model = Model(history)
-    counts = check_slips.figures(model) + check_snapshots.figures(model)
+    counts = check_slips.figures(model) + check_snapshots.figures(model) + check_describe.figures(model)
     decided, overlapped, restored, in_force = set(), set(), Counter[tuple[int, int]](), 0
     launches = {each.number: each for each in history if isinstance(each, Launch)}
     being_written: set[str] = set()

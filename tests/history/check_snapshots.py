@@ -196,11 +196,19 @@ class _Snapshots:
                     last_commits[event.launch, event.rank] = event.step
                 case record.Finished() if event.error and not self._may_fail(launch, event.at):
                     yield Violation("errors", f"`close` raised on {who} for no cause: {event.error}")
+                case record.Looked() if event.error and not self._may_fail_to_look(launch, event):
+                    yield Violation("errors", f"a look at the run raised {event.error} on {who}: {event.text}")
                 case record.Flushed() if event.exit_code:
                     if event.exit_code == EXIT_CATALOG_LOST and self.model.excuses.lost_catalog(launch.at, event.at):
                         continue
                     if event.exit_code == EXIT_CATALOG_LOST or not self._may_fail(launch, event.at):
                         yield Violation("errors", f"`flush` exited with {event.exit_code} on {who}: {event.text}")
+
+    def _may_fail_to_look(self, launch: Launch, event: record.Looked) -> bool:
+        """`describe` needs every rank, and some may have stopped for the fence or been lost with their host."""
+        if event.error == "CatalogLostError":
+            return self.model.excuses.lost_catalog(launch.at, event.at)
+        return event.error in ("UnavailableError", "LaunchError") and self._may_fail(launch, event.at)
 
     def _may_fail(self, launch: Launch, at: float) -> bool:
         if check_slips.may_be_fenced(self.model, launch, at) or self.model.excuses.outage(launch.at, at):
@@ -241,6 +249,8 @@ class _Snapshots:
             yield "rescues by a partner"
         if any(isinstance(each, record.AgentStopped) for each in own):
             yield "rescues after SIGTERM"
+        if any(isinstance(each, record.Looked) and not each.error and each.at < got.known for each in own):
+            yield "rescues after describe and a missing step"
         if any(each.startswith("coordinator") for each in self._victims(got.promised, got.known)):
             yield "rescues while a coordinator failed"
 
@@ -285,5 +295,6 @@ def floors(counts: Counter[str]) -> dict[str, int]:
     if faults >= 150:
         rarer = ["staged with no mirror", "whole, not overlapped", "saves committed behind snapshots in flight"]
         rarer += ["commits by the clock", "commits by close", "rollbacks that discarded one"]
+        rarer += ["rescues after describe and a missing step"]
         least |= dict.fromkeys([*rarer, "flushes", "rescues after SIGTERM"], 1)
     return {_PREFIX + name: count for name, count in least.items()}

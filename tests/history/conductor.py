@@ -14,7 +14,7 @@ import msgspec
 from history import record
 from history.record import Entry, Launch
 from history.roles import Roles
-from history.workload import REWOUND, RUNS, draw_launch, draw_slip, draw_snapshots
+from history.workload import REWOUND, RUNS, draw_launch, draw_slip, draw_snapshots, take_aim
 
 PATIENCE = 120.0
 _DECODER: msgspec.json.Decoder[Entry | record.Poll] = msgspec.json.Decoder(Entry | record.Poll)
@@ -34,6 +34,8 @@ def happens(condition: Callable[[], object]) -> bool:
 class Conductor:
     def __init__(self, roles: Roles, seed: int, path: Path) -> None:
         self.history: list[Entry] = []
+        self.unmet: list[str] = []
+        """The floors that launches are now chosen to meet."""
         self._roles, self._seed = roles, seed
         self._file = path.open("wb", buffering=0)
         self._lock = threading.RLock()
@@ -145,20 +147,25 @@ class Conductor:
                 )
                 if not hosts or len({number for number, _ in self._working}.intersection(mine)) >= _OVERLAPPING_MAX:
                     continue
-                number = len(self._launches)
+                number, takes_snapshots = len(self._launches), writes and run.endswith(record.SNAP)
+                turn = len(self._endings) if takes_snapshots else len(mine)
+                aim, turn = take_aim(run, writes, self.unmet, turn, len(mine))
                 if run.endswith(record.SLIPS):
                     earlier = [self._launches[each] for each in mine]
-                    self._begin(draw_slip(draw, number, run, writes, hosts, self._commits[run], earlier, self._rewound))
-                elif writes and run.endswith(record.SNAP):
-                    self._begin(draw_snapshots(draw, number, run, hosts, len(self._endings)))
+                    commits = self._commits[run]
+                    launch = draw_slip(draw, number, run, writes, hosts, commits, earlier, self._rewound, turn)
+                elif takes_snapshots:
+                    launch = draw_snapshots(draw, number, run, hosts, turn)
                 else:
-                    self._begin(draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:]))
+                    launch = draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:])
+                launch.aim = aim
+                self._begin(launch)
                 mine.append(number)
             # The next launch often comes while this one is still at work, as after a false alarm.
-            takes_snapshots = writes and run.endswith(record.SNAP)
             self._linger(number, 5 if takes_snapshots else 20, self._joined)
             # A job with snapshots is given longer, since it is its end that puts their promise to the test.
             is_spared = takes_snapshots and number in self._joined and draw.random() < 0.8
+            is_spared |= bool(aim) and number in self._joined
             self._linger(number, 30 if is_spared else draw.uniform(1, 10), set())
             if writes and self._commits[run]:
                 self._stopping.wait(RUNS[run].rest_seconds)

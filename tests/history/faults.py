@@ -73,6 +73,8 @@ class Faults:
         if len(self._damage) < 3:
             damaging = [kind for kind in kinds if kind not in _PASSING]
             self._damage += random.Random(seed).sample(damaging, len(damaging))
+        if "domains that lost all their disks" in self._conductor.unmet and self._damage[:1] != ["empty disk"]:
+            self._damage[:0] = {"empty disk"}.intersection(kinds)
         with ThreadPoolExecutor(_AT_ONCE) as threads:
             list(threads.map(inject, range(_AT_ONCE)))
         if self._catalog_is_lost and not self._conductor.expect("`recover` to succeed", self._recover):

@@ -126,6 +126,21 @@ BUGS = {
         "worker/protocol.py",
         {"self._last_whole = flight if": "self.last_commit, self._last_whole = Commit(flight.save.step, 0), flight if"},
     ),
+    "restore-ignores-describe": Bug(
+        "describe", "worker/checkpointer.py", {"if (described := self._described) and": "if (described := None) and"}
+    ),
+    "describe-discards-snapshots": Bug(
+        "rescue", "worker/checkpointer.py", {"if self._protocol.has_taken_snapshots:": "if False:"}
+    ),
+    "missing-step-discards-snapshots": Bug(
+        "rescue", "coordinator/records/rules.py", {"0 if pin.is_fruitless else number + 1": "number + 1"}
+    ),
+    "bundle-out-of-order": Bug(
+        "bytes", "plan/bundles.py", {"Contents(tensors, ": "Contents(tensors[:: -1 if tensors[0].is_array else 1], "}
+    ),
+    "cast-not-copied": Bug(
+        "bytes", "worker/fitting.py", {"self.target[corner] = items.view(self.target.dtype)": "pass"}
+    ),
     # Only a store with several nodes in a domain shows this one.
     "no-domains": Bug("survives", "node/server.py", {"self._domain = domain or name": "self._domain = name"}),
     # Only a real power cut shows this one.

@@ -78,25 +78,41 @@ class Rank:
             self._restore(ckpt, number)
         self._train(ckpt)
 
-    def _new_state(self) -> State:
+    def _new_state(self, may_be_changed: bool = False) -> State:
         rows = RUNS[self._launch.run].rows
-        return State(self._together.getrandbits(32), rows, self._rank, len(self._launch.hosts))
+        return State(self._together.getrandbits(32), rows, self._rank, len(self._launch.hosts), may_be_changed)
 
     def _restore(self, ckpt: Checkpointer, number: int) -> bool:
         """Say whether a program would go on: not after an error, nor without the step that it named."""
-        state, step = self._new_state(), self._launch.restores[number]
+        state, step = self._new_state(may_be_changed=True), self._launch.restores[number]
         if self._together.random() < 0.5 and not self._launch.saves:  # commits and retention land between the ranks
             time.sleep(self._alone.uniform(0, 1.5))
         self._note(record.Restoring(*self._me, number))
+        is_described = False
         try:
-            found = ckpt.restore(state.tree, step, rewind=number == self._launch.rewind)
+            if self._describes_before(number):
+                self._describe(ckpt, number, step)
+                is_described = True
+                time.sleep(0 if self._launch.saves else self._alone.uniform(0, 1))  # for commits and retention
+            found = ckpt.restore(state.tree, step, rewind=number == self._launch.rewind, **state.options)
         except Exception as error:
-            if step is None or not isinstance(error, NotFoundError):
+            if step is None or is_described or not isinstance(error, NotFoundError):
                 self._raised(number, error)
                 return False
             found = None
-        self._note(record.Restored(*self._me, number, found, [] if found is None else state.stamps()))
+        self._note(record.Restored(*self._me, number, found, [] if found is None else state.stamps(), [*state.options]))
         return found is not None or step is None
+
+    def _describes_before(self, number: int) -> bool:
+        """A rewind chooses its checkpoint anew, and so does a restore after snapshots, so those go without."""
+        launch = self._launch
+        if number == launch.rewind or (number and launch.saves and launch.run.endswith(record.SNAP)):
+            return False
+        return launch.aim.startswith("describe") or random.Random(f"{launch.seed} {number}").random() < 0.3
+
+    def _describe(self, ckpt: Checkpointer, number: int | None, step: int | None = None) -> None:
+        found = ckpt.describe(step)
+        self._note(record.Described(*self._me, number, *((found.step, found.world_size) if found else (None, 0))))
 
     def _train(self, ckpt: Checkpointer) -> None:
         state, failures = self._new_state(), 0
@@ -162,6 +178,8 @@ class WarmRank(Rank):
             lent.append(state := self._new_state())
             # The meddler cannot tell whose copy it is holding up, so one that may follow another is left in peace.
             (copying,) = self._alone.choices(list(_COPYINGS), list(_COPYINGS.values()))
+            if self._launch.aim.endswith("overran") and step == self._launch.saves[0]:
+                copying = "overruns"
             copying = "overlapped" if len(lent) > 1 else copying
             if len(lent) == 1:
                 self._meddler.next = copying

@@ -84,6 +84,8 @@ class Launch(Event):
     """If not, `keep_last` is what earlier launches have given the run."""
     commit_every: float = SELDOM
     mirror: bool = True
+    aim: str = ""
+    """The name of a floor that the store has yet to meet, if this launch was chosen to bring about its case."""
 
     @property
     def is_read_only(self) -> bool:
@@ -235,11 +237,29 @@ class Restoring(OfRank):
     number: int
 
 
+class Described(OfRank):
+    """`describe` has returned. The restore of that number follows, and its `Restoring` was written down before both."""
+
+    number: int | None
+    """None if no restore follows."""
+    step: int | None
+    world_size: int = 0
+
+
+class Looked(OfRank):
+    """After its last snapshot, the rank has tried to restore a step that nobody saves, and has called `describe`."""
+
+    error: str = ""
+    text: str = ""
+
+
 class Restored(OfRank):
     number: int
     step: int | None
     stamps: list[int]
     """Of the saves whose bytes came, with -1 for bytes that no save has in that place."""
+    options: list[str] = msgspec.field(default_factory=list)
+    """Which of `cast`, `rename` and `resize` the restore had."""
 
 
 class Raised(OfRank):
@@ -306,8 +326,8 @@ class Poll(Event):
 
 
 _Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
-_Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone
-_Calls = Joined | _Saves | _Snapshots | Restoring | Restored | Raised | Closed | Left
+_Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone | Looked
+_Calls = Joined | _Saves | _Snapshots | Restoring | Described | Restored | Raised | Closed | Left
 Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | Fault | Lifted | Stuck
 
 

@@ -1,5 +1,6 @@
 """The programs that take a snapshot after every step, and the ways in which they end."""
 
+import contextlib
 import json
 import os
 import random
@@ -12,9 +13,9 @@ from pathlib import Path
 from history import record
 from history.meddling import Meddler, die
 from history.ranks import FAILURES_BORNE, GiveUpError, Rank, status_of
-from history.record import SNAP, Copying, Launch, Line
+from history.record import SNAP, STEPS, Copying, Launch, Line
 from history.roles import children, send
-from shardline import Checkpointer, NotSavedError, Save
+from shardline import Checkpointer, NotFoundError, NotSavedError, Save
 from shardline.rpc.host_channel import agent_pid
 
 _BURST = 4
@@ -45,7 +46,7 @@ class SnapshotRank(Rank):
         self._resume(ckpt, 0)
         *steps, last, torn = launch.saves
         rollback = draw.choice(steps) if len(launch.restores) > 1 and launch.program != "rolls back" else None
-        burst = draw.randrange(len(steps) - _BURST) if draw.random() < 0.4 else len(steps)
+        burst = draw.randrange(len(steps) - _BURST) if draw.random() < 0.4 or "in flight" in launch.aim else len(steps)
         for at, step in enumerate(steps):
             if draw.random() < 0.1:
                 self._state = self._new_state()
@@ -62,9 +63,23 @@ class SnapshotRank(Rank):
         self._call(ckpt, last)
         if launch.program != "closes" or draw.random() < 0.5:
             self._hear(ckpt)
+            looks = "describe" in launch.aim if launch.aim else random.Random(f"{launch.seed} look").random() < 0.4
+            if looks and launch.program != "rolls back" and not self._failures:
+                self._look(ckpt)
         if not self._failures:
             self._note(record.Ending(*self._me))
         self._end(ckpt, torn)
+
+    def _look(self, ckpt: Checkpointer) -> None:
+        """Neither of these calls may cost the launch its last snapshot."""
+        try:
+            with contextlib.suppress(NotFoundError):
+                raise AssertionError(f"Step {STEPS} was restored as {ckpt.restore(self._state.tree, STEPS)}.")
+            self._describe(ckpt, None)
+        except Exception as error:
+            self._note(record.Looked(*self._me, type(error).__name__, str(error)))
+        else:
+            self._note(record.Looked(*self._me))
 
     def _end(self, ckpt: Checkpointer, torn: int) -> None:
         hosts = self._launch.hosts

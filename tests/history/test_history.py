@@ -464,6 +464,8 @@ def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
         *("any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"),
         *("restart-does-not-wait", "held-without-a-mirror", "rollback-keeps-snapshots"),
         *("save-skipped-for-a-snapshot", "held-is-saved"),
+        *("restore-ignores-describe", "describe-discards-snapshots", "missing-step-discards-snapshots"),
+        *("bundle-out-of-order", "cast-not-copied"),
     ],
 )
 def test_a_bug_that_takes_long_to_catch_can_still_be_planted(tmp_path: Path, bug: str) -> None:

@@ -4,6 +4,7 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from history.check_describe import OVERTAKEN
 from history.record import DRILL, SLIPS, SNAP, WARM, Launch, Program
 
 
@@ -59,10 +60,58 @@ _ENDINGS: list[Program] = [
     *("flushes", "loses a host", "is reclaimed", "crashes", "closes"),
 ]
 _UNMIRRORED_TURNS, _OFTEN_COMMITTED_TURNS = (1, 9), (3, 8)
+_AIMS: dict[tuple[str, bool], dict[str, list[int]]] = {
+    (f"steps{SNAP}", True): {
+        "snapshots: held": [0],
+        "snapshots: whole, overlapped": [0],
+        "snapshots: whole, not overlapped": [0],
+        "snapshots: rescues": [0, 1],
+        "snapshots: rescues by a partner": [0],
+        "snapshots: rescues behind a snapshot that was not whole": [0, 1],
+        "snapshots: rescues after describe and a missing step": [0, 1],
+        "snapshots: rescues after SIGTERM": [7],
+        "snapshots: staged with no mirror": [1],
+        "snapshots: saves committed behind snapshots in flight": [1],
+        "snapshots: commits by the clock": [3],
+        "snapshots: commits by close": [3, 9],
+        "snapshots: rollbacks that discarded one": [4],
+        "snapshots: flushes": [5],
+    },
+    (f"swift{WARM}", True): {"warm: copies that overran": [0], f"swift{WARM}: copies that overran": [0]},
+    ("brief", False): {"describe: restores that followed": [0], OVERTAKEN: [0]},
+    (ROLLED_BACK, True): {"slips: commits after an evaluator had joined": [0]},
+    (RESTARTED, True): {"slips: commits after another job was refused": [0]},
+    (RESTARTED, False): {"slips: commits after another job was refused": [1, 3]},
+    (REWOUND, True): {
+        "slips: rewinds by a launch": [0, 1],
+        "slips: rewinds by an operator": [0],
+        "slips: restores that only a rewind explains": [0, 1],
+        "slips: second rewinds refused": [0, 2],
+    },
+    (REWOUND, False): {"slips: second rewinds refused": [1]},
+    (f"unread{DRILL}", True): {
+        "slips: closes that raised": [0],
+        "slips: saves that failed for copies that differ": [1],
+        "slips: saves that raised for an unread failure": [1],
+    },
+    (f"fresh{DRILL}", True): {
+        "slips: fresh starts that overwrote": [0],
+        "slips: saves refused to a job that resumes an old step": [0, 1],
+        "slips: saves refused to a job that counts from zero": [0, 2],
+        "slips: fresh starts refused": [0, 3],
+    },
+}
+"""For a run's writers or its readers: the floors that they can meet, and the turns among their programs that do."""
 _RESUMED_STEP_MAX = 200
 """A launch that goes on from a step must stay below `STEPS`."""
 _RESCUE_SECONDS = 30
 """A restore may wait 15 s for a snapshot that is lost, on top of what it waits for in the other runs."""
+
+
+def take_aim(run: str, writes: bool, unmet: Sequence[str], turn: int, launches: int) -> tuple[str, int]:
+    """Return the floor that the next launch is to meet, and its turn among the programs. With none, `turn` stays."""
+    aims = [(name, each) for name in unmet for each in _AIMS.get((run, writes), {}).get(name, ())]
+    return aims[launches % len(aims)] if aims else ("", turn)
 
 
 def draw_launch(
@@ -97,6 +146,7 @@ def draw_slip(
     commits: Sequence[int],
     earlier: Sequence[Launch],
     rewound: tuple[int, int] | None,
+    turn: int,
 ) -> Launch:
     """The programs take turns, so that a short run has each.
 
@@ -104,7 +154,7 @@ def draw_slip(
     `rewound` has the step of the last rewind, and the length of `commits` at that time.
     """
     programs = (_WRITERS if writes else _VISITORS)[run]
-    cycle, place = divmod(len(earlier), len(programs))
+    cycle, place = divmod(turn, len(programs))
     program, first = programs[place], draw.randrange(2, 8)
     sizes = [2] if run in _DRILLS else [2, 2, 3] if run == ROLLED_BACK else [1, 2, 3]
     ranks = sorted(draw.choices(hosts, k=draw.choice(sizes)))
