@@ -56,7 +56,7 @@ class _Snapshots:
         ]
         self.gone = {each.launch: each.at for each in reversed(self.events) if isinstance(each, record.Gone)}
         self.answers = [
-            (restore, model.saves.get(answer.stamps[0]) if answer.stamps else None, answer.at)
+            (restore, model.saves.get(answer.stamps[0]) if answer.stamps else None, min(answer.at, restore.described))
             for restore in model.restores.values()
             if restore.launch.run.endswith(SNAP) and restore.launch.restores[restore.number] is None
             for answer in restore.answers[:1]
@@ -206,8 +206,13 @@ class _Snapshots:
 
     def _may_fail_to_look(self, launch: Launch, event: record.Looked) -> bool:
         """`describe` needs every rank, and some may have stopped for the fence or been lost with their host."""
+        began = next(
+            each.at for each in self.events if isinstance(each, record.Looking) and each.launch == event.launch
+        )
         if event.error == "CatalogLostError":
-            return self.model.excuses.lost_catalog(launch.at, event.at)
+            return self.model.excuses.lost_catalog(began, event.at)
+        if event.error == "PinExpiredError":
+            return self.model.excuses.allow("restore outlasted its pin", event.at - began > record.PIN_SECONDS)
         return event.error in ("UnavailableError", "LaunchError") and self._may_fail(launch, event.at)
 
     def _may_fail(self, launch: Launch, at: float) -> bool:

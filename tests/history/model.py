@@ -132,6 +132,8 @@ class Restore:
     number: int
     began: float
     answers: list[record.Restored] = field(default_factory=list)
+    described: float = inf
+    """When `describe` first told a rank which step this restore would read."""
 
     def __str__(self) -> str:
         return f"restore {self.number} of launch {self.launch.number}"
@@ -194,6 +196,9 @@ class Model:
                     rewind = Rewind(launch.run, launch, step, launch.overwrite, event.at, order, launch.is_read_only)
                     self.rewind_by[launch.number] = rewind
                     self.rewinds_of[launch.run].append(rewind)
+            case record.Described() if event.number is not None:
+                restore = self.restores[event.launch, event.number]
+                restore.described = min(restore.described, event.at)
             case record.Restored():
                 self.restores[event.launch, event.number].answers.append(event)
                 for stamp in self.saves.keys() & event.stamps:

@@ -246,8 +246,12 @@ class Described(OfRank):
     world_size: int = 0
 
 
+class Looking(OfRank):
+    """After its last snapshot, the rank tries to restore a step that nobody saves, and then calls `describe`."""
+
+
 class Looked(OfRank):
-    """After its last snapshot, the rank has tried to restore a step that nobody saves, and has called `describe`."""
+    """Both calls are over, or one has raised an error that it should not."""
 
     error: str = ""
     text: str = ""
@@ -326,7 +330,7 @@ class Poll(Event):
 
 
 _Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
-_Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone | Looked
+_Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone | Looking | Looked
 _Calls = Joined | _Saves | _Snapshots | Restoring | Described | Restored | Raised | Closed | Left
 Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | Fault | Lifted | Stuck
 

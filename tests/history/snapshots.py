@@ -72,6 +72,7 @@ class SnapshotRank(Rank):
 
     def _look(self, ckpt: Checkpointer) -> None:
         """Neither of these calls may cost the launch its last snapshot."""
+        self._note(record.Looking(*self._me))
         try:
             with contextlib.suppress(NotFoundError):
                 raise AssertionError(f"Step {STEPS} was restored as {ckpt.restore(self._state.tree, STEPS)}.")

@@ -21,7 +21,7 @@ def described(story: Story, *steps: int | None, world_size: int = 2) -> Story:
 
 
 def looked(error: str = "") -> Snapshots:
-    return Snapshots().add(*(record.Looked(1, rank, error) for rank in RANKS))
+    return Snapshots().add(record.Looking(1, 0), *(record.Looked(1, rank, error) for rank in RANKS))
 
 
 STORIES = {

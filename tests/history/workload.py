@@ -80,7 +80,7 @@ _AIMS: dict[tuple[str, bool], dict[str, list[int]]] = {
     (f"swift{WARM}", True): {"warm: copies that overran": [0], f"swift{WARM}: copies that overran": [0]},
     ("brief", False): {"describe: restores that followed": [0], OVERTAKEN: [0]},
     (ROLLED_BACK, True): {"slips: commits after an evaluator had joined": [0]},
-    (RESTARTED, True): {"slips: commits after another job was refused": [0]},
+    (RESTARTED, True): {"slips: commits after another job was refused": [0, 0, 1]},
     (RESTARTED, False): {"slips: commits after another job was refused": [1, 3]},
     (REWOUND, True): {
         "slips: rewinds by a launch": [0, 1],
@@ -202,7 +202,8 @@ def draw_slip(
             launch.names_retention = run not in _DRILLS or not commits
         case "rewinds":
             # The first of three only rewinds, and then crashes. The others are one script, started twice.
-            step = earlier[-1].restores[0] if place == 3 else draw.choice(recent[1:3] or recent)
+            is_repeat = place == 3 and earlier[-1].rewind == 0
+            step = earlier[-1].restores[0] if is_repeat else draw.choice(recent[1:3] or recent)
             launch.restores, launch.rewind = [step], 0
             launch.saves = [] if place == 1 else [8 + draw.randrange(30)]
             launch.overwrite = place != 3
