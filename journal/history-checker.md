@@ -547,3 +547,23 @@ These are open:
 - **10112037** is like 10407209, but the two leaders overlapped for only half a second, which the leader's check may miss. The catalog's transactions compare only revisions.
 - **10305714, and probably 10300548, 10103631 and 10112010.** With room for three fragments on each disk, placement ignores the free space, and a writer that meets full disks narrows its stripe into still larger fragments. The save fails.
 - **10403884.** Agents that must stop also hold another run's snapshot, which would replace a kept step, so they wait their ten minutes. The drill allows 45 s.
+
+## `describe`, changed states, and floors that are aimed at
+
+By somebody who wrote none of the store. These promises were new since b78b4a7.
+
+| Promise | What the workload does | How the judge can fail |
+|---|---|---|
+| `describe` gives all ranks one answer, and the next restore reads that step. | Three restores in ten follow a `describe`. Readers pause in between, so that commits, retention and faults land there. | The rule *describe*, and the planted bug `restore-ignores-describe`. |
+| Neither `describe` nor a restore of a missing step discards a snapshot. | Four launches in ten make both calls after their last snapshot, and then crash or close. | The rule *rescue*, with `describe-discards-snapshots` and `missing-step-discards-snapshots`. |
+| Tiny replicated entries, `Keyed` values and flat ranges come back as they were saved. | Every state has 7 to 192 tiny entries, four keys, and a tensor in flat ranges. | The rule *bytes*, with `bundle-out-of-order` and with states that a test spoils by hand. |
+| A restore casts, renames and resizes on request, and leaves the padding alone. | A third of the restores do some of these to the flat tensor. | The rule *bytes*, with `cast-not-copied`. |
+| An operator's change that too few nodes confirm exits with 3. | Nothing new. Only `rewind` is called, and it meets such a fault by chance. | The rule *rewind* already rejects an exit with 6 that has no cause. A record made by hand shows it. |
+
+The record does not cover `missing`, `unexpected`, `register_type`, the names and shapes that `describe` lists, the spot check of a snapshot's copies, or the trainers' adapters.
+
+**Floors.** A store first gets its planned faults with the usual workload. If it then lacks a case, its launches are chosen to bring that case about, and the faults go on until it is met, for at most 170 more.
+Each store also aims at its share of the floors that all stores must meet together. No store goes on for want of commits, restores or bytes, since those floors are there to catch a store that is slow.
+
+**One defect was found by reading, and reproduced without a fault.** A launch that has taken a snapshot describes through a second, read-only launch, whose pin ends with the call. With `keep_last=1`, a `describe`, a `flush` and a `restore`
+then raise `NotFoundError`. Nothing is lost. It is not fixed, since the leader would have to hand one launch's pin to another, and docs/api.md now states the limit. The workload makes no such restore.
