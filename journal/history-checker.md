@@ -562,7 +562,7 @@ By somebody who wrote none of the store. These promises were new since b78b4a7.
 
 The record does not cover `missing`, `unexpected`, `register_type`, the names and shapes that `describe` lists, the spot check of a snapshot's copies, or the trainers' adapters.
 
-**Floors.** A store first gets its planned faults with the usual workload. If it then lacks a case, its launches are chosen to bring that case about, and the faults go on until it is met, for at most 170 more.
+**Floors.** A store first gets its planned faults with the usual workload. If it then lacks a case, its launches are chosen to bring that case about, and the faults go on until it is met, for at most 500 more.
 Each store also aims at its share of the floors that all stores must meet together. No store goes on for want of commits, restores or bytes, since those floors are there to catch a store that is slow.
 
 **One defect was found by reading, and reproduced without a fault.** A launch that has taken a snapshot describes through a second, read-only launch, whose pin ends with the call. With `keep_last=1`, a `describe`, a `flush` and a `restore`

@@ -297,5 +297,5 @@ except that one, which has no memory. No second reader has checked this yet.
 ## A run of the history checker now aims at the cases that it lacks
 
 A store that lacked one of the snapshots' cases used to go on with the same workload, for at most half as many faults again. It now goes on for any case that it lacks, and for its share of the floors that several stores must meet together.
-Meanwhile its launches are chosen to bring those cases about, for at most 170 more faults. No floor is lower, the floors that count per fault grow with the longer run, and every added fault is judged.
+Meanwhile its launches are chosen to bring those cases about, for at most 500 more faults. No floor is lower, the floors that count per fault grow with the longer run, and every added fault is judged.
 The floors on commits, restores and bytes never make a store go on. [The checker's page](history-checker.md#describe-changed-states-and-floors-that-are-aimed-at) has the new rules.

@@ -31,7 +31,7 @@ Machines = Annotated[str, typer.Option(help="Ten IP addresses, with commas: the 
 
 _CATALOGS = "A store for each, side by side. In domains-sqlite and domains-etcd, several nodes fail together."
 _RECORD = "history.jsonl"
-_FAULTS_ADDED_MAX = 170
+_FAULTS_ADDED_MAX = 500
 """A store that cannot meet a floor even when launches aim at it must fail in the end."""
 
 

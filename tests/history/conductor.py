@@ -155,7 +155,7 @@ class Conductor:
                     commits = self._commits[run]
                     launch = draw_slip(draw, number, run, writes, hosts, commits, earlier, self._rewound, turn)
                 elif takes_snapshots:
-                    launch = draw_snapshots(draw, number, run, hosts, turn)
+                    launch = draw_snapshots(draw, number, run, hosts, turn, aim)
                 else:
                     launch = draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:])
                 launch.aim = aim

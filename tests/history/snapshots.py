@@ -46,7 +46,8 @@ class SnapshotRank(Rank):
         self._resume(ckpt, 0)
         *steps, last, torn = launch.saves
         rollback = draw.choice(steps) if len(launch.restores) > 1 and launch.program != "rolls back" else None
-        burst = draw.randrange(len(steps) - _BURST) if draw.random() < 0.4 or "in flight" in launch.aim else len(steps)
+        has_burst = (draw.random() < 0.4 or "in flight" in launch.aim) and len(steps) > _BURST
+        burst = draw.randrange(len(steps) - _BURST) if has_burst else len(steps)
         for at, step in enumerate(steps):
             if draw.random() < 0.1:
                 self._state = self._new_state()

@@ -102,6 +102,7 @@ _AIMS: dict[tuple[str, bool], dict[str, list[int]]] = {
     },
 }
 """For a run's writers or its readers: the floors that they can meet, and the turns among their programs that do."""
+_MET_AT_THE_END = tuple(f"snapshots: {each}" for each in ("rescues", "flushes", "commits by close", "rollbacks"))
 _RESUMED_STEP_MAX = 200
 """A launch that goes on from a step must stay below `STEPS`."""
 _RESCUE_SECONDS = 30
@@ -124,12 +125,15 @@ def draw_launch(
     return Launch(number, run, ranks, RUNS[run].keep_last, [None] if writes else restores, saves, draw.getrandbits(32))
 
 
-def draw_snapshots(draw: random.Random, number: int, run: str, hosts: Sequence[str], turn: int) -> Launch:
+def draw_snapshots(draw: random.Random, number: int, run: str, hosts: Sequence[str], turn: int, aim: str) -> Launch:
     """The endings take turns, so that a short run has each. What comes before the end is drawn."""
     launch = draw_launch(draw, number, run, True, hosts, [])
     turn %= len(_ENDINGS)
     launch.program, launch.timeout, launch.mirror = _ENDINGS[turn], _RESCUE_SECONDS, turn not in _UNMIRRORED_TURNS
     launch.restores = [None] * (2 if launch.program == "rolls back" or draw.random() < 0.25 else 1)
+    if aim.startswith(_MET_AT_THE_END):  # a short launch is more likely to get there between faults
+        launch.saves = launch.saves[:3]
+        launch.restores = launch.restores[: 2 if launch.program == "rolls back" else 1]
     if launch.program == "loses a host":
         launch.hosts = sorted([*draw.sample(hosts, min(len(hosts), 2)), *launch.hosts[2:4]])
     if turn in _OFTEN_COMMITTED_TURNS:
