@@ -566,4 +566,4 @@ The record does not cover `missing`, `unexpected`, `register_type`, the names an
 Each store also aims at its share of the floors that all stores must meet together. No store goes on for want of commits, restores or bytes, since those floors are there to catch a store that is slow.
 
 **One defect was found by reading, and reproduced without a fault.** A launch that has taken a snapshot describes through a second, read-only launch, whose pin ends with the call. With `keep_last=1`, a `describe`, a `flush` and a `restore`
-then raise `NotFoundError`. Nothing is lost. It is not fixed, since the leader would have to hand one launch's pin to another, and docs/api.md now states the limit. The workload makes no such restore.
+then raise `NotFoundError`. Nothing is lost. It is not fixed, since the leader would have to hand one launch's pin to another, and docs/api.md states the limit. The workload makes no such restore.

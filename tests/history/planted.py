@@ -127,7 +127,7 @@ BUGS = {
         {"self._last_whole = flight if": "self.last_commit, self._last_whole = Commit(flight.save.step, 0), flight if"},
     ),
     "restore-ignores-describe": Bug(
-        "describe", "worker/checkpointer.py", {"if (described := self._described) and": "if (described := None) and"}
+        "describe", "worker/choosing.py", {"if (described := self._described) and": "if (described := None) and"}
     ),
     "describe-discards-snapshots": Bug(
         "rescue", "worker/checkpointer.py", {"if self._protocol.has_taken_snapshots:": "if False:"}
