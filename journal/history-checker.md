@@ -567,3 +567,17 @@ Each store also aims at its share of the floors that all stores must meet togeth
 
 **One defect was found by reading, and reproduced without a fault.** A launch that has taken a snapshot describes through a second, read-only launch, whose pin ends with the call. With `keep_last=1`, a `describe`, a `flush` and a `restore`
 then raise `NotFoundError`. Nothing is lost. It is not fixed, since the leader would have to hand one launch's pin to another, and docs/api.md states the limit. The workload makes no such restore.
+
+**The runs,** two stores at a time, on 32 cores that were shared at a load of 30 to 245.
+
+| Seed | Stores | Faults | Commits | Violations |
+|---|---|--:|--:|--:|
+| 12000000 | SQLite and etcd, before these changes to the checker | 342 | 1,682 | 0 |
+| 12000001 | SQLite and etcd. Both went on for cases that they lacked, by 74 and 12 faults. | 420 | 1,414 | 0 |
+| 12000002 | etcd, with whole domains and low limits | 171 | 480 | 0 |
+| 12000003 | SQLite, with whole domains and low limits. Every aim was forced for the first 70 faults. | 216 | 900 | 0 |
+| 12000004 | SQLite, on newer code | 81 | 502 | 1 of *errors* |
+
+**Open: `describe` can get a sound program stopped for unequal restores.** In the last run, rank 0 saved a step that rank 1 left out, and both called `describe` and `restore`.
+`describe` first waits for the rank's save in flight, and the leader hears that the restore has begun only after that wait. Rank 0 waited 6 s during faults. Meanwhile rank 1 restored and saved again, the leader failed that save
+for different numbers of restores, and rank 1's next `save` raised. No data was lost. This is [an earlier defect](handling-failures.md#a-slow-restore-was-taken-for-a-missing-one) by a new path.
