@@ -544,3 +544,37 @@ These are open:
 
 - **10305714, and probably 10300548, 10103631 and 10112010.** With room for three fragments on each disk, placement ignores the free space, and a writer that meets full disks narrows its stripe into still larger fragments. The save fails.
 - **10403884.** Agents that must stop also hold another run's snapshot, which would replace a kept step, so they wait their ten minutes. The drill allows 45 s.
+
+## `describe`, changed states, and floors that are aimed at
+
+By somebody who wrote none of the store. These promises were new since b78b4a7.
+
+| Promise | What the workload does | How the judge can fail |
+|---|---|---|
+| `describe` gives all ranks one answer, and the next restore reads that step. | Three restores in ten follow a `describe`. Readers pause in between, so that commits, retention and faults land there. | The rule *describe*, and the planted bug `restore-ignores-describe`. |
+| Neither `describe` nor a restore of a missing step discards a snapshot. | Four launches in ten make both calls after their last snapshot, and then crash or close. | The rule *rescue*, with `describe-discards-snapshots` and `missing-step-discards-snapshots`. |
+| Tiny replicated entries, `Keyed` values and flat ranges come back as they were saved. | Every state has 7 to 192 tiny entries, four keys, and a tensor in flat ranges. | The rule *bytes*, with `bundle-out-of-order` and with states that a test spoils by hand. |
+| A restore casts, renames and resizes on request, and leaves the padding alone. | A third of the restores do some of these to the flat tensor. | The rule *bytes*, with `cast-not-copied`. |
+| An operator's change that too few nodes confirm exits with 3. | Nothing new. Only `rewind` is called, and it meets such a fault by chance. | The rule *rewind* already rejects an exit with 6 that has no cause. A record made by hand shows it. |
+
+The record does not cover `missing`, `unexpected`, `register_type`, the names and shapes that `describe` lists, the spot check of a snapshot's copies, or the trainers' adapters.
+
+**Floors.** A store first gets its planned faults with the usual workload. If it then lacks a case, its launches are chosen to bring that case about, and the faults go on until it is met, for at most 500 more.
+Each store also aims at its share of the floors that all stores must meet together. No store goes on for want of commits, restores or bytes, since those floors are there to catch a store that is slow.
+
+**One defect was found by reading, and reproduced without a fault.** A launch that has taken a snapshot describes through a second, read-only launch, whose pin ends with the call. With `keep_last=1`, a `describe`, a `flush` and a `restore`
+then raise `NotFoundError`. Nothing is lost. It is not fixed, since the leader would have to hand one launch's pin to another, and docs/api.md states the limit. The workload makes no such restore.
+
+**The runs,** two stores at a time, on 32 cores that were shared at a load of 30 to 245.
+
+| Seed | Stores | Faults | Commits | Violations |
+|---|---|--:|--:|--:|
+| 12000000 | SQLite and etcd, before these changes to the checker | 342 | 1,682 | 0 |
+| 12000001 | SQLite and etcd. Both went on for cases that they lacked, by 74 and 12 faults. | 420 | 1,414 | 0 |
+| 12000002 | etcd, with whole domains and low limits | 171 | 480 | 0 |
+| 12000003 | SQLite, with whole domains and low limits. Every aim was forced for the first 70 faults. | 216 | 900 | 0 |
+| 12000004 | SQLite, on newer code | 81 | 502 | 1 of *errors* |
+
+**Open: `describe` can get a sound program stopped for unequal restores.** In the last run, rank 0 saved a step that rank 1 left out, and both called `describe` and `restore`.
+`describe` first waits for the rank's save in flight, and the leader hears that the restore has begun only after that wait. That wait lasts about a second if the save lacks a rank, and rank 0 was paused for 5 s in it. Meanwhile rank 1 restored and saved again, the leader failed that save
+for different numbers of restores, and rank 1's next `save` raised. No data was lost. This is [an earlier defect](handling-failures.md#a-slow-restore-was-taken-for-a-missing-one) by a new path.
