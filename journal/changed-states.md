@@ -18,6 +18,8 @@ All ranks must get one answer, and the restore that follows must read that same 
 We chose the last, since it needs no new message. Its flaw was found on reading `why_undone`: `snapshot(100); describe(); close()` would have lost step 100 in silence.
 So a launch that has taken snapshots looks through a read-only launch instead, and its next restore names the step. That restore can fail if the step has been retired, but it cannot read another.
 Only if the run had no checkpoint is there no step to name, and the restore then reads a snapshot that has been committed since.
+At first `describe` also waited for a save in flight, so that its answer would include that step. The history checker paused a rank in that wait, while the other rank restored and saved,
+and the sound job was stopped for unequal restores. So `describe` now tells the leader at once, as a restore does.
 A `describe` that no restore follows ends at the next save, and does not count as having resumed.
 
 ## The worker converts, and the store does not change

@@ -305,10 +305,13 @@ It now adds up the fragments of its own run. In an undisturbed seed that gives s
 
 `Shard.flat` now gives one empty box for an empty range, where it gave no box. `test_the_boxes_of_a_range_hold_exactly_its_items` still requires every box to share the caller's memory,
 except that one, which has no memory. A second reader agrees: the old test had no box to check in that case, so nothing that it forbade is now allowed.
-except that one, which has no memory. No second reader has checked this yet.
 
 ## A run of the history checker now aims at the cases that it lacks
 
 A store that lacked one of the snapshots' cases used to go on with the same workload, for at most half as many faults again. It now goes on for any case that it lacks, and for its share of the floors that several stores must meet together.
 Meanwhile its launches are chosen to bring those cases about, for at most 500 more faults. No floor is lower, the floors that count per fault grow with the longer run, and every added fault is judged.
 The floors on commits, restores and bytes never make a store go on. [The checker's page](history-checker.md#describe-changed-states-and-floors-that-are-aimed-at) has the new rules.
+
+## `describe` and a save in flight
+
+`test_describe_waits_for_the_save_in_flight` pinned a wait that [stopped a sound job](changed-states.md#describe-begins-the-restore), and that wait is gone. Its successor checks that `describe` does not wait for a save that lacks a rank.

@@ -231,11 +231,10 @@ class Checkpointer:
         """Return what a checkpoint holds, or None for a run with no checkpoint. All ranks call this.
 
         They all get the same step: the latest, unless `step` names one. A `restore` that follows before the next save
-        reads that step, unless it names another. This waits for a save in flight, and does not count as resuming.
+        reads that step, unless it names another. It does not count as resuming. Call `wait` first if a save is in flight.
         """
         self._require_open()
         self._chooser.forget_description()
-        self._wait_within_deadline(snapshots=False)
         if self._protocol.has_taken_snapshots:
             # This launch's own pin would roll its snapshots back, so a read-only launch of the same ranks looks.
             self._readers_opened += 1

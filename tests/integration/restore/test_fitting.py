@@ -7,7 +7,7 @@ from typing import Any
 import ml_dtypes
 import numpy as np
 import pytest
-from harness import PATIENCE, Cluster, Job, outcome_of, split, tensor_of
+from harness import PATIENCE, Cluster, Job, in_background, outcome_of, split, tensor_of
 
 from shardline import Checkpointer, InvalidInputError, NotFoundError, PerRank, Shard
 
@@ -92,14 +92,13 @@ def test_describe_discards_no_snapshot(healthy: Cluster) -> None:
     assert healthy.steps("snapshots-described") == [1, 2]
 
 
-def test_describe_waits_for_the_save_in_flight(healthy: Cluster) -> None:
-    with healthy.launch("described-in-flight", 2) as job:
-
-        def save_and_describe(ckpt: Checkpointer) -> Any:
-            save = ckpt.save(1, {"w": split(tensor_of(1), ckpt.rank, 2)})
-            return (found := ckpt.describe()) and found.step, save.wait(PATIENCE).status
-
-        assert job.each(save_and_describe) == [(1, "committed")] * 2
+def test_describe_does_not_wait_for_a_save_that_lacks_a_rank(healthy: Cluster) -> None:
+    """A rank that waited there would seem to have left out the restore that the others have begun."""
+    with healthy.launch("described-in-flight", 2, save_deadline=10 * PATIENCE) as job:
+        job.commit(1)
+        (save,) = job.begin(2, ranks=[0])
+        found = in_background(job.ranks[0].describe).result(PATIENCE)
+        assert found and found.step == 1 and save.wait(PATIENCE).status == "failed"
 
 
 @pytest.mark.parametrize("options", [{}, {"unexpected": "raise"}])
