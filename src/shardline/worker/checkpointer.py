@@ -231,7 +231,7 @@ class Checkpointer:
         """Return what a checkpoint holds, or None for a run with no checkpoint. All ranks call this.
 
         They all get the same step: the latest, unless `step` names one. A `restore` that follows before the next save
-        reads that step, unless it names another. It does not count as resuming. Call `wait` first if a save is in flight.
+        reads that step, unless it names another. It does not count as resuming. `wait` first for a save in flight.
         """
         self._require_open()
         self._chooser.forget_description()
