@@ -17,6 +17,7 @@ from typing import Annotated, Any
 
 import numpy as np
 import typer
+from tls import encrypting
 
 from shardline import Checkpointer, Shard
 from shardline.bench import meters
@@ -73,11 +74,12 @@ def main(
     gib: int = 4,
     repeats: int = 5,
     parent: Annotated[Path | None, typer.Option("--dir", help="Where the store's temporary folder goes.")] = None,
+    tls: bool = False,
 ) -> None:
     unwind_on_signals()
     spawn, names, mib = multiprocessing.get_context("spawn"), [f"host-{n}" for n in range(hosts)], gib << 10
     barrier, cpu = spawn.Barrier(hosts * workers + 1), spawn.SimpleQueue()
-    with own_store(parent) as store:
+    with encrypting(tls), own_store(parent) as store:
         save(store.store, mib)
         arguments = names, workers, mib, repeats, barrier, cpu
         ranks = [spawn.Process(target=work, args=(store.store, n, *arguments)) for n in range(hosts * workers)]

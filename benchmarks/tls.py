@@ -3,12 +3,14 @@
 python benchmarks/tls.py --gib 2 --rounds 3
 """
 
+import contextlib
 import json
 import os
 import re
 import statistics
 import subprocess
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
 
@@ -28,6 +30,15 @@ def make_certificates(folder: Path) -> Path:
     return folder / "localhost"
 
 
+@contextlib.contextmanager
+def encrypting(is_on: bool) -> Iterator[None]:
+    """Turn TLS on or off for the processes that start within this block."""
+    with tempfile.TemporaryDirectory() as folder:
+        certificates = str(make_certificates(Path(folder))) if is_on else ""
+        with mock.patch.dict(os.environ, SHARDLINE_TLS=certificates):
+            yield
+
+
 def measure(settings: BenchSettings) -> dict[str, float]:
     with own_store() as store, BenchJob(settings, store, Machines(), lambda _: None, count_traffic=False) as job:
         save, restore = job.save()[-1], job.restore(WorkloadLayout(24))
@@ -43,11 +54,10 @@ def main(gib: float = 2, rounds: int = 3) -> None:
     unwind_on_signals()
     settings = BenchSettings(Workload(Model.DENSE, int(gib * 2**30), writers=16), readers=(), saves=2, keep_last=1)
     runs: dict[str, list[dict[str, float]]] = {"plain": [], "tls": []}
-    with tempfile.TemporaryDirectory() as folder:
-        for mode, certificates in [("plain", ""), ("tls", str(make_certificates(Path(folder))))] * rounds:
-            with mock.patch.dict(os.environ, SHARDLINE_TLS=certificates):
-                runs[mode].append(measure(settings))
-            _print(mode, runs[mode][-1])
+    for mode in list(runs) * rounds:
+        with encrypting(mode == "tls"):
+            runs[mode].append(measure(settings))
+        _print(mode, runs[mode][-1])
     plain, tls = ({name: statistics.median(run[name] for run in each) for name in each[0]} for each in runs.values())
     _print("plain, median", plain)
     _print("tls, median", tls)

@@ -1,7 +1,7 @@
 """Frames over TCP: a header, a msgpack message, and an optional payload of raw bytes.
 
 The event loop does all the waiting. Threads move large payloads, straight between socket and buffer, but
-only while the socket keeps up: a stalled peer never holds one. With TLS, the loop moves them too.
+only while the socket keeps up: a stalled peer never holds one.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ import contextlib
 import fcntl
 import select
 import socket
-import ssl
 import struct
 import termios
 import time
@@ -22,6 +21,7 @@ import msgspec
 from shardline.errors import InvalidInputError
 from shardline.format.parsing import parse
 from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
+from shardline.native.openssl import Context
 from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
 from shardline.rpc.streams import PlainStream, TlsStream
 from shardline.runtime.tasks import in_thread
@@ -68,21 +68,17 @@ class Connection:
         self.is_operator = False
         """On a server: whether the client has proved the operator's token."""
 
-    async def start_tls(self, context: ssl.SSLContext) -> bytes:
+    async def start_tls(self, context: Context, is_server: bool) -> bytes:
         """Return the peer's certificate."""
         if self._ahead:  # these plain bytes would be mistaken for ones that came through TLS
             raise ConnectionError("the peer spoke out of turn")
         self._stop_listening()
-        self._stream = stream = TlsStream(self._stream.socket, context)
+        self._stream = stream = TlsStream(self._stream.socket, context, is_server)
         while True:
             try:
-                stream.socket.do_handshake()
-            except ssl.SSLWantReadError:
-                await self._until_ready(select.POLLIN)
-            except ssl.SSLWantWriteError:
-                await self._until_ready(select.POLLOUT)
-            else:
-                return stream.socket.getpeercert(binary_form=True) or b""
+                return stream.session.shake_hands()
+            except BlockingIOError:
+                await self._until_ready(select.POLLOUT if stream.session.wants_to_write else select.POLLIN)
 
     async def send(self, message: Message, *payload: memoryview) -> None:
         body = msgspec.msgpack.encode(message)
@@ -195,7 +191,7 @@ class Connection:
         done = 0
         while done < size:
             try:
-                if self._stream.is_worth_threads and size - done >= BULK_BYTES and not self._ahead:
+                if size - done >= BULK_BYTES and not self._ahead:
                     self._stop_listening()
                     moved = await in_thread(move, done, True)
                 else:
@@ -206,13 +202,12 @@ class Connection:
             if not moved:
                 raise ConnectionResetError("the connection was closed")
             done += moved
-            if not self._stream.is_worth_threads and done % BULK_BYTES < moved:
-                await asyncio.sleep(0)  # a fast peer must not keep the loop to itself
 
     async def _until_read_ahead(self) -> None:
         if self._stream.pending:
-            self._ahead += self._stream.receive(_READ_AHEAD_BYTES)
-            return
+            with contextlib.suppress(BlockingIOError):  # It was only a part of a record.
+                self._ahead += self._stream.receive(_READ_AHEAD_BYTES)
+                return
         if not self._is_listening:
             self._loop.add_reader(self._fd, self._on_readable)
             self._is_listening = True

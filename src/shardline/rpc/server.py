@@ -5,7 +5,6 @@ import contextlib
 import logging
 import resource
 import socket
-import ssl
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any, NoReturn
@@ -29,7 +28,7 @@ Handler = Callable[[Any, Connection], Awaitable[Message | None]]
 
 IDLE_SECONDS = 120.0
 NEEDS_OPERATOR = "This takes the operator's token, and SHARDLINE_TOKEN holds a job's."
-_CONNECTION_ERRORS = ConnectionError, TimeoutError, ssl.SSLError
+_CONNECTION_ERRORS = ConnectionError, TimeoutError
 _ACCEPTS_PER_TURN = 64
 _STRANGER_SECONDS = TRANSFER_SECONDS
 _UNAUTHENTICATED_MAX = 8192

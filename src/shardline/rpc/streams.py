@@ -3,18 +3,20 @@
 Only a `patient` call, which is made on a thread, may wait for the socket, and then only for a moment.
 """
 
+import os
 import socket
-import ssl
 import struct
 from collections.abc import Sequence
 
-_THREAD_PATIENCE = struct.pack("ll", 0, 20_000)  # seconds and microseconds
+from shardline.native.openssl import Context, Session
+
+_PATIENCE_MS = 20
+_THREAD_PATIENCE = struct.pack("ll", 0, 1000 * _PATIENCE_MS)  # seconds and microseconds
 _DONT_WAIT, _WAIT_ALL = int(socket.MSG_DONTWAIT), int(socket.MSG_WAITALL)
 
 
 class PlainStream:
-    is_worth_threads = True
-    pending = 0
+    pending = False
 
     def __init__(self, sock: socket.socket) -> None:
         # One system call can then move a whole payload, and its thread needs the GIL only once.
@@ -35,32 +37,33 @@ class PlainStream:
 
 
 class TlsStream:
-    is_worth_threads = False
-    """A call may move as little as one record of 16 KiB, and a thread would queue for the GIL after each."""
-
-    def __init__(self, sock: socket.socket, context: ssl.SSLContext) -> None:
+    def __init__(self, sock: socket.socket, context: Context, is_server: bool) -> None:
         sock.setblocking(False)
-        is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
-        self.socket = context.wrap_socket(sock, server_side=is_server, do_handshake_on_connect=False)
+        self.socket = sock
+        self._session = Session(context, sock.fileno(), is_server)
 
     @property
-    def pending(self) -> int:
-        """Bytes that are decrypted already. The kernel knows nothing of them, so polling the socket misses them."""
-        return self.socket.pending()
+    def pending(self) -> bool:
+        return self._session.has_pending
+
+    @property
+    def session(self) -> Session:
+        if self.socket.fileno() < 0:  # The descriptor's number may belong to another socket by now.
+            raise ConnectionResetError("the connection was closed")
+        return self._session
 
     def send(self, parts: Sequence[memoryview], patient: bool) -> int:
-        """After a BlockingIOError, OpenSSL has kept its place, and must be given the same bytes again."""
-        try:
-            return self.socket.send(parts[0])
-        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
-            raise BlockingIOError from None
+        if patient and os.environ.get("XCORK"):
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            try:
+                return self.session.write(parts[0], _PATIENCE_MS * patient)
+            finally:
+                self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        return self.session.write(parts[0], _PATIENCE_MS * patient)
 
     def receive(self, most: int) -> bytes:
         record = memoryview(bytearray(most))
         return bytes(record[: self.receive_into(record, patient=False)])
 
     def receive_into(self, into: memoryview, patient: bool) -> int:
-        try:
-            return self.socket.recv_into(into, len(into))
-        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
-            raise BlockingIOError from None
+        return self.session.read(into, _PATIENCE_MS * patient)

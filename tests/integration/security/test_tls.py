@@ -27,7 +27,6 @@ from shardline.local.etcd.member import is_serving
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.auth.handshake import greet_server
-from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
@@ -57,6 +56,15 @@ def folders(tmp_path_factory: pytest.TempPathFactory) -> dict[str, str]:
 def secure(tmp_path: Path, folders: dict[str, str]) -> Iterator[Cluster]:
     with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["server"]), Cluster(tmp_path, warm=True) as cluster:
         yield cluster
+
+
+def python_context(folder: str, is_server: bool) -> ssl.SSLContext:
+    """An end that shares none of our code."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.load_verify_locations(Path(folder, "ca.pem"))
+    context.load_cert_chain(Path(folder, "cert.pem"), Path(folder, "key.pem"))
+    return context
 
 
 async def echo(request: Failure, connection: Connection) -> None:
@@ -143,15 +151,13 @@ def test_a_mismatch_is_named(folders: dict[str, str], server: str, client: str, 
 @pytest.mark.parametrize(("middle", "gets_in"), [("job", False), ("server", True)])
 def test_a_certificate_is_not_enough_to_sit_in_the_middle(folders: dict[str, str], middle: str, gets_in: bool) -> None:
     """With the server's own key the relay does work, which shows that it is a fair try."""
-    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders[middle]):
-        tls = tls_from_environment()
-    assert tls
+    as_server, as_client = (python_context(folders[middle], each) for each in (True, False))
     server_proofs = []
 
     def relay(listener: socket.socket, address: str) -> None:
         with listener.accept()[0] as victim, socket.create_connection(("127.0.0.1", int(address[10:]))) as server:
             victim.sendall(server.recv(GREETING_BYTES))
-            with tls.server.wrap_socket(victim, server_side=True) as near, tls.client.wrap_socket(server) as far:
+            with as_server.wrap_socket(victim, server_side=True) as near, as_client.wrap_socket(server) as far:
                 near.sendall(far.recv(GREETING_BYTES))
                 far.sendall(near.recv(GREETING_BYTES + PROOF_BYTES))
                 server_proofs.append(far.recv(PROOF_BYTES))

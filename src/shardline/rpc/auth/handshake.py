@@ -6,10 +6,10 @@ starts again inside TLS. The client's greeting says which of the two tokens it h
 
 import hmac
 import os
-import ssl
 import struct
 
 from shardline.errors import AuthenticationError, VersionError
+from shardline.native.openssl import CertificateRefusedError
 from shardline.protocol import PROTOCOL_VERSION
 from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
 from shardline.rpc.auth.tokens import is_job_token, job_token
@@ -33,12 +33,10 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
         raise AuthenticationError(f"{address} does not use TLS, but {TLS_VARIABLE} is set here.")
     if tls:
         try:
-            certificate = await connection.start_tls(tls.client)
+            certificate = await connection.start_tls(tls.context, is_server=False)
             theirs = bytes(await connection.read(_GREETING.size))
-        except ssl.SSLError as error:
-            if not isinstance(error, ssl.SSLCertVerificationError) and "ALERT" not in str(error):
-                raise  # the connection broke, and nobody has refused anything
-            raise AuthenticationError(f"TLS with {address} failed over a certificate: {error.strerror}") from error
+        except CertificateRefusedError as error:
+            raise AuthenticationError(f"TLS with {address} failed over a certificate: {error}") from error
     said = theirs + ours + certificate
     await connection.write(memoryview(ours + _proof(token, b"client", said)))
     if not hmac.compare_digest(await connection.read(_PROOF_BYTES), _proof(token, b"server", said)):
@@ -49,7 +47,7 @@ async def greet_client(connection: Connection, token: str, tls: Tls | None) -> N
     ours = _greeting(tls is not None)
     await connection.write(memoryview(ours))
     if tls:
-        await connection.start_tls(tls.server)
+        await connection.start_tls(tls.context, is_server=True)
         await connection.write(memoryview(ours))
     answer = bytes(await connection.read(_GREETING.size + _PROOF_BYTES))
     theirs, proof = answer[: _GREETING.size], answer[_GREETING.size :]

@@ -1,20 +1,22 @@
 """Certificates. A folder holds three files: ca.pem, cert.pem and key.pem."""
 
+import contextlib
 import os
 import re
 import ssl
+from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
+from shardline.native.openssl import Context
 
 TLS_VARIABLE, ETCD_TLS_VARIABLE = "SHARDLINE_TLS", "SHARDLINE_ETCD_TLS"
 
 
 class Tls(NamedTuple):
-    client: ssl.SSLContext
-    server: ssl.SSLContext
+    context: Context
     certificate: bytes
     """Our own, as a peer sees it."""
 
@@ -39,27 +41,29 @@ def etcd_tls_folder() -> Path | None:
 @cache
 def etcd_context(folder: Path, protocol: ssl._SSLMethod) -> ssl.SSLContext:
     """A client checks the member's host name, and takes TLS 1.2 too: the etcd may be somebody else's."""
-    return _load(folder, protocol)
+    context = ssl.SSLContext(protocol)
+    context.verify_mode = ssl.CERT_REQUIRED
+    with _loading(folder):
+        context.load_verify_locations(folder / "ca.pem")
+        context.load_cert_chain(folder / "cert.pem", folder / "key.pem", password="")  # or OpenSSL would prompt
+    return context
 
 
 @cache
 def _between_roles(folder: Path) -> Tls:
-    client, server = _load(folder, ssl.PROTOCOL_TLS_CLIENT), _load(folder, ssl.PROTOCOL_TLS_SERVER)
-    client.minimum_version = server.minimum_version = ssl.TLSVersion.TLSv1_3
-    client.check_hostname = False  # agents' addresses come and go; the token's proof is bound to the certificate
-    server.num_tickets = 0  # a session ticket that arrived unasked would make an idle connection look hung up
+    """Host names are not checked, since agents' addresses come and go. The token's proof is bound to the certificate."""
+    with _loading(folder):
+        context = Context(folder / "ca.pem", folder / "cert.pem", folder / "key.pem")
     chain = re.findall(r"-+BEGIN CERTIFICATE-+.*?-+END CERTIFICATE-+", (folder / "cert.pem").read_text(), re.DOTALL)
-    return Tls(client, server, ssl.PEM_cert_to_DER_cert(chain[0]))
+    return Tls(context, ssl.PEM_cert_to_DER_cert(chain[0]))
 
 
-def _load(folder: Path, protocol: ssl._SSLMethod) -> ssl.SSLContext:
-    context = ssl.SSLContext(protocol)
-    context.verify_mode = ssl.CERT_REQUIRED
+@contextlib.contextmanager
+def _loading(folder: Path) -> Iterator[None]:
     try:
-        context.load_verify_locations(folder / "ca.pem")
-        context.load_cert_chain(folder / "cert.pem", folder / "key.pem", password="")  # or OpenSSL would prompt
+        yield
     except OSError as error:
         raise InvalidInputError(
-            f"TLS needs ca.pem, cert.pem and an unencrypted key.pem in {folder}, but: {error.strerror}."
+            f"TLS needs ca.pem, cert.pem and an unencrypted key.pem in {folder}, and OpenSSL 3, but: "
+            f"{error.strerror or error}."
         ) from error
-    return context
