@@ -253,3 +253,27 @@ It now compares them by job, so it accepts this one case more, and an operator's
 A run of 81 faults broke no promise, but failed since it had met no rescue by a partner. Two runs of 171 faults had likewise met no flush. A fixed number of faults leaves that to chance.
 A store that lacks one of the snapshots' cases now goes on, for at most half as many faults again. The floors are the same, those that count per fault grow with the longer run, and every added fault is judged too.
 A second reader agrees with this change and with the two about an operator's kept step and a stopping agent. That reader noted that floors which only several stores must meet together can still be missed by chance, and that the drill does not see the memory of a refused snapshot come back.
+
+## A change that too few nodes have, and a tie in `recover`
+
+`test_with_every_disk_full_a_new_leader_restores_and_removes` expected `keep` to exit with 6, which says that nothing was done, although the catalog had the change. It now expects 3 and the same message.
+The command now tries until its timeout, so the test uses the verb's default of 10 s in place of 120 s.
+`test_recover_settles_a_tie_between_two_witnesses_unless_that_would_erase_a_commit` expected `recover` to succeed in the case where the store stayed stopped. It now expects a refusal there, and still checks that the commit can be recovered.
+
+## Tests that put a proxy before etcd
+
+`before_etcd` restarts the leader alone with a proxy's URL for its etcd. That now [looks like a copy](a-catalog-that-may-be-a-copy.md), so it first does what `recover --move-catalog` does.
+It also waits until the standby's probe has passed. No fault, limit or assertion has changed.
+## Snapshots whose copies differ, and restores that raise
+
+`test_snapshots_whose_copies_differ_stop_the_job_and_close_says_so` and a test in `test_monitoring.py` took a snapshot of nine items that differed, and expected it to be whole and its commit to fail.
+Such a snapshot [now fails at once](comparing-snapshots.md). Both tests keep their assertions, with copies that differ in one item of 16 MiB, which only a commit finds.
+
+The simulator called any commit of a snapshot after an answered restore a violation. It now leaves out the restores that were [answered with an error](restores-that-raise.md). It reads those from the pins, and not from the rule's own count.
+The two planted bugs that name the changed lines plant the same faults. No second reader has checked these changes yet.
+
+## Killing torchtitan during a save
+
+The first version of this test paused five of six nodes, let the job train one more step and save, and waited for the sixth node to have fragments of that save. It never had any.
+The step took longer than the 3 s after which the leader takes a silent node for down, so the store rightly failed the save at once, and there was no save in flight to kill.
+The test now holds back the fragments for those five nodes in a proxy, so the fault begins with the upload. Its workload, limits and assertions are the same. No second reader has checked this yet.

@@ -9,7 +9,7 @@ import pytest
 
 from shardline.coordinator.records.store import RECORDS_PREFIX
 from shardline.coordinator.upkeep import garbage
-from shardline.errors import CatalogLostError, UnavailableError
+from shardline.errors import CatalogLostError, RefusedError, UnavailableError
 from shardline.format.records import Quorum
 from shardline.limits import RESERVED_BYTES
 from shardline.node.filesystem import Usage
@@ -65,7 +65,8 @@ def test_one_node_of_a_copy_does_not_stop_a_store_whose_few_witnesses_have_lost_
     play(script, Shape(domains=6))
 
 
-def test_recover_offers_no_deletion_from_an_intact_catalog_on_the_word_of_one_node_of_a_copy() -> None:
+@pytest.mark.parametrize("force", [False, True])
+def test_recover_offers_no_deletion_from_an_intact_catalog_on_the_word_of_one_node_of_a_copy(force: bool) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await keep(cluster, history, 1)
         copy = Drive()
@@ -78,7 +79,7 @@ def test_recover_offers_no_deletion_from_an_intact_catalog_on_the_word_of_one_no
         cluster.start("node1")
         await asyncio.sleep(2)
         with pytest.raises(UnavailableError, match="to learn if the catalog is lost"):
-            await call(cluster, Recover(force=False, is_dry_run=True), Recovered)
+            await call(cluster, Recover(force, is_dry_run=True), Recovered)
         cluster.kill(COPY)
         cluster.start_servers()
         assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
@@ -186,7 +187,11 @@ def test_recover_settles_a_tie_between_two_witnesses_unless_that_would_erase_a_c
         for node, left_out in (("node0", []), ("node1", [f"node1 at {cluster.address_of('node1')}"])):
             cluster.start(node)
             await asyncio.sleep(10)
-            assert (await call(cluster, Recover(force=False), Recovered)).left_out == left_out
+            if has_only_copy and left_out:
+                with pytest.raises(RefusedError, match=r"node1 at .* would stay stopped"):
+                    await call(cluster, Recover(force=False), Recovered)
+            else:
+                assert (await call(cluster, Recover(force=False), Recovered)).left_out == left_out
             await asyncio.sleep(10)
         if has_only_copy:  # node1 keeps its record copies, so the operator can still recover from it
             cluster.kill("node0")
