@@ -5,11 +5,16 @@
 Every host restores the whole of one tensor, split by rows among its workers. So it reads its share from storage,
 and serves and takes all the rest. The store, the agents and the workers are real, and every byte is checked. A store
 in memory keeps the disk out of it. Prints a line of JSON for each restore.
+
+    python benchmarks/peer_rate.py --hosts 1 --workers 8 --warm-peers 4 --gib 8 --dir /dev/shm
+
+This is one agent in a steady state. It takes everything from the memory of the hosts that saved it, and serves nobody.
 """
 
 import json
 import multiprocessing
 import time
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.queues import SimpleQueue
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
@@ -60,12 +65,16 @@ def work(
         barrier.wait(PATIENCE)
 
 
-def save(store: str, mib: int) -> None:
-    fill(whole := np.empty((mib, COLUMNS), np.int64), 0)
-    place: dict[str, Any] = {"rank": 0, "world_size": 1, "host": "writer"}
-    with Checkpointer(store, "run", launch="writer", stall_limit=PATIENCE, **place) as checkpointer:
-        assert checkpointer.save(1, {"w": whole}).wait(PATIENCE).status == "committed"
-    stop_agent(store, "writer")
+def save(store: str, mib: int, hosts: list[str]) -> None:
+    def save_part(rank: int) -> None:
+        first, stop = (mib * each // len(hosts) for each in (rank, rank + 1))
+        fill(rows := np.empty((stop - first, COLUMNS), np.int64), first)
+        place: dict[str, Any] = {"rank": rank, "world_size": len(hosts), "host": hosts[rank]}
+        with Checkpointer(store, "run", launch="writer", stall_limit=PATIENCE, **place) as checkpointer:
+            checkpointer.commit(1, {"w": Shard(rows, (mib, COLUMNS), (first, 0))})
+
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        list(pool.map(save_part, range(len(hosts))))
 
 
 def main(
@@ -74,22 +83,26 @@ def main(
     gib: int = 4,
     repeats: int = 5,
     parent: Annotated[Path | None, typer.Option("--dir", help="Where the store's temporary folder goes.")] = None,
+    warm_peers: Annotated[int, typer.Option(help="Hosts that keep the save in memory.")] = 0,
     tls: bool = False,
 ) -> None:
     unwind_on_signals()
     spawn, names, mib = multiprocessing.get_context("spawn"), [f"host-{n}" for n in range(hosts)], gib << 10
     barrier, cpu = spawn.Barrier(hosts * workers + 1), spawn.SimpleQueue()
     with encrypting(tls), own_store(parent) as store:
-        save(store.store, mib)
         arguments = names, workers, mib, repeats, barrier, cpu
         ranks = [spawn.Process(target=work, args=(store.store, n, *arguments)) for n in range(hosts * workers)]
+        writers = [f"writer-{n}" for n in range(warm_peers or 1)]
         try:
+            save(store.store, mib, writers)
+            if not warm_peers:
+                stop_agent(store.store, writers.pop())
             for rank in ranks:
                 rank.start()
             for _ in range(repeats):
                 barrier.wait(PATIENCE)
                 agents, figures = [agent_pid(store.store, name) or 0 for name in names], Figures()
-                with meters.peer_bytes(figures, store.store, names), meters.cpu(figures, "agents", agents):
+                with meters.peer_bytes(figures, store.store, names + writers), meters.cpu(figures, "agents", agents):
                     barrier.wait(PATIENCE)
                     started = time.monotonic()
                     barrier.wait(PATIENCE)
@@ -108,7 +121,7 @@ def main(
         finally:
             for rank in (rank for rank in ranks if rank.is_alive()):
                 rank.kill()
-            for name in names:
+            for name in names + writers:
                 stop_agent(store.store, name)
 
 

@@ -6,6 +6,7 @@ Python's `ssl` module moves one record of 16 KiB in each call, which holds a pro
 import ctypes
 import os
 import ssl
+import threading
 import weakref
 from ctypes import POINTER, byref, c_char_p, c_int, c_int64, c_long, c_size_t, c_ulong, c_void_p
 from functools import cache
@@ -14,11 +15,11 @@ from typing import Any
 
 from shardline.native.library import kernels, pointer_to
 
-_SET_MODE, _SET_READ_AHEAD, _SET_LOWEST_VERSION = 33, 41, 123
+_SET_MODE, _SET_LOWEST_VERSION = 33, 123
 _PARTIAL_WRITES, _MOVING_WRITE_BUFFER, _RELEASE_IDLE_BUFFERS = 0x1, 0x2, 0x10
 _VERIFY_PEER, _REQUIRE_CERTIFICATE = 0x1, 0x2
 _PEM = 1
-_READ_BYTES = int(os.environ.get("XREAD", 0))
+_NO_PASSWORD = c_char_p(b"")
 
 _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the arguments
     "ERR_clear_error": (None,),
@@ -28,9 +29,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the argument
     "SSL_CTX_load_verify_file": (c_int, c_void_p, c_char_p),
     "SSL_CTX_new": (c_void_p, c_void_p),
     "SSL_CTX_set_default_passwd_cb_userdata": (None, c_void_p, c_char_p),
-    "SSL_CTX_set_default_read_buffer_len": (None, c_void_p, c_size_t),
     "SSL_CTX_set_num_tickets": (c_int, c_void_p, c_size_t),
-    "SSL_CTX_set_ciphersuites": (c_int, c_void_p, c_char_p),
     "SSL_CTX_set_verify": (None, c_void_p, c_int, c_void_p),
     "SSL_CTX_use_PrivateKey_file": (c_int, c_void_p, c_char_p, c_int),
     "SSL_CTX_use_certificate_chain_file": (c_int, c_void_p, c_char_p),
@@ -67,7 +66,7 @@ def _library() -> ctypes.CDLL:
 
 
 class Context:
-    """An end's certificate and key, and the authority that it trusts. It is never freed. Raise OSError if one is bad."""
+    """An end's certificate and key, and the authority that it trusts. It lasts as long as the process."""
 
     def __init__(self, authority: Path, certificate: Path, key: Path) -> None:
         library = _library()
@@ -76,14 +75,8 @@ class Context:
         _require(library.SSL_CTX_ctrl(handle, _SET_LOWEST_VERSION, ssl.TLSVersion.TLSv1_3, None))
         library.SSL_CTX_set_verify(handle, _VERIFY_PEER | _REQUIRE_CERTIFICATE, None)
         library.SSL_CTX_ctrl(handle, _SET_MODE, _PARTIAL_WRITES | _MOVING_WRITE_BUFFER | _RELEASE_IDLE_BUFFERS, None)
-        if _READ_BYTES:
-            library.SSL_CTX_ctrl(handle, _SET_READ_AHEAD, 1, None)
-            library.SSL_CTX_set_default_read_buffer_len(handle, _READ_BYTES)
-        if os.environ.get("X128"):
-            library.SSL_CTX_set_ciphersuites(handle, b"TLS_AES_128_GCM_SHA256")
-        library.SSL_CTX_set_num_tickets(
-            handle, 0
-        )  # A ticket that came unasked would make an idle connection look closed.
+        # A ticket that came unasked would make an idle connection look closed.
+        library.SSL_CTX_set_num_tickets(handle, 0)
         library.SSL_CTX_set_default_passwd_cb_userdata(handle, _NO_PASSWORD)  # OpenSSL would otherwise prompt for one.
         _require(library.SSL_CTX_load_verify_file(handle, bytes(authority)))
         _require(library.SSL_CTX_use_certificate_chain_file(handle, bytes(certificate)))
@@ -91,11 +84,8 @@ class Context:
         _require(library.SSL_CTX_check_private_key(handle))
 
 
-_NO_PASSWORD = c_char_p(b"")
-
-
 class Session:
-    """One connection, over a socket that does not block. The caller keeps that open, and makes one call at a time.
+    """One connection, over a socket that does not block. The caller keeps the socket open.
 
     A call that can do nothing yet raises BlockingIOError. After any other OSError, every call raises that again.
     """
@@ -107,6 +97,8 @@ class Session:
         _require(self._library.SSL_set_fd(self._handle, socket))
         (self._library.SSL_set_accept_state if is_server else self._library.SSL_set_connect_state)(self._handle)
         self._failure: OSError | None = None
+        self._lock = threading.Lock()
+        """Two threads in one session would corrupt its memory."""
         self.wants_to_write = False
         """Whether the last BlockingIOError was for lack of room to send."""
         self.has_pending = False
@@ -142,7 +134,8 @@ class Session:
         self._library.ERR_clear_error()
         code, why = c_int(), self._library.SSL_get_error
         arguments = self._handle, self._socket, pointer_to(memory), len(memory), patience_ms, code
-        count = int(kernels.move_records(move, why, *arguments))
+        with self._lock:
+            count = int(kernels.move_records(move, why, *arguments))
         if code.value and (error := self._error_for(code.value)) and not count:
             raise error
         return count
@@ -155,9 +148,8 @@ class Session:
         reason = _last_reason() or "the connection was closed"
         if verdict := self._library.SSL_get_verify_result(self._handle):
             reason = f"{reason}: {self._library.X509_verify_cert_error_string(verdict).decode()}"
-        self._failure = (
-            CertificateRefusedError(reason) if verdict or " alert " in reason else ConnectionResetError(reason)
-        )
+        is_refusal = verdict or " alert " in reason
+        self._failure = (CertificateRefusedError if is_refusal else ConnectionResetError)(reason)
         return self._failure
 
 

@@ -3,9 +3,9 @@
 Only a `patient` call, which is made on a thread, may wait for the socket, and then only for a moment.
 """
 
-import os
 import socket
 import struct
+import time
 from collections.abc import Sequence
 
 from shardline.native.openssl import Context, Session
@@ -53,13 +53,18 @@ class TlsStream:
         return self._session
 
     def send(self, parts: Sequence[memoryview], patient: bool) -> int:
-        if patient and os.environ.get("XCORK"):
-            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        sent, give_up = 0, time.monotonic() + _PATIENCE_MS / 1000 * patient
+        for part in parts:
             try:
-                return self.session.write(parts[0], _PATIENCE_MS * patient)
-            finally:
-                self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
-        return self.session.write(parts[0], _PATIENCE_MS * patient)
+                count = self.session.write(part, max(0, int(1000 * (give_up - time.monotonic()))))
+            except OSError:
+                if sent:  # The next call meets the same error.
+                    break
+                raise
+            sent += count
+            if count < len(part):
+                break
+        return sent
 
     def receive(self, most: int) -> bytes:
         record = memoryview(bytearray(most))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import os
 import random
 import re
@@ -29,6 +30,7 @@ from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.auth.handshake import greet_server
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
+from shardline.rpc.config import parse_address
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import agent_traffic
 from shardline.rpc.server import serve
@@ -171,6 +173,68 @@ def test_a_certificate_is_not_enough_to_sit_in_the_middle(folders: dict[str, str
     with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]):
         with_echo_server(folders["server"], talk)
     assert [any(proof) for proof in server_proofs] == [gets_in]
+
+
+@pytest.mark.parametrize("flaw", ["none", "no certificate", "TLS 1.2"])
+def test_a_server_greets_only_a_client_with_a_certificate_and_tls_1_3(folders: dict[str, str], flaw: str) -> None:
+    context = python_context(folders["job"], is_server=False)
+    if flaw == "no certificate":
+        context = ssl.create_default_context(cafile=Path(folders["job"], "ca.pem"))
+        context.check_hostname = False
+    elif flaw == "TLS 1.2":
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+
+    def is_greeted(address: str) -> bool:
+        with socket.create_connection(parse_address(address), PATIENCE) as plain:
+            plain.recv(GREETING_BYTES)
+            with contextlib.suppress(OSError), context.wrap_socket(plain) as secured:
+                return bool(secured.recv(GREETING_BYTES))
+        return False
+
+    async def talk(address: str) -> None:
+        assert await asyncio.to_thread(is_greeted, address) == (flaw == "none")
+
+    with_echo_server(folders["server"], talk)
+
+
+@pytest.mark.parametrize("harm", ["a flipped bit", "a cut"])
+def test_a_payload_that_is_harmed_on_its_way_is_an_error(folders: dict[str, str], harm: str) -> None:
+    async def talk(address: str) -> None:
+        async def pass_on(source: asyncio.StreamReader, target: asyncio.StreamWriter, harm_at: float) -> None:
+            with contextlib.closing(target), contextlib.suppress(OSError):
+                while data := bytearray(await source.read(1 << 16)):
+                    if 0 <= harm_at < len(data):
+                        data[int(harm_at)] ^= 1
+                        if harm == "a cut":
+                            return
+                    harm_at -= len(data)
+                    target.write(data)
+
+        async def relay(near_in: asyncio.StreamReader, near_out: asyncio.StreamWriter) -> None:
+            far_in, far_out = await asyncio.open_connection(*parse_address(address))
+            await asyncio.gather(pass_on(near_in, far_out, math.inf), pass_on(far_in, near_out, 3_000_000))
+
+        sent, back = memoryview(random.randbytes(5_000_000)), memoryview(bytearray(5_000_000))
+        async with await asyncio.start_server(relay, "127.0.0.1", 0) as server:
+            detour, request = f"127.0.0.1:{server.sockets[0].getsockname()[1]}", Failure(str(len(sent)), "")
+            with contextlib.closing(Client("token")) as client, pytest.raises(UnavailableError):
+                await client.call(detour, request, Done, payload=sent, into=back, silence_seconds=PATIENCE)
+        assert back[:2_000_000] == sent[:2_000_000] and not any(back[3_000_000:])
+
+    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]):
+        with_echo_server(folders["server"], talk)
+
+
+@pytest.mark.parametrize("flaw", ["another's key", "an encrypted key"])
+def test_a_bad_key_is_refused_without_a_prompt(tmp_path: Path, folders: dict[str, str], flaw: str) -> None:
+    shutil.copytree(folders["job"], tmp_path, dirs_exist_ok=True)
+    if flaw == "another's key":
+        shutil.copy(Path(folders["server"], "key.pem"), tmp_path)
+    else:
+        encrypt = "openssl", "pkey", "-aes128", "-passout", "pass:secret", "-out", str(tmp_path / "key.pem")
+        subprocess.run([*encrypt, "-in", Path(folders["job"], "key.pem")], check=True)
+    with mock.patch.dict(os.environ, SHARDLINE_TLS=str(tmp_path)), pytest.raises(InvalidInputError, match=r"key\.pem"):
+        Client("token")
 
 
 def test_missing_certificates_fail_a_worker_at_once(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -51,7 +51,7 @@ def etcd_context(folder: Path, protocol: ssl._SSLMethod) -> ssl.SSLContext:
 
 @cache
 def _between_roles(folder: Path) -> Tls:
-    """Host names are not checked, since agents' addresses come and go. The token's proof is bound to the certificate."""
+    """No host name is checked, since agents' addresses change. The token's proof is bound to the certificate."""
     with _loading(folder):
         context = Context(folder / "ca.pem", folder / "cert.pem", folder / "key.pem")
     chain = re.findall(r"-+BEGIN CERTIFICATE-+.*?-+END CERTIFICATE-+", (folder / "cert.pem").read_text(), re.DOTALL)
