@@ -108,6 +108,7 @@ class Node:
                     return api.Inspected(await self._inspect(fragment, sections))
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
+                self._require_not_dropping(fragment)  # a deletion that waits for the disk would take the new file
                 async with sending_keepalives(connection):
                     with self._writing_partial(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders))

@@ -14,8 +14,17 @@ import numpy as np
 import torch
 from torch.nn.parameter import is_lazy
 
-from shardline.errors import InvalidInputError
-from shardline.plan.boxes import Tensor
+from shardline import InvalidInputError, Keyed, PerRank, Shard, State
+from shardline.adapter import (
+    SCALAR_TYPES,
+    AnyCopy,
+    Contents,
+    Tensor,
+    by_full_name,
+    gains_keys,
+    require_saved_keys,
+    same_name_error,
+)
 from shardline.torch.aliases import refuse_different_values
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
@@ -32,12 +41,8 @@ from shardline.torch.optimizers import (
     refuse_reordered_groups,
     shape_by_position,
 )
-from shardline.torch.tensors import Sharder, data_of
+from shardline.torch.tensors import Sharder, data_of, name_of
 from shardline.torch.values import from_plain, to_plain
-from shardline.worker import Keyed, PerRank, Shard
-from shardline.worker.pinned import Contents
-from shardline.worker.scalars import SCALAR_TYPES
-from shardline.worker.state import AnyCopy, State, by_full_name, gains_keys, require_saved_keys, same_name_error
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
 _PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
@@ -155,7 +160,7 @@ class Template(Tree):
 
     def __init__(self, state: State, sharder: Sharder, contents: Contents, read_values: ReadValues) -> None:
         self._state = state
-        self._contents, self._new_name = contents.under, contents.new_name
+        self._contents, self._checkpoint = contents.under, contents
         self._missing: Container[str] = ()
         self._read_values = read_values
         self._state_dicts: dict[str, Any] = {}
@@ -182,24 +187,28 @@ class Template(Tree):
             refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
         self._settle_branch("", self._state)
 
-    def _resized_like(self, parameter: str, tensors: Mapping[str, torch.Tensor], saved: Tensor) -> Tensor:
-        """A moment that was saved with its parameter's shape takes the shape that the parameter has now."""
-        if parameter not in tensors or not saved.is_array or (shape := tuple(tensors[parameter].shape)) == saved.shape:
+    def _fitted_like(self, parameter: str, tensors: Mapping[str, torch.Tensor], saved: Tensor) -> Tensor:
+        """A moment that was saved with its parameter's shape and dtype takes those that the parameter has now."""
+        if parameter not in tensors or not saved.is_array or saved.name.endswith(".step"):
             return saved
-        was_alike = any((each.name, each.shape) == (parameter, saved.shape) for each in self._contents(parameter))
-        return Tensor(saved.name, saved.dtype, shape) if was_alike else saved
+        was = next((each for each in self._contents(parameter) if each.name == parameter), None)
+        if was is None or was.shape != saved.shape:
+            return saved
+        now = tensors[parameter]
+        return Tensor(saved.name, name_of(now.dtype) if saved.dtype == was.dtype else saved.dtype, tuple(now.shape))
 
     def _visit_optimizers(self, tensors: dict[str, torch.Tensor]) -> None:
         for name, (optimizer, state) in list(self._numbered.items()):
             if saved_group_keys(name, saved := self._contents(f"{name}.")):
                 owners = (each.name.removeprefix(f"{name}.state.").rpartition(".")[0] for each in saved)
-                saved = [self._resized_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
+                saved = [self._fitted_like(owner, tensors, each) for owner, each in zip(owners, saved, strict=True)]
                 self._named[name] = NamedTarget(
-                    name, state, optimizer, tensors, saved, self._read_values, self._new_name
+                    name, state, optimizer, tensors, saved, self._read_values, self._checkpoint
                 )
                 self._enter(name, self._named[name].stored)
                 continue
-            shape_by_position(name, state, optimizer, saved)
+            if saved:  # Otherwise the whole optimizer is missing, and must keep its moments if it is skipped.
+                shape_by_position(name, state, optimizer, saved)
             self._enter(name, state)
             if f"{name}.{PARAMETER_ORDER}" in self._saved_of_objects:
                 self._orders[name] = parameter_order(optimizer, tensors)

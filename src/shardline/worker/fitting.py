@@ -66,7 +66,9 @@ class Fitting:
         self._missing = _choice("missing", options.get("missing", "raise"), "raise", "skip")
         self._unexpected = _choice("unexpected", options.get("unexpected", "ignore"), "ignore", "report", "raise")
         self._may_cast = bool(_choice("cast", options.get("cast", False), False, True))
-        self._resize = Patterns("resize", options.get("resize", ()))
+        patterns = options.get("resize", ())
+        # The options are read more than once, and the first reading would use a generator up.
+        self._resize = Patterns("resize", patterns if isinstance(patterns, Collection) else repr(patterns))
         self._rename = options.get("rename") or None
         if not (self._rename is None or callable(self._rename) or isinstance(self._rename, Mapping)):
             raise InvalidInputError(f"`rename` must be a dict or a function, and is {self._rename!r}.")
@@ -165,6 +167,12 @@ def _can_cast(saved: str, wanted: str) -> bool:
     source, target = numpy_dtype(saved), numpy_dtype(wanted)
     if isinstance(source, str) or isinstance(target, str):
         return False
+    if saved.startswith(("int", "uint")) and wanted.startswith(("float", "complex")):
+        import ml_dtypes
+
+        # NumPy calls it safe to cast int64 to float64, and uint8 to float8, though both round.
+        integers, floats = ml_dtypes.iinfo(source), ml_dtypes.finfo(target)  # type: ignore[no-untyped-call]
+        return bool(integers.max < 2 ** (floats.nmant + 1))
     return ("float" in saved and "float" in wanted) or bool(np.can_cast(source, target, "safe"))
 
 

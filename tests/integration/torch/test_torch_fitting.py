@@ -84,3 +84,57 @@ def test_a_flat_range_may_be_a_tensor(ckpt: Checkpointer) -> None:
     ckpt.commit(1, {"w": Shard.flat(flat[:7], (3, 5), 0) + Shard.flat(flat[7:], (3, 5), 7)})
     ckpt.restore({"w": Shard.flat(part := torch.zeros(9, dtype=torch.bfloat16), (3, 5), 4)})
     assert torch.equal(part, flat[4:13])
+
+
+def test_modules_that_change_places_between_saves_keep_their_own_moments(ckpt: Checkpointer) -> None:
+    def pair() -> Any:
+        model = nn.ModuleDict({name: nn.Linear(4, 4, bias=False) for name in "ab"})
+        return {"model": model, "optimizer": torch.optim.AdamW(model.parameters())}
+
+    model, optimizer = (old := pair()).values()
+    model["b"](model["a"](torch.ones(4))).sum().backward()
+    optimizer.step()
+    ckpt.commit(1, old)
+    model["a"], model["b"] = model["b"], model["a"]
+    ckpt.commit(2, old)
+    ckpt.restore(new := pair())
+    before, after = (each["optimizer"].state[each["model"]["a"].weight] for each in (old, new))
+    assert torch.equal(after["exp_avg"], before["exp_avg"])
+
+
+def test_an_optimizer_that_the_checkpoint_lacks_keeps_its_moments(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"model": (state := training(5, 2))["model"]})
+    ckpt.restore(state, missing="skip")
+    assert [moments["step"] for moments in state["optimizer"].state.values()] == [2]
+    assert ckpt.last_restore and "optimizer.state.0.exp_avg" in ckpt.last_restore.missing
+
+
+def test_a_cast_model_takes_its_moments_along_and_can_step(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, old := training(5, 2))
+    (new := training(5, 0))["model"].to(torch.bfloat16)
+    ckpt.restore(new, cast=True)
+    ((before,), (after,)) = (each["optimizer"].state.values() for each in (old, new))
+    assert after["exp_avg"].dtype == torch.bfloat16 and after["step"].dtype == torch.float32
+    assert torch.equal(after["exp_avg"], before["exp_avg"].to(torch.bfloat16))
+    new["model"]["embed"](torch.arange(5)).sum().backward()
+    new["optimizer"].step()
+
+
+def test_the_model_and_its_optimizer_may_both_be_renamed(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, old := training(5, 2))
+    net, adam = training(5, 0).values()
+    rename = {"model": "net", "optimizer": "adam", "optimizer.state.model": "adam.state.net"}
+    ckpt.restore({"net": net, "adam": adam}, rename=rename)
+    ((before,), (after,)) = old["optimizer"].state.values(), adam.state.values()
+    assert torch.equal(after["exp_avg"], before["exp_avg"])
+
+
+def test_an_object_or_a_list_may_hold_an_empty_flat_range(ckpt: Checkpointer) -> None:
+    """A rank of a ZeRO optimizer holds nothing of most parameters."""
+
+    def state_of(items: torch.Tensor) -> Any:
+        zero = mock.Mock(state_dict=lambda: {"w": Shard.flat(items, (3, 5), 0)})
+        return {"zero": zero, "list": [Shard.flat(items, (3, 5), 0)]}
+
+    ckpt.commit(1, state_of(torch.ones(15)))
+    assert ckpt.restore(state_of(torch.ones(0))) == 1

@@ -11,7 +11,7 @@ import numpy as np
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
-from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.barrier import PartHolder, SaveBarrier
 from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
@@ -55,7 +55,10 @@ class Saves:
         self.mirroring = snapshots.Mirroring(membership)
         self.schedule = snapshots.Schedule(membership, clock.now())
         self.commit_failure: CommitFailure | None = None
+        self.part_lost_at = -math.inf
+        """When a host last said that its copy of a snapshot is overwritten or damaged."""
         self._hosts_due = -math.inf
+        self._keeps_all_snapshots = False
         self._launch = launch
         self._context = context
         self._records = context.records
@@ -104,12 +107,14 @@ class Saves:
                 self._add(host_save, host_status.agent, now)
                 if host_save.layout_digest and host_save.layout_digest not in self._planner.layouts:
                     unknown.append(host_save.layout_digest)
+        self._notice_releases(host_status)
         return unknown
 
     def awaits_hosts(self, now: float) -> bool:
         """Whether hosts that have yet to find this leader may hold a save or a snapshot of which it knows nothing."""
         is_early = now < self._hosts_due + self.membership.stalled_seconds(now)
-        return is_early and len(self.membership.members) < self.record.world_size
+        # Counting ranks would not do, since a process that reuses the launch's name may stand in for a silent one.
+        return is_early and self.membership.digest != self.record.roster
 
     def in_flight(self) -> list[LeaderSave]:
         """The saves, and the snapshot that is open in the catalog, if there is one."""
@@ -131,7 +136,11 @@ class Saves:
         return self.live.get(opened.attempt) if (opened := self.record.open) else None
 
     def statuses(self) -> list[SnapshotStatus]:
-        return [SnapshotStatus(each.attempt, each.sequence, each.outcome) for each in self.snapshots()]
+        """An outcome waits for the release of the older snapshots, since a rank that hears it needs a free arena."""
+        return [
+            SnapshotStatus(each.attempt, each.sequence, None if self._keeps_all_snapshots else each.outcome)
+            for each in self.snapshots()
+        ]
 
     def outcomes(self) -> list[SaveOutcome]:
         return [*rules.outcomes(self.record), *self._news]
@@ -157,6 +166,8 @@ class Saves:
         save = self._save(host_save.attempt, now, host_save.seconds_left)
         save.barrier.add(host_save, agent, now)
         save.has_mirror_failed |= host_save.has_mirror_failed
+        if save.is_snapshot and host_save.failure and host_save.failure.serial is None:
+            self.part_lost_at = now
         if host_save.is_urgent:
             save.stopping_agents.add(agent)
         if host_save.status and save.is_snapshot:  # an earlier leader may have found the snapshot complete
@@ -165,6 +176,18 @@ class Saves:
                 save.move(StateOnLeader.STAGED)
                 self.schedule.note_snapshot(now)
             save.outcome = "held" if host_save.status.outcome == "held" else save.outcome or host_save.status.outcome
+
+    def _notice_releases(self, host_status: HostStatus) -> None:
+        """A deposed leader can release a snapshot after its hosts have told us of it. We would wait for its upload.
+
+        A status that was held up lacks the newest snapshots too, so only a gap before a later one counts.
+        """
+        for is_mirror in (False, True):
+            parts = {each.attempt: each for each in host_status.saves if each.is_mirror == is_mirror}
+            newest = max((each.status.sequence for each in parts.values() if each.status), default=0)
+            for snapshot in self.snapshots():
+                if snapshot.sequence < newest and snapshot.attempt not in parts:
+                    snapshot.barrier.note_release(PartHolder(host_status.agent, is_mirror))
 
     async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
         """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""
@@ -234,11 +257,12 @@ class Saves:
             return SaveOutcome(save.attempt, "failed", reason)
         if not (plan := await self._planner.plan(save, self.live.values())):
             return None
+        is_rescue = save.is_snapshot and self.schedule.is_rescue
         if save.is_snapshot and not self._is_open(save):
-            save.upload_deadline = clock.now() + self.membership.save_deadline
+            extra = snapshots.RESCUE_EXTRA_SECONDS if is_rescue else 0
+            save.upload_deadline = clock.now() + self.membership.save_deadline + extra
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
         attempt, seconds = save.attempt, save.deadline - clock.now()
-        is_rescue = save.is_snapshot and self.schedule.is_rescue
         if serial := await self._update(
             lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
         ):
@@ -310,14 +334,17 @@ class Saves:
         if self.mirroring.attempt and not self.mirroring.partners:
             self.wake()
         # A host that has yet to find this leader may have the only sound copy of a part, or have given a newer one up.
-        for snapshot in [] if self.awaits_hosts(now) else snapshots.needless(whole, self.record.committed_sequence):
+        self._keeps_all_snapshots = self.awaits_hosts(now)
+        committed = self.record.committed_sequence
+        for snapshot in [] if self._keeps_all_snapshots else snapshots.needless(whole, committed, now):
             if snapshot is not opened and not snapshot.committing:
                 self._end(snapshot, SaveOutcome(snapshot.attempt, "staged"))
         is_saving = any(
             not each.is_snapshot and each.state is not StateOnLeader.COLLECTING for each in self.live.values()
         )
         chosen = self.schedule.choose(self.uncommitted_snapshots(), None if is_saving else opened, now)
-        if chosen and not is_saving:
+        # A snapshot whose commit was superseded in this round cannot be opened again before the next one.
+        if chosen and chosen.state is StateOnLeader.STAGED and not is_saving:
             await self._step(chosen, opens=True)
 
     async def _fail(self, save: LeaderSave, outcome: SaveOutcome) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
@@ -34,6 +35,8 @@ from shardline.protocol.coordinator_api import (
 from shardline.protocol.messages import Failure
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
+
+log = logging.getLogger(__name__)
 
 _TICK_SECONDS = 0.1
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
@@ -219,6 +222,10 @@ class LaunchState:
         launch, asked, now = self._launch, self._asked_restores[number], clock.now()
         if launch is None or number < launch.restores or asked.rewinds:
             return False
+        if self._id.run in self._records.stuck:
+            log.warning("A restore did not wait for the newest step of %r: the store cannot commit it.", self._id.run)
+            self._rescue = None
+            return False
         if self._rescue is None:
             others = [
                 each for name, each in self._launch_states.items() if name.run == self._id.run and each is not self
@@ -276,4 +283,5 @@ class LaunchState:
             snapshot_commit=launch.last_snapshot_commit,
             commit_failure=self.saves.commit_failure,
             successor=self._successor(launch),
+            is_forgotten=bool(fenced) and self._launch is None,
         )
