@@ -8,15 +8,18 @@ import os
 import ssl
 import threading
 import weakref
-from ctypes import POINTER, byref, c_char_p, c_int, c_int64, c_long, c_size_t, c_ulong, c_void_p
-from functools import cache
+from collections.abc import Callable
+from ctypes import POINTER, byref, c_char_p, c_int, c_int64, c_long, c_size_t, c_uint64, c_ulong, c_void_p
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
 from shardline.native.library import kernels, pointer_to
 
-_SET_MODE, _SET_LOWEST_VERSION = 33, 123
-_PARTIAL_WRITES, _MOVING_WRITE_BUFFER, _RELEASE_IDLE_BUFFERS = 0x1, 0x2, 0x10
+_SET_MODE, _CLEAR_MODE, _SET_LOWEST_VERSION = 33, 78, 123
+_PARTIAL_WRITES, _MOVING_WRITE_BUFFER, _AUTO_RETRY, _RELEASE_IDLE_BUFFERS = 0x1, 0x2, 0x4, 0x10
+_IGNORE_UNEXPECTED_EOF = 0x80
+_SECURITY_LEVEL_MIN = 2  # It refuses RSA keys below 2,048 bits, which OpenSSL 3.0 allows by default.
 _VERIFY_PEER, _REQUIRE_CERTIFICATE = 0x1, 0x2
 _PEM = 1
 _NO_PASSWORD = c_char_p(b"")
@@ -26,10 +29,13 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the argument
     "ERR_get_error": (c_ulong,),
     "ERR_reason_error_string": (c_char_p, c_ulong),
     "SSL_CTX_ctrl": (c_long, c_void_p, c_int, c_long, c_void_p),
+    "SSL_CTX_get_security_level": (c_int, c_void_p),
     "SSL_CTX_load_verify_file": (c_int, c_void_p, c_char_p),
     "SSL_CTX_new": (c_void_p, c_void_p),
     "SSL_CTX_set_default_passwd_cb_userdata": (None, c_void_p, c_char_p),
     "SSL_CTX_set_num_tickets": (c_int, c_void_p, c_size_t),
+    "SSL_CTX_set_options": (c_uint64, c_void_p, c_uint64),
+    "SSL_CTX_set_security_level": (None, c_void_p, c_int),
     "SSL_CTX_set_verify": (None, c_void_p, c_int, c_void_p),
     "SSL_CTX_use_PrivateKey_file": (c_int, c_void_p, c_char_p, c_int),
     "SSL_CTX_use_certificate_chain_file": (c_int, c_void_p, c_char_p),
@@ -73,8 +79,14 @@ class Context:
         library.ERR_clear_error()
         self.handle = handle = _require(library.SSL_CTX_new(library.TLS_method()))
         _require(library.SSL_CTX_ctrl(handle, _SET_LOWEST_VERSION, ssl.TLSVersion.TLSv1_3, None))
+        library.SSL_CTX_set_security_level(handle, max(library.SSL_CTX_get_security_level(handle), _SECURITY_LEVEL_MIN))
         library.SSL_CTX_set_verify(handle, _VERIFY_PEER | _REQUIRE_CERTIFICATE, None)
         library.SSL_CTX_ctrl(handle, _SET_MODE, _PARTIAL_WRITES | _MOVING_WRITE_BUFFER | _RELEASE_IDLE_BUFFERS, None)
+        # A peer that sent only key updates would otherwise keep one read, and so the event loop, busy for ever.
+        library.SSL_CTX_ctrl(handle, _CLEAR_MODE, _AUTO_RETRY, None)
+        # OpenSSL would otherwise answer a peer's close with an alert, and a request that has waited for long would look
+        # fresh to `idle_seconds`. Each frame states its size, so a cut is noticed anyway.
+        library.SSL_CTX_set_options(handle, _IGNORE_UNEXPECTED_EOF)
         # A ticket that came unasked would make an idle connection look closed.
         library.SSL_CTX_set_num_tickets(handle, 0)
         library.SSL_CTX_set_default_passwd_cb_userdata(handle, _NO_PASSWORD)  # OpenSSL would otherwise prompt for one.
@@ -96,7 +108,8 @@ class Session:
         weakref.finalize(self, self._library.SSL_free, self._handle).atexit = False
         _require(self._library.SSL_set_fd(self._handle, socket))
         (self._library.SSL_set_accept_state if is_server else self._library.SSL_set_connect_state)(self._handle)
-        self._failure: OSError | None = None
+        self._failure: Callable[[], OSError] | None = None
+        """Makes the error anew. A stored error would form a cycle with its traceback, and keep the caller's buffer."""
         self._lock = threading.Lock()
         """Two threads in one session would corrupt its memory."""
         self.wants_to_write = False
@@ -130,14 +143,16 @@ class Session:
 
     def _move(self, move: Any, memory: memoryview, patience_ms: int) -> int:
         if self._failure:
-            raise self._failure
+            raise self._failure()
         self._library.ERR_clear_error()
         code, why = c_int(), self._library.SSL_get_error
         arguments = self._handle, self._socket, pointer_to(memory), len(memory), patience_ms, code
         with self._lock:
             count = int(kernels.move_records(move, why, *arguments))
-        if code.value and (error := self._error_for(code.value)) and not count:
-            raise error
+        if code.value and not count:
+            raise self._error_for(code.value)
+        if code.value:
+            self._error_for(code.value)  # The caller gets these bytes first, and a failure at its next call.
         return count
 
     def _error_for(self, code: int) -> OSError:
@@ -149,8 +164,8 @@ class Session:
         if verdict := self._library.SSL_get_verify_result(self._handle):
             reason = f"{reason}: {self._library.X509_verify_cert_error_string(verdict).decode()}"
         is_refusal = verdict or " alert " in reason
-        self._failure = (CertificateRefusedError if is_refusal else ConnectionResetError)(reason)
-        return self._failure
+        self._failure = partial(CertificateRefusedError if is_refusal else ConnectionResetError, reason)
+        return self._failure()
 
 
 def _last_reason() -> str:

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <stdint.h>
+#include <sys/socket.h>
 #include <time.h>
 
 enum { WANT_READ = 2, WANT_WRITE = 3, CALL_BYTES_MAX = 1 << 30 };
@@ -26,9 +27,13 @@ int64_t move_records(int (*move)(void *, void *, int), int (*why)(void *, int), 
             continue;
         }
         *error = why(session, count);
+        if (*error != WANT_READ && *error != WANT_WRITE) {
+            shutdown(socket, SHUT_RD); /* The socket then polls as readable, so nobody waits on a failed session. */
+            break;
+        }
         struct pollfd ready = {socket, *error == WANT_READ ? POLLIN : POLLOUT, 0};
         int64_t left = give_up - milliseconds();
-        if ((*error != WANT_READ && *error != WANT_WRITE) || left <= 0 || poll(&ready, 1, left) <= 0) break;
+        if (left <= 0 || poll(&ready, 1, left) <= 0) break;
         *error = 0;
     }
     return done;

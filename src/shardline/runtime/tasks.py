@@ -25,6 +25,8 @@ async def in_thread(function: Callable[..., T], *arguments: object) -> T:
     except asyncio.CancelledError:
         await _outlast([future])
         raise
+    finally:
+        del future  # It holds the thread's error, whose traceback holds this frame. That cycle would keep the buffers.
 
 
 async def maybe_in_thread(size: int, function: Callable[..., T], *arguments: object) -> T:

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import ctypes
+import gc
 import json
 import math
 import os
@@ -11,11 +13,15 @@ import shutil
 import socket
 import ssl
 import subprocess
-from collections.abc import Awaitable, Callable, Iterator
+import sys
+import threading
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, eventually, tensor_of
 from intruder import GREETING_BYTES, PROOF_BYTES, call, example_of, server_of
@@ -23,8 +29,10 @@ from proxy import before_nodes, tap
 
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.catalog.gateway import Gateway
+from shardline.limits import BULK_BYTES
 from shardline.local import LocalStore
 from shardline.local.etcd.member import is_serving
+from shardline.native.openssl import Context
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.auth.handshake import greet_server
@@ -34,6 +42,7 @@ from shardline.rpc.config import parse_address
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import agent_traffic
 from shardline.rpc.server import serve
+from shardline.rpc.streams import TlsStream
 from shardline.runtime.tasks import TaskScope
 
 PAGE = (Path(__file__).parents[3] / "docs/security.md").read_text()
@@ -223,6 +232,113 @@ def test_a_payload_that_is_harmed_on_its_way_is_an_error(folders: dict[str, str]
 
     with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]):
         with_echo_server(folders["server"], talk)
+
+
+@contextlib.asynccontextmanager
+async def accepted(folders: dict[str, str]) -> AsyncIterator[tuple[Connection, ssl.SSLSocket]]:
+    """Yield our end of a connection, and a client's end that shares none of our code."""
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as plain:
+        with contextlib.closing(Connection(listener.accept()[0], PATIENCE)) as ours:
+            connecting = asyncio.to_thread(python_context(folders["job"], is_server=False).wrap_socket, plain)
+            _, theirs = await asyncio.gather(ours.start_tls(our_context(folders["server"]), is_server=True), connecting)
+            with theirs:
+                yield ours, theirs
+
+
+def our_context(folder: str) -> Context:
+    return Context(Path(folder, "ca.pem"), Path(folder, "cert.pem"), Path(folder, "key.pem"))
+
+
+def test_a_request_whose_client_left_long_ago_looks_late(folders: dict[str, str]) -> None:
+    """A leader drops such requests. An alert in answer to the client's close would make them look fresh."""
+
+    async def run() -> None:
+        async with accepted(folders) as (ours, theirs):
+            theirs.sendall(b"hello")
+            theirs.close()
+            await asyncio.sleep(0.3)
+            assert await ours.read(5) == b"hello"
+            assert ours.has_hung_up() and ours.idle_seconds() > 0.2
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("ending", ["garbage", "close_notify"])
+def test_an_ending_that_comes_with_a_message_is_not_missed(folders: dict[str, str], ending: str) -> None:
+    async def run() -> None:
+        async with accepted(folders) as (ours, theirs):
+            theirs.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            theirs.sendall(b"hello")
+            if ending == "garbage":
+                os.write(theirs.fileno(), b"\x17\x03\x03\x00\x20" + bytes(32))
+            else:
+                theirs.setblocking(False)
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    theirs.unwrap()
+            assert await ours.read(5) == b"hello"
+            assert ours.is_stale()
+            with pytest.raises(ConnectionResetError):
+                await ours.read(1)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("size", [100, 2 * BULK_BYTES])
+@pytest.mark.parametrize("mishap", ["a wait", "a close"])
+def test_a_buffer_is_freed_without_the_cycle_collector(folders: dict[str, str], mishap: str, size: int) -> None:
+    """Servers seldom run the collector, so a cycle through an exception would keep each payload's memory."""
+
+    async def run() -> None:
+        async with accepted(folders) as (ours, theirs):
+            sender = threading.Timer(0.1, theirs.sendall, [bytes(size)])
+            sender.start() if mishap == "a wait" else theirs.close()
+            buffer, ours.unread = np.empty(size, np.uint8), size
+            reference = weakref.ref(buffer)
+            with contextlib.suppress(ConnectionResetError):
+                await ours.receive_payload(buffer.data)
+            del buffer
+            for _ in range(300):  # The thread that moved the bytes may take a moment to let go of them.
+                await asyncio.sleep(0.01 if reference() is not None else 0)
+            assert reference() is None
+
+    gc.disable()
+    try:
+        asyncio.run(run())
+    finally:
+        gc.enable()
+
+
+def test_a_flood_of_key_updates_does_not_hold_the_event_loop(folders: dict[str, str]) -> None:
+    """Only our own session can be made to send them, since Python's `ssl` has no call for that."""
+    near, far = socket.socketpair()
+    with near, far:
+        client, server = (TlsStream(end, our_context(folders["job"]), end is far).session for end in (near, far))
+        for session in (client, server) * 2:
+            with contextlib.suppress(BlockingIOError):
+                session.shake_hands()
+        for _ in range(20):
+            assert client._library.SSL_key_update(ctypes.c_void_p(client._handle), 0)
+            client.shake_hands()
+        client.write(memoryview(b"hello"), 0)
+        into = memoryview(bytearray(5))
+        for _ in range(20):
+            with pytest.raises(BlockingIOError):
+                server.read(into, 0)
+        assert server.read(into, 0) == 5 and into.tobytes() == b"hello"
+
+
+def test_a_weak_key_is_refused_whatever_the_system_allows(tmp_path: Path, folders: dict[str, str]) -> None:
+    shutil.copy(Path(folders["job"], "ca.pem"), tmp_path)
+    make = "openssl req -x509 -newkey rsa:1024 -nodes -subj /CN=weak -keyout key.pem -out cert.pem"
+    subprocess.run(make.split(), cwd=tmp_path, check=True, capture_output=True)
+    lax = "openssl_conf=a\n[a]\nssl_conf=b\n[b]\nsystem_default=c\n[c]\nCipherString=DEFAULT@SECLEVEL=1\n"
+    (tmp_path / "lax.cnf").write_text(lax)
+    env = os.environ | {"OPENSSL_CONF": str(tmp_path / "lax.cnf"), "SHARDLINE_TLS": str(tmp_path)}
+    program = "from shardline.rpc.client import Client; Client('token')"
+    assert (
+        "key too small"
+        in subprocess.run([sys.executable, "-c", program], env=env, capture_output=True, text=True).stderr
+    )
 
 
 @pytest.mark.parametrize("flaw", ["another's key", "an encrypted key"])
