@@ -237,12 +237,15 @@ def test_a_payload_that_is_harmed_on_its_way_is_an_error(folders: dict[str, str]
 @contextlib.asynccontextmanager
 async def accepted(folders: dict[str, str]) -> AsyncIterator[tuple[Connection, ssl.SSLSocket]]:
     """Yield our end of a connection, and a client's end that shares none of our code."""
-    with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as plain:
-        with contextlib.closing(Connection(listener.accept()[0], PATIENCE)) as ours:
-            connecting = asyncio.to_thread(python_context(folders["job"], is_server=False).wrap_socket, plain)
-            _, theirs = await asyncio.gather(ours.start_tls(our_context(folders["server"]), is_server=True), connecting)
-            with theirs:
-                yield ours, theirs
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as plain,
+        contextlib.closing(Connection(listener.accept()[0], PATIENCE)) as ours,
+    ):
+        connecting = asyncio.to_thread(python_context(folders["job"], is_server=False).wrap_socket, plain)
+        _, theirs = await asyncio.gather(ours.start_tls(our_context(folders["server"]), is_server=True), connecting)
+        with theirs:
+            yield ours, theirs
 
 
 def our_context(folder: str) -> Context:
