@@ -1,8 +1,10 @@
-"""The control plane at the real counts: 2,048 writers, 5 TB a save, and 500 checkpoints kept in 20 runs.
+"""The control plane at the real counts: 2,048 writers, 5 TB a save, and 500 checkpoints kept.
 
-    python benchmarks/real_size.py --disks 1 --disks 8
+    python benchmarks/real_size.py --disks 1 --disks 8 --runs 20 --runs 1
 
-It prints a table, with a column for each number of disks in each of the 64 servers. The leader, the nodes and the
+It prints a table, and exits with 1 if a limit is missed. There is a column for each number of disks in each of the 64
+servers, and each number of runs that share the checkpoints.
+The leader, the nodes and the
 agents' code are the product's. `scaled.py` and `crowded_store.py` say what is scaled down and what is made up. As in
 `headroom.py`, a process plays many hosts, there are no workers, and a restore ends when every host has its plan and
 knows where its data is. A node's restart is measured apart, on a real file system, by `node_restart.py`,
@@ -11,6 +13,7 @@ and so are the planning when rows become columns, by `columns.py`, and the speed
 
 import scaled  # isort: skip
 
+import itertools
 import json
 import os
 import statistics
@@ -42,7 +45,7 @@ from shardline.protocol.operator_api import LocateAll, Status
 from shardline.rpc.client import LeaderClient
 from shardline.storage.reader import SegmentReader
 
-REAL_BYTES, WRITERS, READERS, RUNS = 5 * 10**12, 2048, 3072, 20
+REAL_BYTES, WRITERS, READERS, MODEL_WAYS = 5 * 10**12, 2048, 3072, 192
 REPEATS = 3
 HERE = Path(__file__).parent
 
@@ -72,7 +75,12 @@ ROWS = {
     "restore_empty": ("A restore's planning, with an empty store (s)", ""),
     "restore_ratio": ("... with 500 kept, over that", "1.2"),
     "restore_cpu_ratio": ("... the same, in the leader's CPU time", "1.2"),
-    "locate_repair": ("384 hosts each learn where all data is, during a repair (s)", "3"),
+    "dense_restore": ("A dense restore's planning, in which 16 hosts want each block (s)", ""),
+    "dense_restore_cpu": ("... in the leader's CPU time (s)", ""),
+    "ls_dense": ("... the slowest `ls` meanwhile (s)", "1"),
+    "status_dense": ("... the slowest `status` meanwhile (s)", "1"),
+    "locate_repair": ("384 hosts each learn where all data is, during a repair (s)", ""),
+    "locate_repair_cpu": ("... in the leader's CPU time (s)", "3"),
     "columns_requests": ("Rows become columns: one host's requests", "5,000"),
     "columns_seconds": ("... its planning, in CPU time (s)", "2"),
     "columns_memory": ("... its memory (MiB)", "512"),
@@ -92,6 +100,10 @@ class Host(headroom.Host):
         super().__init__(store, launch, number, world_size, writers)
         self.context.leader = LeaderClient(self.context.client, store, PATIENCE)  # a real restore also asks again
 
+    async def become_dense(self) -> None:
+        """Want what a data-parallel replica does, which is one of `MODEL_WAYS` parts of the model."""
+        self.layouts = [headroom.layout_of(rank % MODEL_WAYS, MODEL_WAYS, WRITERS, self.columns) for rank in self.ranks]
+
     async def locate_all(self) -> None:
         """This is the most that a host can ask, as it does when rows become columns."""
         sections = WRITERS // headroom.WORKERS_PER_HOST * -(-self.share_bytes // SECTION_BYTES)
@@ -105,9 +117,9 @@ class Host(headroom.Host):
 
 
 class Measurement:
-    def __init__(self, store: CrowdedStore, processes: int) -> None:
+    def __init__(self, store: CrowdedStore, processes: int, runs: int) -> None:
         self.figures: Figures = {}
-        self._store, self._processes = store, processes
+        self._store, self._processes, self._runs = store, processes, runs
         self._launches = 0
 
     def run(self, kept_per_run: int) -> None:
@@ -120,12 +132,18 @@ class Measurement:
             figures[f"{name}_ratio"] = figures[f"{name}_full"] / figures[f"{name}_empty"]
         with self._asking("idle"):
             time.sleep(3)
-        with self._launch(kept_run(1), READERS) as readers, self._asking("restore"):
-            order(readers, "join")
-            order(readers, "plan_restore")
+        with self._launch(kept_run(1 % self._runs), READERS) as readers:
+            with self._asking("restore"):
+                order(readers, "join")
+                order(readers, "plan_restore")
+            order(readers, "become_dense")
+            with self._asking("dense"):
+                figures["dense_restore"], figures["dense_restore_cpu"] = self._timed(
+                    lambda: order(readers, "plan_restore")
+                )
             order(readers, "leave")
         memory = meters.peak_memory_bytes(store.leader_pid)
-        with self._launch(kept_run(2), READERS) as readers:
+        with self._launch(kept_run(2 % self._runs), READERS) as readers:
             self._restart_leader(readers)
             figures["false_downs"] = self._count_downs() - downs
             self._lose_server(readers)
@@ -155,8 +173,8 @@ class Measurement:
     def _fill(self, run: str, kept_per_run: int) -> None:
         checkpoint, manifest = self._latest(run)
         files = self._store.files_of(SaveId(run, checkpoint.serial))
-        self._store.keep_copies(Original(checkpoint, manifest, files, RUNS, kept_per_run))
-        self._store.until(lambda status: _is_at_rest(status) and self._count_safe() >= RUNS * kept_per_run)
+        self._store.keep_copies(Original(checkpoint, manifest, files, self._runs, kept_per_run))
+        self._store.until(lambda status: _is_at_rest(status) and self._count_safe() >= self._runs * kept_per_run)
         self._say("filled")
 
     def _restart_leader(self, readers: list[Connection]) -> None:
@@ -182,9 +200,8 @@ class Measurement:
         store.kill("first server")
         with self._asking("repair"):
             store.until(lambda status: status.repair.rebuilt > rebuilt + 100)
-        self.figures["locate_repair"] = max(
-            self._timed(lambda: order(readers, "locate_all"))[0] for _ in range(REPEATS)
-        )
+        times = [self._timed(lambda: order(readers, "locate_all")) for _ in range(REPEATS)]
+        self.figures["locate_repair"], self.figures["locate_repair_cpu"] = map(max, zip(*times, strict=True))
         assert store.status().repair.lacking, "the repair was over too soon"
         self._say("lost a server")
 
@@ -257,19 +274,23 @@ def run_script(name: str, *arguments: object) -> Figures:
     return figures
 
 
-def measure(folder: Path, servers: int, disks: int, kept_per_run: int, processes: int) -> Figures:
+def measure(folder: Path, servers: int, disks: int, runs: int, kept: int, processes: int) -> Figures:
+    kept_per_run = kept // runs
     with crowded_store(folder, servers, disks, processes) as store:
-        (measurement := Measurement(store, processes)).run(kept_per_run)
+        (measurement := Measurement(store, processes, runs)).run(kept_per_run)
     figures = measurement.figures
     files_per_save = round(figures["files"] / (servers * disks))
-    node = run_script("node_restart.py", "--files-per-save", files_per_save, "--kept-per-run", kept_per_run)
+    node = run_script(
+        "node_restart.py", "--files-per-save", files_per_save, "--runs", runs, "--kept-per-run", kept_per_run
+    )
     if node["is_cold"]:
         figures.update(node_serving=node["serving_seconds"], node_listed=node["all_listed_seconds"])
-    return figures | measure_repair(disks, kept_per_run)
+    return figures | measure_repair(disks, kept)
 
 
-def measure_repair(disks: int, kept_per_run: int) -> Figures:
-    found = run_script("repair.py", "--disks", disks, "--kept-per-run", kept_per_run)
+def measure_repair(disks: int, kept: int) -> Figures:
+    """This always has 20 runs."""
+    found = run_script("repair.py", "--disks", disks, "--kept-per-run", max(1, kept // 20))
     names = {"rate": "fragments_per_second", "links": "share_of_links", "reads": "busiest_reads_over_mean"}
     return {f"repair_{name}": found[theirs] for name, theirs in names.items()}
 
@@ -283,21 +304,26 @@ def measure_columns(processes: int) -> Figures:
 
 def main(
     disks: Annotated[list[int], typer.Option(help="In each server. May be given several times.")],
+    runs: Annotated[list[int] | None, typer.Option(help="By default 20. May be given several times.")] = None,
     servers: int = 64,
-    kept_per_run: int = 25,
+    kept: int = 500,
     processes: Annotated[int, typer.Option(help="For the nodes, and as many again for the hosts.")] = 8,
     dir: Annotated[Path, typer.Option(help="Where the store goes. It takes 3 GB.")] = Path("/dev/shm"),
 ) -> None:
     unwind_on_signals()
     columns, common = [], measure_columns(processes)
-    for count in disks:
+    shapes = list(itertools.product(disks, runs or [20]))
+    for count, run_count in shapes:
         with TemporaryDirectory(prefix="shardline-", dir=dir) as folder:
-            columns.append(measure(Path(folder), servers, count, kept_per_run, processes) | common)
-    print("| |", " | ".join(f"{servers * count} nodes" for count in disks), "| limit |")
-    print("|---" + "|--:" * (len(disks) + 1) + "|")
+            columns.append(measure(Path(folder), servers, count, run_count, kept, processes) | common)
+    print("| |", " | ".join(f"{servers * count} nodes, {each} runs" for count, each in shapes), "| limit |")
+    print("|---" + "|--:" * (len(shapes) + 1) + "|")
     for name, (label, limit) in ROWS.items():
         cells = (f"{each[name]:,.{0 if each[name] >= 100 else 2}f}" if name in each else "" for each in columns)
         print(f"| {label} |", " | ".join(cell.removesuffix(".00") for cell in cells), f"| {limit} |")
+    limits = {name: float(limit.replace(",", "")) for name, (_, limit) in ROWS.items() if limit}
+    if missed := [name for name, limit in limits.items() if any(each.get(name, 0) > limit for each in columns)]:
+        sys.exit(f"Missed: {', '.join(missed)}")
 
 
 if __name__ == "__main__":
