@@ -105,7 +105,7 @@ class Agent:
     def _may_stop(self) -> bool:
         if self._stop_by is None:
             return False
-        return clock.now() > self._stop_by or not any(launch.saves.parts() for launch in self._launches.values())
+        return clock.now() > self._stop_by or not any(each.saves.may_yet_commit() for each in self._launches.values())
 
     def _drain_if_leaving(self) -> None:
         for launch in self._launches.values():

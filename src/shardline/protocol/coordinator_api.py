@@ -274,6 +274,8 @@ class LaunchView(msgspec.Struct):
     successor: Successor | None = None
     is_forgotten: bool = False
     """The catalog has no record of the launch, so it can pin nothing for a restore."""
+    barred_sequence: int = 0
+    """The newest snapshot would replace a kept step. An agent that must stop does not wait for it or for older ones."""
 
 
 class Watched(Message):

@@ -8,8 +8,12 @@ import pytest
 from shardline.admin.client import until_committed
 from shardline.coordinator.records.store import Records
 from shardline.format.records import Run
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Keep
 from shardline.rpc.client import Client, LeaderClient
 from shardline.worker.protocol import WorkerProtocol
+from simulation.auditor import Auditor
+from simulation.cases.test_kept import call
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
 from simulation.cluster import TOKEN, Cluster, Shape
 from simulation.faults import next_message, rot_snapshot
@@ -493,3 +497,35 @@ def test_the_leader_does_not_open_a_snapshot_again_whose_commit_has_yet_to_hear_
     update, closed = Records.update, list[str]()
     monkeypatch.setattr(Records, "update", close_first)
     play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_agents_that_must_stop_do_not_wait_for_a_snapshot_that_would_replace_a_kept_step(
+    is_released: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """They waited for ten minutes. But once the operator has released the step, they must wait for the next try."""
+
+    def audit(cluster: Cluster, history: History) -> Auditor:
+        auditors.append(Auditor(cluster, history))
+        return auditors[0]
+
+    auditors: list[Auditor] = []
+    monkeypatch.setattr("simulation.scenario.Auditor", audit)
+
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [*[Action("save")] * 2, Action("restore older", 2, step=1), Action("snapshot"), FOR_GOOD]
+        await outcomes(job := Job(cluster, history, MODEL, Program(actions, 3, uses_all_hosts=True)), 2)
+        await call(cluster, Keep(MODEL.run, 2, True), Done)
+        await outcomes(job, 3)
+        job.kill()
+        await asyncio.sleep(17)
+        if is_released:
+            auditors[0].releases[MODEL.run, 2] += 1
+            await call(cluster, Keep(MODEL.run, 2, False), Done)
+            await asyncio.sleep(1)
+        assert len(history.commits) == 2
+        agents = [cluster.stop_agent(host) for host in cluster.hosts]
+        await asyncio.sleep(20)
+        assert len(history.commits) == 2 + is_released and not any(each.is_alive for each in agents)
+
+    play(script, Shape(domains=3, hosts=3))

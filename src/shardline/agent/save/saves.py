@@ -66,6 +66,12 @@ class HostSaves:
     def parts(self) -> list[HostSaveState]:
         return [*self.own.values(), *self.mirrors.parts]
 
+    def may_yet_commit(self) -> bool:
+        """Whether this host holds a part that the store may commit without an operator's help."""
+        view = self._view
+        barred = view.barred_sequence if view and not view.upload else 0
+        return any(not (barred and part.status and part.status.sequence <= barred) for part in self.parts())
+
     async def close(self) -> None:
         await self._background.close()
 

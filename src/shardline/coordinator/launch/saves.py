@@ -131,6 +131,13 @@ class Saves:
         newer = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
         return [each for each in newer if not (each.is_given_up or rules.why_undone(record, each.attempt))]
 
+    def barred_sequence(self) -> int:
+        """The newest snapshot's sequence, if its commit has failed and will fail until an operator acts. Else 0."""
+        if not (self.commit_failure and (uncommitted := self.uncommitted_snapshots())):
+            return 0
+        is_protected = rules.is_protected(self._records.run(self._launch.run), uncommitted[-1].attempt.step)
+        return uncommitted[-1].sequence if is_protected and not self.membership.may_overwrite() else 0
+
     def opened(self) -> LeaderSave | None:
         """The save or snapshot that is open in the catalog."""
         return self.live.get(opened.attempt) if (opened := self.record.open) else None

@@ -284,4 +284,5 @@ class LaunchState:
             commit_failure=self.saves.commit_failure,
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
+            barred_sequence=self.saves.barred_sequence(),
         )

@@ -405,9 +405,14 @@ def _is_stale(run: Run, launch: Launch, serial: int) -> bool:
     return True
 
 
+def is_protected(run: Run, step: int) -> bool:
+    """Whether an operator has kept this step, so that only a job with `overwrite` may replace it."""
+    old = find_step(run, step) if step in run.kept_steps and step not in run.periodic_steps else None
+    return old is not None and old.serial not in run.abandoned
+
+
 def _require_replaceable(run: Run, step: int, intent: Intent) -> None:
-    is_protected = step in run.kept_steps and step not in run.periodic_steps and not intent.overwrite
-    if is_protected and (old := find_step(run, step)) and old.serial not in run.abandoned:
+    if is_protected(run, step) and not intent.overwrite:
         raise RefusedError(
             f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. "
             "To allow that, release it with `shardline keep --undo`, or rewind to an earlier step."
