@@ -205,6 +205,7 @@ class HostLaunch:
             agent=self._agent_id,
             address=self._context.peer_address,
             seconds_since_commit=clock.now() - self._last_commit_at,
+            released=self.saves.released,
         )
 
     def _admitted(self) -> list[LaunchMember]:

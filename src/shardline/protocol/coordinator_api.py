@@ -158,6 +158,8 @@ class HostStatus(Message):
     """How many of the first `refusals` an earlier leader has heard, and so has already logged and counted."""
     seconds_since_commit: Seconds = 0
     """Before the first commit, since the launch began here. A new leader times the next commit from this."""
+    released: list[Attempt] = []
+    """Snapshots that the leader still lists, but that a deposed leader has let this host drop. None can be uploaded."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]

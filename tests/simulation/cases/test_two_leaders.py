@@ -88,3 +88,18 @@ def test_a_new_leader_keeps_a_snapshot_that_only_a_lost_host_had_heard_to_be_hel
         assert await restored_step(cluster, history) == 2
 
     play(script, Shape(domains=3, hosts=2))
+
+
+def test_the_same_if_the_job_takes_no_further_snapshot() -> None:
+    """The host then has no news of its own, and no later snapshot whose listing would show the gap."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = Job(cluster, history, MODEL, Program([Action("snapshot"), FOR_GOOD], 1, commit_every=3))
+        await outcomes(job, 1)
+        await asyncio.sleep(1)
+        (launch,) = launches_on(cluster, "host0")
+        launch.saves.own.popitem()[1].move(StateOnHost.DONE)
+        await asyncio.sleep(10)
+        assert launch.view and not launch.view.upload and not launch.view.snapshots
+
+    play(script, Shape(domains=3, hosts=1))

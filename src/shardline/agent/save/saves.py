@@ -1,6 +1,7 @@
 """The saves and snapshots of one launch on this host. The leader decides, and the host obeys its `LaunchView`."""
 
 import logging
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -34,6 +35,7 @@ from shardline.runtime.tasks import TaskScope
 log = logging.getLogger(__name__)
 
 _TAKEN = "A save found no free arena, and took that of this snapshot."
+_DESCRIBED_KEPT = 64
 
 
 class HostSaves:
@@ -51,6 +53,9 @@ class HostSaves:
         """The outcomes of the attempts that this host or its workers have aborted for good."""
         self.is_draining = False
         """The agent wants to stop. It takes no new snapshots, and has the newest one committed."""
+        self.released: list[Attempt] = []
+        """The snapshots that the leader still counts on this host for, but that the host has dropped."""
+        self._described: deque[Attempt] = deque(maxlen=_DESCRIBED_KEPT)
         self._launch = launch
         self._context = context
         self._members = members
@@ -113,6 +118,7 @@ class HostSaves:
 
     def describe(self) -> list[HostSave]:
         """Most snapshots are never uploaded, so their timelines are left out until then."""
+        self._described += [part.attempt for part in self.parts() if part.attempt not in self._described]
         return [
             part.describe(
                 self._host_trace(part) if part.upload or not part.attempt.is_snapshot else None, self.is_draining
@@ -129,6 +135,10 @@ class HostSaves:
         # Return old arenas before announcing outcomes, so that a rank which waits for an outcome then has a free arena.
         self._conclude_decided(view, snapshots=True)
         statuses = {status.attempt: status for status in view.snapshots}
+        before, held = self.released, {part.attempt for part in self.parts()}
+        self.released = [each for each in statuses if each not in held and each in self._described]
+        if self.released and self.released != before:
+            self._report_status(True)
         for part in self.parts():
             if status := statuses.get(part.attempt):
                 part.learn(status)

@@ -86,9 +86,9 @@ class SaveBarrier:
             if save.report:
                 part.reports[holder] = save.report
 
-    def note_release(self, holder: PartHolder) -> None:
-        if any(holder in part.holders for part in self.parts.values()):
-            outcome = SaveOutcome(self.attempt, "failed", "An earlier leader let its hosts drop it for a newer one.")
+    def note_release(self, agent: int) -> None:
+        outcome = SaveOutcome(self.attempt, "failed", "An earlier leader let its hosts drop it.")
+        for holder in (each for part in self.parts.values() for each in sorted(part.holders) if each.agent == agent):
             self.failures.setdefault(holder, PartFailure(outcome, None))
 
     @property

@@ -11,7 +11,7 @@ import numpy as np
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
-from shardline.coordinator.launch.barrier import PartHolder, SaveBarrier
+from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
@@ -107,7 +107,9 @@ class Saves:
                 self._add(host_save, host_status.agent, now)
                 if host_save.layout_digest and host_save.layout_digest not in self._planner.layouts:
                     unknown.append(host_save.layout_digest)
-        self._notice_releases(host_status)
+        for attempt in host_status.released:
+            if attempt in self.live:
+                self.live[attempt].barrier.note_release(host_status.agent)
         return unknown
 
     def awaits_hosts(self, now: float) -> bool:
@@ -183,18 +185,6 @@ class Saves:
                 save.move(StateOnLeader.STAGED)
                 self.schedule.note_snapshot(now)
             save.outcome = "held" if host_save.status.outcome == "held" else save.outcome or host_save.status.outcome
-
-    def _notice_releases(self, host_status: HostStatus) -> None:
-        """A deposed leader can release a snapshot after its hosts have told us of it. We would wait for its upload.
-
-        A status that was held up lacks the newest snapshots too, so only a gap before a later one counts.
-        """
-        for is_mirror in (False, True):
-            parts = {each.attempt: each for each in host_status.saves if each.is_mirror == is_mirror}
-            newest = max((each.status.sequence for each in parts.values() if each.status), default=0)
-            for snapshot in self.snapshots():
-                if snapshot.sequence < newest and snapshot.attempt not in parts:
-                    snapshot.barrier.note_release(PartHolder(host_status.agent, is_mirror))
 
     async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
         """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""
