@@ -210,7 +210,7 @@ class NodeRow(msgspec.Struct, frozen=True, array_like=True):
 
     domain: str
     weight: int = 1
-    """The size of its disk, in percent of the largest."""
+    """The size of its disk, in percent of the largest. It is less if the disk lacks room for the next four saves."""
     use: Use = Use.YES
     disk_trouble: str = ""
     """A sentence if its disk is sick. The queue in front of such a disk may never move, so nobody waits for it."""

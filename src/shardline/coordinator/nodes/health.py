@@ -14,13 +14,16 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from shardline.format.records import STORE_KEY, TERM_SHIFT, RecordCopy, SaveId, Term
-from shardline.limits import LATE_NODE_SECONDS, NODE_POLL_SECONDS
+from shardline.format.segments import RECORDS_BYTES_MAX
+from shardline.limits import LATE_NODE_SECONDS, NODE_POLL_SECONDS, RESERVED_BYTES, SEGMENT_SECTIONS_MAX
 from shardline.protocol.coordinator_api import Use
 from shardline.protocol.node_api import Cursor, DiskFault, NodeReport
 from shardline.runtime import clock
 
 _ANSWERS_REMEMBERED = 4
 _HESITANT_POLLS = 3
+_ROOM_STEPS = 8
+"""A disk's room is rounded up to so many steps, since each change of its weight is sent to every host."""
 
 
 class HealthState(enum.IntEnum):
@@ -70,6 +73,8 @@ class Evidence(NamedTuple):
     blame: str = ""
     """What the hosts held against the node in a recent save."""
     saves_to_sit_out: int = 0
+    takes_smaller_fragments: bool = False
+    """Its disk is too full for a large fragment, but has about as much room as another that saves still use."""
 
 
 class NodeHealth(NamedTuple):
@@ -109,7 +114,11 @@ def conclude_health(seen: Evidence) -> NodeHealth:
     if seen.why_down:
         found[HealthState.DOWN] = f"{seen.name} is down: {seen.why_down.rstrip('.')}."
     state = max(found)
-    saves, repair, reads = map(max, zip(*(_USES[each] for each in found), strict=True))
+    uses = {each: _USES[each] for each in found}
+    if fault and fault.kind == "full" and seen.takes_smaller_fragments:
+        # If saves went around it, they would fill the other disks, and then fail although the store has room.
+        uses[HealthState.READ_ONLY] = (Use.YES, Use.NO, Use.YES)
+    saves, repair, reads = map(max, zip(*uses.values(), strict=True))
     is_worth_waiting_for = not (seen.why_down or fault or seen.has_missed_polls)
     can_free_space = not seen.why_down and (fault is None or fault.kind == "full")
     return NodeHealth(
@@ -218,6 +227,13 @@ class NodeState:
             return self.node_report.address == self.address  # or else this same node has a new --advertise
         return not self.why_down  # it has yet to be asked
 
+    def room(self, headroom: float) -> float:
+        """From 0 for a full disk, to 1 if twice its headroom is free. `headroom` is a fraction of the disk's size."""
+        if self.node_report is None or not (wanted := 2 * headroom * self.node_report.total_bytes):
+            return 1
+        steps = math.ceil(_ROOM_STEPS * (self.node_report.free_bytes - RESERVED_BYTES) / wanted)
+        return min(max(steps, 0) / _ROOM_STEPS, 1)
+
     def is_up_as(self, address: str, process_id: int) -> bool:
         return (
             self.up
@@ -237,6 +253,19 @@ class NodeState:
 
     def has_refused(self, record_copy: RecordCopy) -> bool:
         return self.refused_versions.get(record_copy.key, 0) >= record_copy.version
+
+
+def takes_smaller_fragments(node: NodeState, others: Iterable[NodeState]) -> bool:
+    """Whether a disk that counts as full has at least half the room of the fullest disk that does not.
+
+    A disk that refuses writes although any fragment would fit has another limit, such as a quota.
+    """
+    if not (node.disk_fault and node.disk_fault.kind == "full" and node.node_report):
+        return False
+    room = node.node_report.free_bytes - RESERVED_BYTES
+    frees = (each.node_report.free_bytes for each in others if each.node_report and not each.disk_fault)
+    is_refused_for_size = 0 < room < SEGMENT_SECTIONS_MAX * RECORDS_BYTES_MAX
+    return is_refused_for_size and any(2 * room >= free - RESERVED_BYTES for free in frees)
 
 
 def domain_sizes(nodes: Iterable[NodeState]) -> tuple[int, ...]:

@@ -17,7 +17,14 @@ from typing import TypeVar
 
 from shardline.coordinator.nodes.admission import Admission
 from shardline.coordinator.nodes.fragment_map import FragmentMap
-from shardline.coordinator.nodes.health import HEALTHY, NodeHealth, NodeState, conclude_health, count_domains
+from shardline.coordinator.nodes.health import (
+    HEALTHY,
+    NodeHealth,
+    NodeState,
+    conclude_health,
+    count_domains,
+    takes_smaller_fragments,
+)
 from shardline.coordinator.nodes.suspects import Suspects
 from shardline.coordinator.status import problems
 from shardline.errors import (
@@ -166,6 +173,9 @@ class NodeRegistry:
             evidence = own._replace(most_keep_answering=most_keep_answering, most_answer_promptly=most_answer_promptly)
             if suspicion := suspicions.get(node.name):
                 evidence = evidence._replace(blame=suspicion.reason, saves_to_sit_out=suspicion.saves_left)
+            evidence = evidence._replace(
+                takes_smaller_fragments=takes_smaller_fragments(node, (each for each in nodes if each.up))
+            )
             health[node] = conclude_health(evidence)
         return health
 
@@ -183,7 +193,8 @@ class NodeRegistry:
         largest, rows = max(sizes.values(), default=1), dict[str, NodeRow]()
         # Those that are offered come first, since a node that is down may have left its address to another.
         for node in (*offered, *(node for node in self.in_service() if health[node].disk_trouble)):
-            weight = max(1, round(100 * sizes.get(node, 0) / largest))
+            # A disk that is nearly full gets less. Once a few were full, stripes would narrow and need still more room.
+            weight = max(1, round(100 * node.room(self.headroom) * sizes.get(node, 0) / largest))
             rows.setdefault(node.address, NodeRow(node.domain, weight, health[node].saves, health[node].disk_trouble))
         return NodeSet(rows, total)
 
