@@ -158,6 +158,8 @@ class HostStatus(Message):
     """How many of the first `refusals` an earlier leader has heard, and so has already logged and counted."""
     seconds_since_commit: Seconds = 0
     """Before the first commit, since the launch began here. A new leader times the next commit from this."""
+    released: list[Attempt] = []
+    """Snapshots that the leader still lists, but that a deposed leader has let this host drop. None can be uploaded."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]
@@ -208,7 +210,7 @@ class NodeRow(msgspec.Struct, frozen=True, array_like=True):
 
     domain: str
     weight: int = 1
-    """The size of its disk, in percent of the largest."""
+    """The size of its disk, in percent of the largest. It is less if the disk lacks room for the next four saves."""
     use: Use = Use.YES
     disk_trouble: str = ""
     """A sentence if its disk is sick. The queue in front of such a disk may never move, so nobody waits for it."""
@@ -274,6 +276,8 @@ class LaunchView(msgspec.Struct):
     successor: Successor | None = None
     is_forgotten: bool = False
     """The catalog has no record of the launch, so it can pin nothing for a restore."""
+    barred_sequence: int = 0
+    """The newest snapshot would replace a kept step. An agent that must stop does not wait for it or for older ones."""
 
 
 class Watched(Message):

@@ -11,7 +11,7 @@ import numpy as np
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
-from shardline.coordinator.launch.barrier import PartHolder, SaveBarrier
+from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
@@ -107,7 +107,9 @@ class Saves:
                 self._add(host_save, host_status.agent, now)
                 if host_save.layout_digest and host_save.layout_digest not in self._planner.layouts:
                     unknown.append(host_save.layout_digest)
-        self._notice_releases(host_status)
+        for attempt in host_status.released:
+            if attempt in self.live:
+                self.live[attempt].barrier.note_release(host_status.agent)
         return unknown
 
     def awaits_hosts(self, now: float) -> bool:
@@ -130,6 +132,13 @@ class Saves:
         record = self.record
         newer = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
         return [each for each in newer if not (each.is_given_up or rules.why_undone(record, each.attempt))]
+
+    def barred_sequence(self) -> int:
+        """The newest snapshot's sequence, if its commit has failed and will fail until an operator acts. Else 0."""
+        if not (self.commit_failure and (uncommitted := self.uncommitted_snapshots())):
+            return 0
+        is_protected = rules.is_protected(self._records.run(self._launch.run), uncommitted[-1].attempt.step)
+        return uncommitted[-1].sequence if is_protected and not self.membership.may_overwrite() else 0
 
     def opened(self) -> LeaderSave | None:
         """The save or snapshot that is open in the catalog."""
@@ -176,18 +185,6 @@ class Saves:
                 save.move(StateOnLeader.STAGED)
                 self.schedule.note_snapshot(now)
             save.outcome = "held" if host_save.status.outcome == "held" else save.outcome or host_save.status.outcome
-
-    def _notice_releases(self, host_status: HostStatus) -> None:
-        """A deposed leader can release a snapshot after its hosts have told us of it. We would wait for its upload.
-
-        A status that was held up lacks the newest snapshots too, so only a gap before a later one counts.
-        """
-        for is_mirror in (False, True):
-            parts = {each.attempt: each for each in host_status.saves if each.is_mirror == is_mirror}
-            newest = max((each.status.sequence for each in parts.values() if each.status), default=0)
-            for snapshot in self.snapshots():
-                if snapshot.sequence < newest and snapshot.attempt not in parts:
-                    snapshot.barrier.note_release(PartHolder(host_status.agent, is_mirror))
 
     async def _step(self, save: LeaderSave, fenced: str = "", opens: bool = False) -> None:
         """Take one save as far as it can go now. Whatever goes wrong on the way fails that save alone."""
