@@ -523,7 +523,9 @@ Each sweep ran fresh seeds on the code that had the fixes for the one before. A 
 | 10405462 | Only the lost host had heard that a snapshot was held. The new leader took it for staged, and released it for a newer one that lacked that host. | The newest snapshot that needs no silent host stays too. |
 | 10117786 | A process that reused a launch's name ended a new leader's wait for the launch's real host. | The leader compares the roster, and not the number of ranks. |
 | 10004614 | With one slow node, each try at a rescue ended at the dead job's `save_deadline` of 3 s. | A rescue gets the 30 s more that the restart waits anyway. |
-| 10411261 | A deposed leader released a snapshot that the new one then opened, and waited for until its deadline. | The leader notices that a host lists a later snapshot and not this one. A job that takes no further snapshot can still wait. |
+| 10411261 | A deposed leader released a snapshot that the new one then opened, and waited for until its deadline. | At first the leader looked for a gap in a host's list, which a job that takes no further snapshot never shows. The host now names what it has dropped. |
+| 10403884 | Agents that had to stop waited ten minutes for another run's snapshot, which would replace a kept step. | The leader's view says so while the step is kept, and they stop. It does not give the snapshot up, since other hosts can keep it for the operator. |
+| 10305714 | The emptiest disk had refused one large rebuild and so counted as full, and saves filled all the others. | [Saves still use such a disk, and fuller disks get less](nearly-full-disks.md). |
 | 10403827 | A deposed leader did not know its successor's checkpoint, and called the pin expired. | It first checks that it leads. |
 | 10407209 | A rolled-back etcd gave the leader's revision to another coordinator's claim, so both led. | The leader also compares the address. |
 | 10103295 | A rollback erased a launch's record, and its restore waited for the whole timeout. | The restore fails at once. |
@@ -542,8 +544,7 @@ Seeds 10106347, 10108909, 10111057, 10112037 and 10501521 [were closed later](wh
 
 These are open:
 
-- **10305714, and probably 10300548, 10103631 and 10112010.** With room for three fragments on each disk, placement ignores the free space, and a writer that meets full disks narrows its stripe into still larger fragments. The save fails.
-- **10403884.** Agents that must stop also hold another run's snapshot, which would replace a kept step, so they wait their ten minutes. The drill allows 45 s.
+- **A save can still fail on a store that has exactly enough room.** One case of `test_room.py` [shows that, and fails](nearly-full-disks.md#what-is-open). We did not trace 10300548, 10103631 and 10112010 to their ends.
 
 ## `describe`, changed states, and floors that are aimed at
 
