@@ -2,8 +2,8 @@
 
     python benchmarks/node_rate.py --tls
 
-Several client processes send fragments to one real node, which checks every block. Its files are in memory, which keeps
-the disk out of it. Prints a line of JSON for each round.
+Several client processes each stream a fragment to one real node, which checks every block. Its files are in memory,
+which keeps the disk out of it. Prints a line of JSON for each round.
 """
 
 import asyncio
@@ -25,50 +25,55 @@ from shardline.bench.job import own_store, unwind_on_signals
 from shardline.format.records import SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import SECTION_BYTES
-from shardline.protocol.messages import Done
-from shardline.protocol.node_api import Fragment, PutFragment
+from shardline.protocol.node_api import Fragment
 from shardline.rpc.client import Client
 from shardline.rpc.config import token_from_environment
 from shardline.runtime.buffers import carve
+from shardline.storage.stream import FragmentStream
 
 
 @cache
-def coded_sections(count: int) -> list[tuple[Segment, bytes]]:
-    """Return the first fragment of each of so many segments. A client makes them once, and then only sends."""
+def coded_fragment(sections: int) -> tuple[Segment, list[bytes]]:
+    """Return a segment, and each section of its first fragment. A client makes them once, and then only sends."""
     data, room, coded = os.urandom(SECTION_BYTES), memoryview(bytearray(2 * SECTION_BYTES)), []
-    for _ in range(count):
-        segment = Segment(secrets.randbits(56), SECTION_BYTES, 4, 2)
-        encode(segment, spans_of(data), fragments := carve(room, 6, segment.fragment_size))
-        coded.append((segment, bytes(fragments[0])))
-    return coded
+    segment = Segment(secrets.randbits(56), sections * SECTION_BYTES, 4, 2)
+    for section in range(sections):
+        records = carve(room, segment.width, segment.records_size(segment.section(section)))
+        encode(segment, spans_of(data), records, section)
+        coded.append(bytes(records[0]))
+    return segment, coded
 
 
-def send(address: str, count: int) -> int:
-    save = SaveId("bench", 1 + secrets.randbits(40))
+def send(address: str, sections: int) -> int:
+    segment, coded = coded_fragment(sections)
 
-    async def put_all() -> None:
-        client = Client(token_from_environment())
-        for segment, fragment in coded_sections(count):
-            await client.call(address, PutFragment(Fragment(save, segment, 0)), Done, payload=memoryview(fragment))
+    async def stream_all() -> None:
+        client, fragment = (
+            Client(token_from_environment()),
+            Fragment(SaveId("bench", 1 + secrets.randbits(40)), segment, 0),
+        )
+        stream = FragmentStream(client, address, fragment, lambda _: None)
+        for records in coded:
+            await stream.send(memoryview(records))
         client.close()
 
-    asyncio.run(put_all())
-    return sum(len(fragment) for _, fragment in coded_sections(count))
+    asyncio.run(stream_all())
+    return segment.fragment_size
 
 
-def main(clients: int = 12, fragments: int = 32, rounds: int = 3, tls: bool = False) -> None:
+def main(clients: int = 12, sections: int = 32, rounds: int = 3, tls: bool = False) -> None:
     unwind_on_signals()
     with (
         encrypting(tls),
         own_store(Path("/dev/shm")) as store,
-        ProcessPoolExecutor(clients, initializer=partial(coded_sections, fragments)) as pool,
+        ProcessPoolExecutor(clients, initializer=partial(coded_fragment, sections)) as pool,
     ):
         node = store.process("node-0")
         addresses = [f"127.0.0.1:{node.port}"] * clients
         for number in range(-1, rounds):  # The first round is not counted, since it waits for the clients to start.
             with meters.cpu(figures := Figures(), "node", [node.pid]):
                 started = time.monotonic()
-                gb = sum(pool.map(send, addresses, [fragments] * clients)) / 1e9
+                gb = sum(pool.map(send, addresses, [sections] * clients)) / 1e9
                 seconds = time.monotonic() - started
             line = {"gb_per_second": gb / seconds, "node_cpu_seconds_a_gb": figures["node_cpu_seconds"] / gb}
             if number >= 0:
