@@ -106,12 +106,16 @@ class Restore:
 
 @dataclass
 class Rewind:
+    """A launch's rewind happens once for all its ranks, after the first has asked and before any has returned."""
+
     run: str
     step: int
     launch: Launch | None
     """None for an operator's."""
     began: float
     ended: float = math.inf
+    number: int = 0
+    """Which of the launch's restores it is."""
 
 
 class Listing(NamedTuple):
@@ -160,6 +164,14 @@ class History:
         return self.versions.setdefault(
             (launch, restores, step), Version(launch, restores, step, len(self.versions) + 1)
         )
+
+    def note_rewind(self, launch: Launch, number: int, step: int, now: float) -> Rewind:
+        """Record that a rank asks for a rewind, unless another rank has asked for the same one."""
+        for rewind in self.rewinds:
+            if (rewind.launch, rewind.number, rewind.step) == (launch, number, step):
+                return rewind
+        self.rewinds.append(Rewind(launch.run, step, launch, now, number=number))
+        return self.rewinds[-1]
 
     def identify(self, restored: NDArray[np.int64], blank: NDArray[np.int64]) -> list[Version | None]:
         """The versions that the items come from. `blank` is the same box of version 0. None stands for garbage."""

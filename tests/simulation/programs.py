@@ -15,7 +15,7 @@ from shardline.runtime.tasks import Notifier
 from shardline.worker.continuity import ProcessMemory
 from shardline.worker.outcome import Save
 from simulation.cluster import Cluster
-from simulation.history import History, Launch, Restore, Rewind, SaveCall, Version, box_of
+from simulation.history import History, Launch, Restore, SaveCall, Version, box_of
 from simulation.loop import Process
 from simulation.snapshot_checks import check_close, check_skip
 from simulation.worker import Worker
@@ -279,9 +279,9 @@ class Job:
             action.step = cluster.random.choice([each.step for each in history.committed(launch.run)[-3:]] or [1])
         restore = Restore(launch, worker.protocol.member.restores_done, action.step, cluster.loop.now)
         history.restores.append(restore)
-        rewind = Rewind(launch.run, action.step or 0, launch, cluster.loop.now)
+        rewind = None
         if action.verb == "rewind":
-            history.rewinds.append(rewind)
+            rewind = history.note_rewind(launch, restore.number, action.step or 0, cluster.loop.now)
         state, garbled = self._state(self._axes[1], rank, 0), cluster.network.garbled
         cluster.note(f"{action.verb} {action.step or 'latest'}")
         try:
@@ -308,7 +308,9 @@ class Job:
                 cluster.violate("safety", "bytes" if "garbage" in what else "one step", f"a restore got {what}")
             elif version.step != step or action.step not in (None, step) or version.launch.run != launch.run:
                 cluster.violate("safety", "one step", f"a restore got {version}, and says that it is step {step}")
-        restore.ended = rewind.ended = cluster.loop.now
+        restore.ended = cluster.loop.now
+        if rewind:
+            rewind.ended = min(rewind.ended, restore.ended)
         return cluster.note(f"has restored {restore.version}")
 
     def _may_have_expired(self, restore: Restore) -> bool:
