@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 from unittest import mock
 
+import msgspec
 import pytest
 
 from shardline.coordinator.nodes.health import NodeState
@@ -51,3 +52,34 @@ def test_a_segment_can_turn_to_every_node_and_stand_ins_vary() -> None:
     orders = [placement_order(servers(1), {}, Stripe(8, 2, 1), "run 1", number) for number in range(100)]
     assert all(sorted(order) == sorted(servers(1)) for order in orders)
     assert len({order[10] for order in orders}) > 32
+
+
+def test_a_save_of_two_segments_gives_nearly_full_disks_exactly_their_shares() -> None:
+    weights = dict(zip("abcdefg", [40, 40, 40, 40, 80, 80, 80], strict=True))
+    domains, stripe = {node: node for node in weights}, Stripe(3, 2, 1)
+    for seed in map(str, range(200)):
+        orders = [placement_order(domains, weights, stripe, seed, number, weights) for number in range(2)]
+        assert sorted(orders[0][:5] + orders[1][:5]) == list("abcdeeffgg")
+
+
+@pytest.mark.parametrize("steps", [1, 8])
+def test_nearly_full_disks_share_a_large_save_by_their_room_and_their_partners_still_vary(steps: int) -> None:
+    domains, stripe = servers(1), Stripe(8, 2, 1)
+    weights = {node: round(12.5 * (1 + number % steps)) for number, node in enumerate(domains)}
+    stripes = [placement_order(domains, weights, stripe, "", each, domains)[:10] for each in range(2560)]
+    load = Counter(node for each in stripes for node in each)
+    fills = [load[node] / weight for node, weight in weights.items()]
+    assert max(fills) <= 1.03 * min(fills)
+    for node in domains:
+        partners = Counter(partner for each in stripes if node in each for partner in each if partner != node)
+        assert max(partners.values()) <= 0.5 * load[node]
+
+
+def test_the_leader_says_nothing_of_nearly_full_disks_until_there_is_one() -> None:
+    registry = NodeRegistry(mock.Mock(), mock.Mock())
+    reports = {name: mock.Mock(total_bytes=10**12, free_bytes=10**11 * 5) for name in "abc"}
+    registry.nodes = {name: NodeState(name, name, True, node_report=reports[name]) for name in reports}
+    registry.headroom = 0.1
+    assert list(msgspec.msgpack.decode(msgspec.msgpack.encode(registry.node_set(3)))) == ["rows", "total"]
+    reports["b"].free_bytes = 10**11
+    assert [registry.nodes["b"].address] == list(registry.node_set(3).nearly_full)

@@ -216,11 +216,13 @@ class NodeRow(msgspec.Struct, frozen=True, array_like=True):
     """A sentence if its disk is sick. The queue in front of such a disk may never move, so nobody waits for it."""
 
 
-class NodeSet(msgspec.Struct, frozen=True):
+class NodeSet(msgspec.Struct, frozen=True, omit_defaults=True):
     rows: dict[str, NodeRow]
     """By address. A node that saves must not use is listed only if its disk is sick, so that an error can say so."""
     total: int
     """How many failure domains the code is chosen for. More may be up, or fewer."""
+    nearly_full: tuple[str, ...] = ()
+    """The nodes whose weight is less for lack of room."""
 
     def domains_by_node(self, at_worst: Use = Use.LAST_RESORT) -> dict[str, str]:
         return {node: row.domain for node, row in self.rows.items() if row.use <= at_worst}

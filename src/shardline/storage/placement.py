@@ -17,6 +17,9 @@ from shardline.format.segments import K_MAX, M_MAX
 
 _STRIPES_IN_A_DEAL = 1024
 """A host must compute all stripes before its own, so the sequence (a "deal") starts afresh after this many."""
+_EXACT_PERIODS = 8
+"""In so many first periods of a deal, a nearly full disk has only enough jitter to break ties."""
+_TIE_JITTER = 0.001
 _Due = tuple[float, int, str, str, int]
 """When a node is next due, and in which of its periods; then the node, its domain and its weight."""
 
@@ -80,7 +83,12 @@ def stripe_width(domain_sizes: tuple[int, ...], nodes_planned: int) -> int:
 
 
 def placement_order(
-    domains: Mapping[str, str], weights: Mapping[str, int], stripe: Stripe, seed: str, number: int
+    domains: Mapping[str, str],
+    weights: Mapping[str, int],
+    stripe: Stripe,
+    seed: str,
+    number: int,
+    nearly_full: Collection[str] = (),
 ) -> list[str]:
     """The order in which the segment of that number tries the nodes, which are given with their domains.
 
@@ -89,7 +97,7 @@ def placement_order(
     """
     deal, turn = divmod(number, _STRIPES_IN_A_DEAL)
     nodes = tuple((node, domain, weights.get(node, 1)) for node, domain in domains.items())
-    dealt = _deal(nodes, stripe, f"{seed} {deal}", 1 << turn.bit_length())[turn]
+    dealt = _deal(nodes, frozenset(nearly_full), stripe, f"{seed} {deal}", 1 << turn.bit_length())[turn]
     draw = Random(f"{seed} {deal} {turn}")
     waits = {node: draw.expovariate(weight) for node, _, weight in nodes if node not in dealt}
     return [*dealt, *sorted(waits, key=waits.__getitem__)]
@@ -108,21 +116,32 @@ def first_with_room(
 
 
 @lru_cache(8)
-def _deal(nodes: tuple[tuple[str, str, int], ...], stripe: Stripe, seed: str, count: int) -> list[list[str]]:
+def _deal(
+    nodes: tuple[tuple[str, str, int], ...], nearly_full: frozenset[str], stripe: Stripe, seed: str, count: int
+) -> list[list[str]]:
     """The first `count` stripes, by stride scheduling with jitter.
 
     A node is due once in each period of 1 / weight, which keeps its load within a fragment or two of its share. It is
     due at a random moment of the period, so its partners vary, and the repair of a lost node reads from all the others.
+
+    In a save of few segments, one fragment too many can fill a nearly full disk. So at first such a disk is due at the
+    end of its period, and each stripe takes the disks that will then have used the least part of their room.
     """
+
+    def due_in(period: int, node: str, domain: str, weight: int) -> _Due:
+        is_exact = period < _EXACT_PERIODS and node in nearly_full
+        moment = 1 - _TIE_JITTER * draw.random() if is_exact else draw.random()
+        return (period + moment) / weight, period, node, domain, weight
+
     draw, stripes, parities = Random(seed), [], dict.fromkeys((node for node, _, _ in nodes), 0.0)
-    queue = sorted((draw.random() / weight, 0, node, domain, weight) for node, domain, weight in nodes)
+    queue = sorted(due_in(0, node, domain, weight) for node, domain, weight in nodes)
     for _ in range(count):
         chosen, passed_over, taken = list[_Due](), list[_Due](), list[str]()
         while queue and len(chosen) < stripe.k + stripe.m:
             _, period, node, domain, weight = due = heappop(queue)
             if taken.count(domain) < stripe.per_domain:
                 taken.append(domain)
-                chosen.append(((period + 1 + draw.random()) / weight, period + 1, node, domain, weight))
+                chosen.append(due_in(period + 1, node, domain, weight))
             else:
                 passed_over.append(due)
         for due in chosen + passed_over:

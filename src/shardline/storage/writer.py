@@ -229,8 +229,8 @@ class SegmentWriter:
             yield records
 
     def _placement_order(self, domains: dict[str, str], stripe: Stripe, number: int) -> list[str]:
-        seed = f"{self._save.run} {self._save.serial}"
-        return placement_order(domains, self._nodes().weights(), stripe, seed, number)
+        nodes, seed = self._nodes(), f"{self._save.run} {self._save.serial}"
+        return placement_order(domains, nodes.weights(), stripe, seed, number, nodes.nearly_full)
 
     def _new_streams(self, segment: Segment, others: list[FragmentStream], nodes: list[str]) -> list[FragmentStream]:
         """Give each fragment that the other streams do not carry to one of the nodes, as far as those go."""

@@ -200,7 +200,7 @@ class NodeRegistry:
             # A disk that is nearly full gets less. Once a few were full, stripes would narrow and need still more room.
             weight = max(1, round(100 * node.room(self.headroom) * sizes.get(node, 0) / largest))
             rows.setdefault(node.address, NodeRow(node.domain, weight, health[node].saves, health[node].disk_trouble))
-        return NodeSet(rows, total)
+        return NodeSet(rows, total, tuple(node.address for node in offered if node.room(self.headroom) < 1))
 
     def why_saves_are_refused(self) -> str:
         """Return a reason if all nodes are in one domain. Nodes that are down count, since a save waits for them."""
