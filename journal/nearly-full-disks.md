@@ -26,11 +26,28 @@ So we ran the aftermath with no storm, after one save that was made while four o
 The first rule failed because the largest run was not the one that saved. The losing designs were not committed.
 A weight has eight steps, because each change goes to every host. A store with room for fewer than four saves changes each node's weight about twice in a save. We have not measured what that costs at 5 TB.
 
-## What is open
+## Weights alone were not enough
 
 `test_saves_go_first_to_the_disks_that_have_most_room` gives the disks room for exactly the 30 fragments of three saves, and tries twelve names for the run.
 Three of them failed before. None failed with the weights, and we chose four saves over two (five failed) and six (one failed) for that reason. That was mostly luck:
-after other changes had been merged, **case 8 fails**, and of 40 names 2 fail with the weights and 4 without. Squaring the weights did not help (3 of 40).
+after other changes had been merged, case 8 failed, and of 40 names 2 failed with the weights and 4 without. Squaring the weights did not help (3 of 40).
 
-A save of two segments is too small for weights to decide its placement. In case 8 one segment takes the last room of all four small disks. The other has three disks left, narrows its stripe, and no longer fits.
-A cure would have the writer choose by each disk's free bytes. We left the case as it is.
+In case 8 one segment took the last room of all four small disks. The other had three disks left, narrowed its stripe, and no longer fitted.
+We thought that the writer would need each disk's free bytes. It does not, since the weight of a nearly full disk already follows them. The cause was the jitter in placement.
+A node is due at a random moment of its period, so its load is only within a fragment or two of its share. That is nothing in a save of 2,560 segments, but here it is all the room of a disk.
+
+The leader now names the nearly full disks, and such a disk is due at the end of its period. Each stripe then takes the disks that will have used the least part of their room. The case itself is unchanged.
+
+| Design | Names that fail | The most of a node's stripes that one partner shares |
+|---|--:|--:|
+| Weights alone | 2 of 60 | 37% |
+| No jitter for nearly full disks, except to break ties | 0 of 120 | 89% |
+| **The same, but only in a disk's first eight periods of a deal** | 0 of 200 | 32% |
+
+The last column is for 2,560 segments of 8+2 on 64 nearly full disks, and gives the worst of three sets of weights. With no jitter at all, disks of like weight keep meeting, so a repair would lean on a few of them. That design was not committed.
+We first put a flag in each node's row, but msgspec does not leave out the defaults of such a row, so every store would have sent a byte more for each node. The list in `NodeSet` is left out while it is empty.
+With no nearly full disk, all 2,560 orders were the same as before for each of the three sets of weights. Forty seeds of the aftermath "nearly full disks" had no violation, and nor had forty ordinary ones.
+
+## What is open
+
+Weights have eight steps and are as old as the last poll, and runs that save at the same time do not know of each other. So a save that needs the very last fragments of a store's room can still fail. It then fails cleanly, and earlier checkpoints stay whole.
