@@ -315,3 +315,8 @@ The floors on commits, restores and bytes never make a store go on. [The checker
 ## `describe` and a save in flight
 
 `test_describe_waits_for_the_save_in_flight` pinned a wait that [stopped a sound job](changed-states.md#describe-begins-the-restore), and that wait is gone. Its successor checks that `describe` does not wait for a save that lacks a rank.
+
+## A rewind that the simulator counted once for each rank
+
+In seed 13007106 one rank rewound to step 2, an operator then rewound to step 3, and only then did the launch's other rank make its call. The store rewinds once, at the first rank's call, but the check took the late call for a new rewind.
+It now records one rewind for each launch and restore, as the history checker does. `test_late_rewind.py` plants a lost rewind of each kind. The old check missed the operator's, and the new one finds both. A second reader agrees.
