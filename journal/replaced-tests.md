@@ -315,3 +315,9 @@ The floors on commits, restores and bytes never make a store go on. [The checker
 ## `describe` and a save in flight
 
 `test_describe_waits_for_the_save_in_flight` pinned a wait that [stopped a sound job](changed-states.md#describe-begins-the-restore), and that wait is gone. Its successor checks that `describe` does not wait for a save that lacks a rank.
+
+## A restore between two samples of the faults
+
+The excuse "two domains failed during the rescue" needs a sample of the real faults from within the restore, and the check took one every 0.25 s. In seed 13002412 all three domains were full for good,
+the commit was stuck, and the restore took 0.18 s, so the check saw no fault. It now also samples the storage at the first message after a restore begins. The excuse's conditions are unchanged.
+A new case shows that the leader's word is still no excuse with one full domain or none.

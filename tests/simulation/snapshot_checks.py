@@ -72,7 +72,8 @@ class SnapshotChecks:
         """For each host and each failure domain, the times of the samples that found a fault there."""
         self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
-        cluster.taps += [self._check_memory, self._note_copies]
+        self._restores_sampled = 0
+        cluster.taps += [self._check_memory, self._note_copies, self._sample_new_restores]
         self._sample()
 
     def follow(self, before: Run, run: Run) -> None:
@@ -211,14 +212,29 @@ class SnapshotChecks:
         return self._cluster.excuses("catalog lost under a snapshot", since <= self.catalog_lost_at <= until)
 
     def _sample(self) -> None:
+        cluster = self._cluster
+        for host in self._faulty_machines().intersection(cluster.hosts):
+            self._unreachable[host].append(cluster.loop.now)
+        self._sample_storage()
+        cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
+
+    def _sample_new_restores(self, *_: object) -> None:
+        """A restore can begin and end between two samples, so the first message after it began brings another."""
+        if self._restores_sampled < len(self._history.restores):
+            self._restores_sampled = len(self._history.restores)
+            self._sample_storage()
+
+    def _faulty_machines(self) -> set[str]:
         cluster, network = self._cluster, self._cluster.network
         faulty = network.dark | {machine for machine, seconds in network.delays.items() if seconds > 1}
         faulty |= {each.machine for each in cluster.processes.values() if each.is_alive and not each.is_running}
         for these, those in network.cuts:
             if not {*these, *those}.isdisjoint(cluster.coordinators):
                 faulty |= these | those
-        for host in faulty.intersection(cluster.hosts):
-            self._unreachable[host].append(cluster.loop.now)
+        return faulty
+
+    def _sample_storage(self) -> None:
+        cluster, network, faulty = self._cluster, self._cluster.network, self._faulty_machines()
         store, ailments = self._store(), ("is_hung", "is_full", "is_read_only", "fails_syncs", "capacity")
         faulty |= network.garbling | {machine for cut in network.cuts for side in cut for machine in side}
         for name, machine in cluster.nodes.items():
@@ -227,7 +243,6 @@ class SnapshotChecks:
             is_garbled = not network.garbling.isdisjoint([*cluster.hosts, *cluster.coordinators])
             if is_away or is_sick or is_garbled or machine in faulty or not cluster.is_alive(name):
                 self._storage_trouble[machine].append(cluster.loop.now)
-        cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
         for launch in launches_on(self._cluster, sender.machine) if isinstance(message, HostStatus | Relay) else ():

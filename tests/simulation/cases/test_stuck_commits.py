@@ -1,9 +1,11 @@
 """The disks stop taking writes between a commit's write to the catalog and its copies to the witnesses."""
 
 import asyncio
+import logging
 
 import pytest
 
+from shardline.coordinator.launch.state import LaunchState
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import PutRecordCopies
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, restored_step, start
@@ -59,6 +61,42 @@ def test_restores_get_the_last_settled_step_until_the_commit_has_its_witnesses(
         assert await read_after(0) == 2
 
     play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("delay", [0, 0.06, 0.12, 0.18])
+def test_a_quick_restart_beside_a_dead_job_s_stuck_snapshot_breaks_no_promise(delay: float) -> None:
+    """The check missed the full disks if the whole restore fell between two of its samples."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("save"), Action("snapshot", after_seconds=2), FOR_GOOD])
+        assert await outcomes(job, 2) == ["committed", "held"]
+        job.kill()
+        await fill_disks_in_the_next_commit(cluster)
+        await asyncio.sleep(35 + delay)
+        assert await restored_step(cluster, history) == 1
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("full_domains", [0, 1])
+def test_the_check_does_not_take_the_leader_s_word_that_it_cannot_commit(
+    monkeypatch: pytest.MonkeyPatch, full_domains: int
+) -> None:
+    def give_up(*_: object) -> bool:
+        logging.getLogger("shardline").warning("A restore did not wait: the store cannot commit it.")
+        return False
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("save"), Action("snapshot", after_seconds=2), FOR_GOOD])
+        await outcomes(job, 2)
+        cluster.drives["node0"].is_full = bool(full_domains)
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.5))
+        job.kill()
+        assert await restored_step(cluster, history) == 1
+
+    monkeypatch.setattr(LaunchState, "_must_wait", give_up)
+    with pytest.raises(AssertionError, match="fifth promise"):
+        play(script, Shape(domains=3, hosts=2))
 
 
 def test_a_restart_that_went_on_without_a_stuck_commit_saves_once_it_has_settled() -> None:
