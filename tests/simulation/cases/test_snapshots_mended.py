@@ -7,6 +7,7 @@ import pytest
 
 from shardline.admin.client import until_committed
 from shardline.coordinator.records.store import Records
+from shardline.errors import NotSavedError
 from shardline.format.records import Run
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep
@@ -422,6 +423,35 @@ def test_a_flush_waits_for_a_save_that_has_taken_the_arena_and_is_still_copying(
         stage = WorkerProtocol.stage
         monkeypatch.setattr(WorkerProtocol, "stage", lambda *arguments: cluster.loop.call_later(4, stage, *arguments))
         assert await flushing == 4
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_flush_gives_a_host_that_was_already_silent_time_to_return(returns: bool) -> None:
+    """The flush failed at once, though the link was back and the host was only looking for the leader."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, [Action("snapshot"), Action("snapshot", after_seconds=1), FOR_GOOD])
+        await outcomes(job, 1)
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
+        await next_message(cluster, "BeginMirror", 5)
+        others = set(cluster.machines()) - {"host0"}
+        cluster.network.cuts += [({"host0"}, others), (others, {"host0"})]
+        await asyncio.sleep(15)
+
+        async def flush() -> int | str | None:
+            try:
+                return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
+            except NotSavedError:
+                return "not saved"
+
+        flushing = cluster.new_process("flush", "laptop").spawn(flush())
+        await asyncio.sleep(1)
+        if returns:
+            cluster.network.cuts.clear()
+            cluster.network.retransmit()
+        assert await asyncio.wait_for(flushing, 12) == (2 if returns else "not saved")
 
     play(script, Shape(domains=3, hosts=2))
 

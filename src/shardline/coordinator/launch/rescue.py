@@ -143,9 +143,17 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -
     wanted = [each for each in candidates if each.sequence >= target[1] or each.state is StateOnLeader.COLLECTING]
     # If a host has only just lost its part, that save may still be copying, and so be unknown to us.
     may_be_copying = owner and now - owner.part_lost_at < LOST_HOST_SECONDS
-    if owner is None or (not may_be_copying and all(is_lost(each, now) for each in wanted)):
+    may_return = owner and wanted and _awaits_silent_hosts(owner, wanted[0], now)
+    if owner is None or (not (may_be_copying or may_return) and all(is_lost(each, now) for each in wanted)):
         cause = rules.why_fenced(run, record) or why or "The job has rolled it back, or its hosts do not answer."
         raise NotSavedError(f"The newest snapshot of run {run.name!r} cannot be committed. {cause}")
     if not owner.schedule.is_requested:  # the leader has changed
         owner.schedule.request(target[1], False, now)
     return Flushed(False, target, None, owner.schedule.failures, why)
+
+
+def _awaits_silent_hosts(saves: Saves, save: LeaderSave, now: float) -> bool:
+    """A flush counts a host's silence from its own start, since a host that was cut off needs time to call again."""
+    now -= saves.membership.stalled_seconds(now)
+    save.flushed_at = min(save.flushed_at, now)
+    return now - save.flushed_at < LOST_HOST_SECONDS

@@ -84,6 +84,8 @@ class LeaderSave:
     """The agents that hold a part of it, and have been told to stop."""
     holds_up_since: float = math.inf
     """Since when a stopping agent has been waiting for this save, while in contact with the leader."""
+    flushed_at: float = math.inf
+    """When an operator first asked for its commit, on a clock that leaves out the leader's stalls."""
     is_given_up: bool = False
     """It is of no use any more, most often because a restart has gone ahead without it."""
 
