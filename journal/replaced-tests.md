@@ -320,3 +320,8 @@ The floors on commits, restores and bytes never make a store go on. [The checker
 
 In seed 13007106 one rank rewound to step 2, an operator then rewound to step 3, and only then did the launch's other rank make its call. The store rewinds once, at the first rank's call, but the check took the late call for a new rewind.
 It now records one rewind for each launch and restore, as the history checker does. `test_late_rewind.py` plants a lost rewind of each kind. The old check missed the operator's, and the new one finds both. A second reader agrees.
+## A restore between two samples of the faults
+
+The excuse "two domains failed during the rescue" needs a sample of the real faults from within the restore, and the check took one every 0.25 s. In seed 13002412 all three domains were full for good,
+the commit was stuck, and the restore took 0.18 s, so the check saw no fault. It now also samples the storage at the first message after a restore begins. The excuse's conditions are unchanged.
+A new case shows that the leader's word is still no excuse with one full domain or none.
