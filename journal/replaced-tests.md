@@ -324,4 +324,4 @@ It now records one rewind for each launch and restore, as the history checker do
 
 The excuse "two domains failed during the rescue" needs a sample of the real faults from within the restore, and the check took one every 0.25 s. In seed 13002412 all three domains were full for good,
 the commit was stuck, and the restore took 0.18 s, so the check saw no fault. It now also samples the storage at the first message after a restore begins. The excuse's conditions are unchanged.
-A new case shows that the leader's word is still no excuse with one full domain or none.
+A new case shows that the leader's word is still no excuse with one full domain or none. A second reader agrees.
