@@ -325,3 +325,7 @@ It now records one rewind for each launch and restore, as the history checker do
 The excuse "two domains failed during the rescue" needs a sample of the real faults from within the restore, and the check took one every 0.25 s. In seed 13002412 all three domains were full for good,
 the commit was stuck, and the restore took 0.18 s, so the check saw no fault. It now also samples the storage at the first message after a restore begins. The excuse's conditions are unchanged.
 A new case shows that the leader's word is still no excuse with one full domain or none. A second reader agrees.
+
+## Chunks that `show` counts
+
+`test_show_tells_how_each_tensor_is_cut` gave each host 50 neighbouring slices, which are now [stored as one chunk](many-names.md#joined-slices). The hosts now hold the slices in turn, so there are still 100 chunks, and the assertions are the same.

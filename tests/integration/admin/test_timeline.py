@@ -128,8 +128,9 @@ def test_show_tells_how_each_tensor_is_cut(healthy: Cluster) -> None:
     rows, wide = tensor_of(1, (1001, 6)), tensor_of(2, (3, 40))
 
     def state(rank: int) -> State:
-        # So many chunks that they are listed in buckets, whose edges they straddle.
-        fine = [split(rows, 25 * rank + part, 100) for part in range(25)]
+        # So many chunks that they are listed in buckets, whose edges they straddle. The two hosts hold them in turn,
+        # since a host's neighbouring slices would be stored as one chunk.
+        fine = [split(rows, 4 * part + (0, 2, 1, 3)[rank], 100) for part in range(25)]
         return {"a": {"rows": fine, "[wide]": split(wide, rank, 4, axis=1)}, "lr": 0.1, "none": np.zeros((0, 2))}
 
     with healthy.launch("shown", 4) as job:
