@@ -203,8 +203,10 @@ class HostRestore:
                 losses += isinstance(error, DataLossError)
                 if losses >= _DATA_LOSS_TRIES or all(reader.is_finished for reader in self._readers):
                     raise
+                # A worker raises this if its time runs out first. It must not take a step for lost that may be intact.
+                why = UnavailableError(str(error)) if isinstance(error, DataLossError) else error
                 for reader in self._readers:
-                    reader.call.still_waiting(error)
+                    reader.call.still_waiting(why)
                 await asyncio.sleep(_RETRY_SECONDS)
 
 

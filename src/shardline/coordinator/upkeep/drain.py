@@ -63,8 +63,7 @@ class Drainer:
         for save in (each for each in saves if each not in self._whole):
             looks, staying = (self._registry.version_of(save), self._registry.nodes_version()), self._registry.staying()
             draining = [node for node in self._registry.nodes.values() if node.is_draining]
-            are_heard = all(node.up and node.has_listed(save) for node in draining)
-            can_leave = partial(_needs_only, staying, draining if are_heard else None)
+            can_leave = partial(_needs_only, staying, draining if self._registry.is_complete(save) else None)
             if await ask(await self._manifest_store.fragment_map(save), can_leave):
                 self._whole[save] = looks
         await self._records.update_store(self._let_go)
@@ -93,9 +92,10 @@ class Drainer:
 def _needs_only(
     staying: Collection[NodeState], draining: Collection[NodeState] | None, fragment_map: FragmentMap
 ) -> bool:
-    """Whether every segment is whole on the nodes that stay. `draining` is None unless we know what those nodes hold.
+    """Whether every segment is whole on the nodes that stay. `draining` is None unless we know what all nodes hold.
 
     A segment that cannot be read cannot be made whole. It holds up only the nodes that may have a fragment of it.
+    While any node is down, a segment may only seem to be lost, so it holds up every drain.
     """
     lacking = fragment_map.only(np.flatnonzero(fragment_map.among(staying).lacking() > 0))
     if not lacking.segments or draining is None:
