@@ -96,6 +96,8 @@ class GarbageCollector:
         """For each checkpoint with nothing to collect, its version then, and whether the store was calm."""
         self._copied: set[SaveId] = set()
         """The checkpoints that may still have duplicates from the last batch of copies."""
+        self._given_up: dict[SaveId, set[tuple[str, int]]] = {}
+        """The address and segment id of each duplicate that a kept checkpoint has lost since the nodes last changed."""
         self._no_room: set[NodeState] = set()
         self._nodes_version = 0
         self._nodes_changed_at = clock.now()
@@ -111,6 +113,7 @@ class GarbageCollector:
                 self._clean = {}
             self._no_room = no_room
             self._clean = {save: each for save, each in self._clean.items() if save in checkpoints}
+            self._given_up = {save: each for save, each in self._given_up.items() if save in checkpoints}
             may_level = is_calm
             for save, version in self._seen.items():
                 is_clean = self._clean.get(save) in ((version, True), (version, is_calm))
@@ -145,7 +148,8 @@ class GarbageCollector:
             if not self._is_calm():  # a node may have another address than the batch knows
                 return
             in_vain += len(fragment_map.segments)
-            for address, request in await ask(fragment_map.among(nodes), partial(batch.plan, save)):
+            plan = partial(batch.plan, save, self._given_up.get(save, ()))
+            for address, request in await ask(fragment_map.among(nodes), plan):
                 in_vain = 0
                 if not may_go_on():
                     return
@@ -156,7 +160,7 @@ class GarbageCollector:
     def _is_calm(self) -> bool:
         if (version := self._registry.nodes_version()) != self._nodes_version:
             self._nodes_version, self._nodes_changed_at = version, clock.now()
-            self._clean = {}
+            self._clean, self._given_up = {}, {}
         is_draining = any(node.is_draining for node in self._registry.nodes.values())
         return not is_draining and clock.now() - self._nodes_changed_at >= CALM_SECONDS
 
@@ -194,6 +198,7 @@ class GarbageCollector:
             is_calm = is_calm and not self._registry.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
                 request = DropDuplicates(fragment, *self._record_copy_of(save), other_copy)
+                self._given_up.setdefault(save, set()).add((address, fragment.segment.id))
                 await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
         return is_postponed or bool(duplicates) or len(informed) < len(nodes)
 

@@ -53,8 +53,13 @@ class Batch:
         fullest = max(self._used.values(), default=0)
         return any(fullest - self._used[each] > _GAP for each in self._receivers)
 
-    def plan(self, save: SaveId, fragment_map: FragmentMap) -> list[tuple[str, Rebuild]]:
-        """Return each receiver's address and request. The map must be among the batch's nodes."""
+    def plan(
+        self, save: SaveId, given_up: Container[tuple[str, int]], fragment_map: FragmentMap
+    ) -> list[tuple[str, Rebuild]]:
+        """Return each receiver's address and request. The map must be among the batch's nodes.
+
+        `given_up` pairs an address with the id of a segment that the collector deleted there. It is not copied back.
+        """
         is_whole = (fragment_map.lacking() == 0) & ~fragment_map.has_duplicates() & ~fragment_map.has_damage()
         # Go backwards, since the manifest's segments come first and are too small to be worth a move.
         whole, used = fragment_map.only(np.flatnonzero(is_whole)[::-1]), self._used
@@ -64,7 +69,7 @@ class Batch:
             for node in indexes:
                 by_domain[whole.domains[node]].append(node)
             fullest = max(indexes, key=used.__getitem__)
-            for receiver in (node for node in receivers if node not in indexes):
+            for receiver in (node for node in receivers if node not in indexes and (node, segment.id) not in given_up):
                 if used[fullest] - used[receiver] <= _GAP:
                     break
                 # A domain that has its share of the stripe can only move a fragment between its own disks.
