@@ -39,6 +39,10 @@ So a large repair restores the margin on all nodes, and moves fill the new disk 
 The collector deletes from the fuller disk. So within a batch, no receiver may become as full as any donor was, and the next batch waits until the duplicates are gone. A fragment moves only across a gap
 of six points, and only if the receiver stays the emptier of the two. The scripted cases check that no fragment returns to a disk that gave it up, and that the moves stop.
 
+One of them still failed by chance: after a server's return the collector deletes each duplicate from the fuller of two disks, by reports that lag its own deletions, so a disk that was often the fuller
+of its pair ended as the emptiest of all (65% to 55%), and levelling then sent it another fragment of a segment that it had just given up. The collector now remembers which segments it deleted from
+which disk, until the nodes change or the checkpoint is retired, and levelling chooses other segments for that disk.
+
 ## On real processes
 
 Twelve nodes had a file system of 128 MiB each, and 90 kept steps of 8 MiB. The wait for calm was cut to 20 s. Each row is one run, with a look every 30 s. `ls` was read every second, and never showed less than the full margin.
