@@ -560,6 +560,9 @@ By somebody who wrote none of the store. These promises were new since b78b4a7.
 
 The record does not cover `missing`, `unexpected`, `register_type`, the names and shapes that `describe` lists, the spot check of a snapshot's copies, or the trainers' adapters.
 
+**The tiny entries hid a planted bug.** Every rank holds them and two tries at a step write them differently, so the store's comparison of copies failed each blend that `blend-after-rollback` made, and 279 faults brought violations of *copies*, *rollback* and *told*, but none of *final*.
+The drill that rolls back now passes `may_differ=["*"]`, so that only the numbering of attempts keeps two tries apart there, and the test caught the bug in 17 s and in 20 s.
+
 **Floors.** A store first gets its planned faults with the usual workload. If it then lacks a case, its launches are chosen to bring that case about, and the faults go on until it is met, for at most 500 more.
 Each store also aims at its share of the floors that all stores must meet together. No store goes on for want of commits, restores or bytes, since those floors are there to catch a store that is slow.
 

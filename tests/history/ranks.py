@@ -61,6 +61,7 @@ class Rank:
                 keep_last=launch.keep_last if launch.names_retention else None,
                 commit_every=launch.commit_every,
                 mirror=launch.mirror,
+                may_differ=RUNS[launch.run].may_differ,
                 stall_limit=STALL_LIMIT,
                 save_deadline=SAVE_DEADLINE,
                 timeout=launch.timeout,

@@ -15,6 +15,7 @@ class Run(NamedTuple):
     """How many a launch makes."""
     rest_seconds: float
     """Between its writers."""
+    may_differ: tuple[str, ...] = ()
 
 
 ROLLED_BACK, RESTARTED, REWOUND = (f"{name}{SLIPS}" for name in ("rollback", "fresh", "rewind"))
@@ -42,6 +43,8 @@ RUNS = {
     f"steps{SNAP}": Run(rows=20, keep_last=2, saves=range(7, 12), rest_seconds=0),
 }
 RUNS[f"fresh{DRILL}"] = RUNS[f"fresh{DRILL}"]._replace(keep_last=4)  # so that it has a step from three commits ago
+# Two tries at one step differ in their copies too. The store's comparison of copies would hide that it blends them.
+RUNS[f"rollback{DRILL}"] = RUNS[f"rollback{DRILL}"]._replace(may_differ=("*",))
 
 _WRITERS: dict[str, list[Program]] = {
     ROLLED_BACK: ["resumes", "rolls back", "saves copies that differ", "reads no outcome"],
