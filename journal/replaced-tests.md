@@ -329,3 +329,8 @@ A new case shows that the leader's word is still no excuse with one full domain 
 ## Chunks that `show` counts
 
 `test_show_tells_how_each_tensor_is_cut` gave each host 50 neighbouring slices, which are now [stored as one chunk](many-names.md#joined-slices). The hosts now hold the slices in turn, so there are still 100 chunks, and the assertions are the same.
+
+## The drill that must blend two tries at a step
+
+Every state of the history checker now has tiny copies, and comparing those failed the save that the planted `blend-after-rollback` had blended, so the judge saw other violations but not the blend.
+One drill now lets its copies differ, and the bug is caught within ten faults. A second reader agrees: every other run still compares copies, and the judge is unchanged.
