@@ -9,13 +9,14 @@ import json
 import multiprocessing
 import os
 import signal
-import socket
 import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Self
 from unittest import mock
+
+from shardline.local.ports import Ports
 
 PATIENCE = 240.0
 
@@ -38,8 +39,8 @@ class Job:
         """Each rank calls `setup` before `main()`, and after each step of `pause_after` it waits for `go_on`."""
         self.folder, self.checkpoint_folder = folder, folder / "outputs" / "checkpoint"
         _write_assets(folder / "assets")
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
+        self._ports = Ports()
+        port = self._ports.claim_any()  # An ephemeral port could be taken by some connection before rank 0 listens.
         words = ["--module", "trainers.torchtitan_on_cpu", *map(str, arguments)]
         added = _ENVIRONMENT | {"MASTER_PORT": str(port), "WORLD_SIZE": str(ranks), "PYTHONPATH": ":".join(sys.path)}
         with mock.patch.dict(os.environ, added | {"HF_HOME": str(folder.parent / "huggingface")}):
@@ -55,6 +56,7 @@ class Job:
 
     def __exit__(self, *_: object) -> None:
         self.kill()
+        self._ports.close()
 
     def finish(self, fails: bool = False) -> Self:
         with self:
