@@ -48,6 +48,7 @@ class Host(headroom.Host):
         self.serving = asyncio.create_task(
             serve(listener, token_from_environment(), requests, self._serve_peer, for_jobs=requests)
         )
+        self.samples = [bytes(8 * TENSORS)] * len(self.ranks)  # each worker sends a fingerprint for each of its boxes
         await super().join()
 
     async def snapshot(self, step: int, copies_seconds: float, mirror_seconds: float) -> None:
@@ -56,11 +57,9 @@ class Host(headroom.Host):
         self.mirror_seconds = mirror_seconds * (0.9 + 0.1 * lag)
         await asyncio.sleep(copies_seconds * lag)
         attempt = Attempt(step, 0, is_snapshot=True)
-        for worker, layout in zip(self.workers, self.layouts, strict=True):
+        for worker, layout, samples in zip(self.workers, self.layouts, self.samples, strict=True):
             now = time.monotonic()
-            staged = api.Staged(
-                attempt, layout, bytes(8 * TENSORS), now + PATIENCE, False, (), copied=(now, now), sequence=step
-            )
+            staged = api.Staged(attempt, layout, samples, now + PATIENCE, False, (), copied=(now, now), sequence=step)
             self.launch.stage(worker, Staging(self.channel, staged, self.arena))
         while (status := (await self._next(api.Whole)).status).attempt != attempt or not status.outcome:
             pass
@@ -72,6 +71,7 @@ class Host(headroom.Host):
             layout = unpack_layout(self.layouts[0])
             value = layout_of([Box("rng", PER_RANK, (self.world_size,), (0,), (1,), 256)], 0)[0]
             self.layouts[0] = pack_layout(combine([layout, value]))
+            self.samples[0] += bytes(8)
 
     async def _serve_peer(self, request: BeginMirror | PutMirror, connection: Connection) -> Done:
         mirrors = self.launch.saves.mirrors
