@@ -71,4 +71,25 @@ The writer and the order of a restore's fetches are unchanged. The plateau is no
 - With a queue of only 4 packets, some hosts fail to connect for 19 s, and use narrower stripes. No node was marked down in three runs, but one of them stored 1.94 times its bytes.
   All hosts share one kernel here, which seems to repeat their first packets at the same instant.
 - With 8 workers on each of 12 hosts and only 2 GiB, a worker's pieces are smaller than a block. A host then takes in 1.74 times what it wants, so its link is 80% used but it delivers only 46%.
-- None of this has been run on separate machines. Their tunnels spend CPU on each packet, so the smaller packets may slow their uncapped links.
+
+## On separate machines
+
+We then ran f899b7d [on separate machines](../docs/performance.md#a-quarter-of-the-full-count-on-separate-machines). The first fault is cured there: no live node was marked down in three runs on 6 links of 25 Mbit/s.
+The second is not, and the small packets have a price. The trials below were changes of a line or two in a copy of the source, and each ran once.
+
+**Small packets cost CPU in a tunnel.** With storage links of 600 Mbit/s and one core a machine, later commits reached 72% of the links, and 92% with both the limit on packets and the window taken out.
+The storage machines spent 17 CPU seconds a GB against 9.5. With three cores the unchanged code reached 95%.
+
+**The window must not be kept without the limit on packets.** We took out only that limit, and a commit of 30 s took 446 s. The window's least size is two small packets, which is less than one packet of 60,000 bytes.
+A sender that we looked at had been held back by a window of 17,920 bytes for 99.8% of its time. We did not get to the opposite trial, of small packets without the window.
+
+**The dense restore is far from its 75%,** with 48 hosts of eight workers on links of 400 Mbit/s.
+
+| | Share of the links | Taken in over delivered | Out of the nodes, over unique | Live peers given up on |
+|---|--:|--:|--:|--:|
+| Unchanged, three runs | 46 to 47% | 1.40 | 1.55 to 1.57 | 2,500 to 2,584 |
+| A peer may be silent for 20 s, and not 2 | 50% | 1.23 | 1.03 | 11 |
+| No limit on packets, and no window | 53% | 1.28 | 1.18 | not recorded |
+
+We had guessed that giving up on live peers was the cause. It is the cause of the extra reads from storage, but with more patience the restore was only 8% shorter, and the links were 62% full.
+So most of the loss is still unexplained. The last row suggests that this change made such a restore slower, and not faster.
