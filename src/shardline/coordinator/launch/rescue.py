@@ -127,9 +127,7 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -
             if uncommitted := saves.uncommitted_snapshots():
                 target = token, uncommitted[-1].sequence
                 saves.schedule.request(target[1], False, now)
-        # A launch's first snapshot waits for a write to the catalog, although every rank has staged it.
-        live = (each for saves in launches.values() for each in saves.live.values() if each.is_snapshot)
-        is_early = target is None and any(each.state is StateOnLeader.COLLECTING and each.is_whole for each in live)
+        is_early = target is None and any(_awaits_acceptance(saves, now) for saves in launches.values())
     if is_early:
         return Flushed(False, target)
     record = rules.find_launch(run, target[0]) if target else None
@@ -150,6 +148,17 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], now: float) -
     if not owner.schedule.is_requested:  # the leader has changed
         owner.schedule.request(target[1], False, now)
     return Flushed(False, target, None, owner.schedule.failures, why)
+
+
+def _awaits_acceptance(saves: Saves, now: float) -> bool:
+    """Whether every rank has staged a snapshot that still waits for the catalog, or for a host to send its layout.
+
+    A host that was lost will never send it, and the snapshot would keep a flush waiting until its deadline.
+    """
+    collecting = (each for each in saves.live.values() if each.is_snapshot and each.state is StateOnLeader.COLLECTING)
+    return any(
+        each.is_whole and (_awaits_silent_hosts(saves, each, now) or not is_lost(each, now)) for each in collecting
+    )
 
 
 def _awaits_silent_hosts(saves: Saves, save: LeaderSave, now: float) -> bool:
