@@ -6,9 +6,11 @@ from collections.abc import Callable
 import pytest
 
 from shardline.admin.client import until_committed
+from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records.store import Records
 from shardline.errors import NotSavedError
 from shardline.format.records import Run
+from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep
 from shardline.rpc.client import Client, LeaderClient
@@ -452,6 +454,32 @@ def test_a_flush_gives_a_host_that_was_already_silent_time_to_return(returns: bo
             cluster.network.cuts.clear()
             cluster.network.retransmit()
         assert await asyncio.wait_for(flushing, 12) == (2 if returns else "not saved")
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_flush_does_not_wait_for_the_layout_of_a_lost_host(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Every rank has staged the first snapshot, which can never be planned. The flush waited until its deadline."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        hear, lost = Saves.hear, asyncio.Event()
+
+        def hear_and_lose_the_host(saves: Saves, status: HostStatus) -> list[bytes]:
+            wanted = hear(saves, status)
+            if wanted and not lost.is_set():
+                lost.set()
+                host = saves.membership.hosts[status.saves[0].ranks[0]]
+                others = set(cluster.machines()) - {host}
+                cluster.network.cuts += [({host}, others), (others, {host})]
+            return wanted
+
+        async def flush() -> int | None:
+            return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
+
+        monkeypatch.setattr(Saves, "hear", hear_and_lose_the_host)
+        start(cluster, history, [Action("snapshot"), FOR_GOOD])
+        await asyncio.wait_for(lost.wait(), 30)
+        assert await asyncio.wait_for(cluster.new_process("flush", "laptop").spawn(flush()), 15) is None
 
     play(script, Shape(domains=3, hosts=2))
 
