@@ -16,7 +16,8 @@ The two versions ran side by side on 32 cores with a load of about 55, for 20 an
 
 **Under that load the PyTorch states miss the limit.** Four later runs of 30 calls, with loads of 20 to 30, gave means of 27, 29, 36 and 40 ms for them, and one gave 16 ms through the core.
 A script of the same kinds of operations took 1.4 times as long under load as on the idle machine, which suggests about 26 ms there. That is an estimate.
-The last run, of 40 calls with a load of 33, passed with means of 18, 21 and 12 ms for the three states. The code on this path was the same, so the benchmark has to be run on a quiet machine.
+The last run, of 40 calls with a load of 33, passed with means of 18, 21 and 12 ms for the three states. The code on this path was the same, so we ran the benchmark on a quiet machine.
+There, on 4421337, the two PyTorch states took 21.6 and 23.4 ms in the mean, and 37.8 and 42.9 ms in the worst call. [Inside torchtitan](torchtitan.md#on-a-quiet-machine) the call still misses the limit.
 
 ## The steps
 

@@ -579,6 +579,7 @@ then raise `NotFoundError`. Nothing is lost. It is not fixed, since the leader w
 | 12000003 | SQLite, with whole domains and low limits. Every aim was forced for the first 70 faults. | 216 | 900 | 0 |
 | 12000004 | SQLite, on newer code | 81 | 502 | 1 of *errors* |
 
-**Open: `describe` can get a sound program stopped for unequal restores.** In the last run, rank 0 saved a step that rank 1 left out, and both called `describe` and `restore`.
+**`describe` could get a sound program stopped for unequal restores.** In the last run, rank 0 saved a step that rank 1 left out, and both called `describe` and `restore`.
 `describe` first waits for the rank's save in flight, and the leader hears that the restore has begun only after that wait. That wait lasts about a second if the save lacks a rank, and rank 0 was paused for 5 s in it. Meanwhile rank 1 restored and saved again, the leader failed that save
 for different numbers of restores, and rank 1's next `save` raised. No data was lost. This is [an earlier defect](handling-failures.md#a-slow-restore-was-taken-for-a-missing-one) by a new path.
+It [is fixed](changed-states.md) in fdfffc1.

@@ -18,7 +18,7 @@ Orbax's default slows the next step in the same way, and a benchmark of the call
 
 ## Against Orbax
 
-These figures are provisional. They are from `benchmarks/trainer_jax.py`, with 1 GiB on 2 processes, on a machine of 32 cores whose load was between 40 and 60.
+The first figures are from `benchmarks/trainer_jax.py`, with 1 GiB on 2 processes, on a machine of 32 cores whose load was between 40 and 60.
 Each is seconds on the slowest process. The row for views is from a second run, in which Orbax's best stall was again 0.30.
 
 | | Call, later mean | Stall, first | Stall, later mean | Stall, later worst | Warm restore | Cold restore |
@@ -35,6 +35,16 @@ trainer's own cores, and most of it happens within the call. It should not on an
 
 **Our restore is slower,** by a factor of 2.2 to 3.5 when warm and of 1.2 to 1.7 when cold, taking each side's best in each of three runs. Orbax reads a local folder, and we read from agents or from six nodes and verify checksums.
 Filling the NumPy arrays took about nine tenths of our time, so building the JAX arrays is not the cause. [A later look](attacking-the-adapters.md#why-a-warm-jax-restore-is-slower-than-orbaxs) found the time in the agents.
+
+Three later runs of 9d4990e on 32 idle cores gave these seconds, and the same verdicts.
+
+| | Shardline, overlapped | Orbax at its best |
+|---|---|---|
+| Later stalls, the mean of each run | 0.084, 0.060, 0.075 | 0.254, 0.253, 0.273 |
+| The worst later stall | 0.136 | 0.337 |
+| The call alone | 0.065, 0.062, 0.081 | 0.085, 0.092, 0.093 |
+| Warm restore | 0.62, 0.58, 0.64 | 0.29, 0.25, 0.32 |
+| Cold restore | 0.70, 0.65, 0.68 | 0.42, 0.42, 0.46 |
 
 ## Smaller decisions
 

@@ -16,7 +16,7 @@ before anybody knows whether there is a checkpoint, and with torch's Adam such a
 A flat range of a matrix is at most three boxes. The adapter gives those as views of the optimizer's memory, under the names of the fully reshardable format, so an imported folder needs no conversion.
 This takes two private methods of Megatron's optimizer, which behave alike in 0.16.1 and 0.19.2.
 
-`benchmarks/trainer_megatron.py` ran 942 MB on 4 ranks, as TP 2 x DP 2 in bf16. **The figures are provisional**: the 32-core machine had a load of about 20. Times are in seconds, for the slowest rank.
+`benchmarks/trainer_megatron.py` ran 942 MB on 4 ranks, as TP 2 x DP 2 in bf16. This first run was on a 32-core machine with a load of about 20. Times are in seconds, for the slowest rank.
 
 | | Resumes on | First stall | Later stalls, mean | Worst | Warm restore | Cold restore |
 |---|---|---|---|---|---|---|
@@ -29,6 +29,17 @@ Our later stalls are 3% of the better fully reshardable format's, and the target
 the benchmark's CPU time was the kernel's. `dp_reshardable` shows what Megatron costs with no gather: we take 60% of its time, and our first save takes longer than its first.
 On the CPU its asynchronous save copies nothing, since it forks, and the pages that training then has to copy are not counted against it. Megatron's fully parallel load was not tried.
 The first load in a process also imports `ml_dtypes`, which took 0.9 s here. The medians above hide that.
+
+Three later runs of 9d4990e on 32 idle cores gave these seconds.
+
+| | Shardline | The better fully reshardable format |
+|---|---|---|
+| Later stalls, the mean of each run | 0.051, 0.043, 0.051 | 1.63, 1.57, 1.85 |
+| The worst later stall | 0.062 | 1.96 |
+| Warm restore | 0.40, 0.36, 0.45 | 0.75, 0.78, 0.87 |
+| Cold restore | 0.71, 0.71, 0.78 | 0.96, 0.90, 1.10 |
+
+Our first stall was 0.26 to 0.32 s. The later stalls of `dp_reshardable` were 0.054 to 0.059 s, so on a quiet machine our lead over that format is small.
 
 ## Counting replicas
 

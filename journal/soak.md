@@ -216,3 +216,16 @@ Once each, on 32 shared cores at load averages of up to 184. Only the saves that
 | `--etcd 3`, 727 s | 939 | 57.7, 57.8, 58.9, 58.8 | 75.6, 77.8 | 63.7, 65.8 |
 
 The warm agent grew in one step, between quarters 2 and 3, and the cause was not looked for. A run of 120 saves fails, because the run's record is still growing then.
+
+## Repeated on d670179: two runs pass, and the one on etcd fails
+
+Once each, as part of `make faults`, at a load of about 70 on 32 cores. The cold soak on SQLite and `--warm` were level. **`--etcd 3` failed on two of etcd's own figures,** and no answer was wrong.
+
+| Quarter | 1 | 2 | 3 | 4 | Limit |
+|---|--:|--:|--:|--:|--:|
+| etcd's database, MB | 1.3 | 1.6 | 2.3 | **2.3** | 2.2 |
+| The member's memory, MB | 107.4 | 125.4 | 129.6 | **134.1** | 132.7 |
+| The catalog's records, kB | 7.9 | 9.9 | 10.1 | 10.2 | 10.9 |
+
+The records are level, and etcd's log shows compactions throughout the run. The database's file never shrinks, so one late compaction could explain its single step, but we have not shown that.
+The memory rises in every quarter, and that is not explained. The run was not repeated, and the failure is open.

@@ -38,5 +38,8 @@ On 4421337, before the review's fixes, on a quiet machine of 32 cores. Each figu
 | `peer_rate.py --hosts 1 --workers 8 --warm-peers 4 --gib 6 --dir /dev/shm` | 3.22, 3.09 | **4.55, 4.24** | 3.1; 6 without |
 | `node_rate.py` | **1.43, 1.29** | 1.70, 1.56 | 3.1 |
 
-The node misses its target, but TLS is no longer the reason: it is nearly as slow without. It keeps only about two cores busy, so something else makes its writes wait, and we have not found what.
-The first version of that benchmark sent each fragment as a save of its own, and we blamed the new folders. Using one save for each client, and the same pages again, raised the rate only a little.
+The node was nearly as slow without TLS, and kept only about two cores busy. We first blamed the new folders, as that benchmark sent each fragment as a save of its own. Using one save for each client raised the rate only a little.
+The cause was in the benchmark: it wrote files of 8 MB, and those writes waited for a lock that is taken for each file. It now streams its fragments.
+
+On ca0f01e, in eight rounds of four runs, the agent took 3.11 and 3.02 GB/s with TLS, and **4.32 and 3.99** without. The node took **2.88 and 2.76** with TLS, and 2.65 and 2.35 without.
+The node's rise comes from the changed benchmark, so it is no gain of the store's, and it still misses the target.

@@ -18,7 +18,7 @@ A job that takes snapshots would have paid that at every step.
 The two measurements are not of the same model. The first had 8 key heads, 705 MB and batches of four. The second had 2 key heads for its 8 query heads, as Llama 8B's ratio is, 629 MB and batches of one.
 A restore still goes through torchtitan's hooks. It happens once in a job, and it makes the tests check our cut against torchtitan's own.
 
-These are the figures of `benchmarks/trainer_torchtitan.py`, in milliseconds, for 629 MB on 4 ranks. They are provisional, from one run on 32 cores with a load average of about 45.
+These are the figures of `benchmarks/trainer_torchtitan.py`, in milliseconds, for 629 MB on 4 ranks. They are from one early run on 32 cores with a load average of about 45, and [later figures](#on-a-quiet-machine) follow.
 
 | | After step 1 | First stall | Later: mean | Later: worst | Of that in `state_dict()` | Warm restore | Cold restore |
 |---|---|---|---|---|---|---|---|
@@ -31,6 +31,21 @@ These are the figures of `benchmarks/trainer_torchtitan.py`, in milliseconds, fo
 - **The first save misses the target.** In a profile, 394 of its 464 ms were the overlap guard's one search of the process for modules and optimizers.
   Doing that search after step 1 would only move the stall, so it stayed, until the search [was made needless](attacking-the-adapters.md#torchtitans-fused-weights-and-its-first-save). The stall after step 1 is `prepare`, which has to wait until the optimizer has state.
 - Restores took 2.1 s at first. 0.8 s of that was the import of `ml_dtypes` in `describe`, which now happens only for a dtype that NumPy lacks.
+
+## On a quiet machine
+
+Three runs of 9d4990e on 32 idle cores gave these milliseconds. The DCP column has its better mode.
+
+| | Shardline | DCP |
+|---|---|---|
+| Later stalls, the mean of each run | 8, 6, 6 | 83, 100, 89 |
+| The worst later stall | 10 | 115 |
+| Warm restore | 770, 770, 673 | 531, 609, 582 |
+| Cold restore | 1,080, 1,056, 995 | 691, 673, 709 |
+
+Our first save stalled for 8 to 11 ms, after about 190 ms for `prepare`. **Our restores are slower,** by 1.3 times when warm and 1.5 times when cold.
+
+With 126 layers of width 64 on 2 ranks, which has the 405B model's number of names, the stalls were 57, 56 and 74 ms, of which `state_dict()` took 24, 23 and 31. **The rest misses its limit of 30 ms.** That state's restore took about 7.5 s.
 
 ## The data loader
 
