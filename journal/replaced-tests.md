@@ -334,3 +334,9 @@ A new case shows that the leader's word is still no excuse with one full domain 
 
 Every state of the history checker now has tiny copies, and comparing those failed the save that the planted `blend-after-rollback` had blended, so the judge saw other violations but not the blend.
 One drill now lets its copies differ, and the bug is caught within ten faults. A second reader agrees: every other run still compares copies, and the judge is unchanged.
+
+## A rescue in a store that should be idle
+
+In seed 14004238 the store committed a killed job's snapshot at its second try, within the 10 s in which a check allows only two writes to the catalog. The rescue was right, so the check was wrong to call that store idle.
+Our first replacement watched for 10 s more. A second reader showed that it let a planted fight of 19 s pass, and proposed to allow only the rescue's own writes.
+The check now subtracts four writes for each rescue that commits in those 10 s. In that seed it fails on a planted write every second, and on one every 3 s.

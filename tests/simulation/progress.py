@@ -29,6 +29,8 @@ FAILURE_SECONDS = 30.0
 REDUNDANCY_SECONDS = 90.0
 """A transfer that a fault has silenced, the wait for a node that may return (15 s), a round of the scrub, and slack."""
 _CALM_SECONDS = 10.0
+_RESCUE_WRITES = 4
+"""A rescue of the storm's last snapshot may still be under way when the store should be idle, and makes this many."""
 READS_MAX, _READS_MAX_IN_TROUBLE = 1.25, 2.0
 """In checkpoints for each restore. In trouble, a reader may ask for the parity too, which can be as much again."""
 _WRITERS_MAX = 4
@@ -225,10 +227,15 @@ class Progress:
     async def _stays_calm(self) -> None:
         """A store that nobody uses writes nothing, so writes show that its processes are fighting."""
         await asyncio.sleep(_CALM_SECONDS)
-        revision = self._cluster.etcd.revision
+        revision, rescued = self._cluster.etcd.revision, self._rescued()
         await asyncio.sleep(_CALM_SECONDS)
-        if (writes := self._cluster.etcd.revision - revision) >= 3:
+        writes = self._cluster.etcd.revision - revision - _RESCUE_WRITES * len(self._rescued() - rescued)
+        if writes >= 3:
             self._fail("calm", f"{writes} writes to the catalog in {_CALM_SECONDS:g} idle seconds")
+
+    def _rescued(self) -> set[SaveId]:
+        runs = self._auditor.runs.values()
+        return {SaveId(run.name, each.serial) for run in runs for each in run.checkpoints if each.is_rescue}
 
     async def _stop_first_coordinator(self) -> str:
         """Clients try that one first. Return its name when the other one serves."""
