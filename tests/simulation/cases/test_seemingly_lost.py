@@ -10,8 +10,9 @@ from simulation.cases.test_kept import call, keep, ls
 from simulation.cases.test_upkeep import replace_disk
 from simulation.cluster import ROOT, Cluster, Shape
 from simulation.disk import Mount
+from simulation.faults import next_message
 from simulation.history import History
-from simulation.programs import Action, Job, Program
+from simulation.programs import Action, Job, Model, Program
 from simulation.scenario import play
 
 
@@ -32,6 +33,32 @@ def test_a_restore_that_times_out_while_its_agent_still_tries_does_not_report_a_
         (error,) = job.errors
         assert error.startswith("UnavailableError") and "intact fragments" in error
         await finish(start(cluster, history, Action("restore")))
+
+    play(script, Shape(domains=3, is_warm=False))
+
+
+def test_a_restore_does_not_report_a_loss_while_no_leader_can_say_where_the_data_is() -> None:
+    """One fetch failed to renew the placements, and those beside it took the old ones for confirmed."""
+    model = Model("main", (1024, 1024))  # large enough for several fetches at once
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await finish(Job(cluster, history, model, Program([Action("save")], 2)))
+        nodes = "node0", "node1"
+        folders = [Mount(cluster.drives[node])._folder(Path(ROOT, "saves", "main")) for node in nodes]
+        hidden = [folder.entries.pop("1") for folder in folders]
+        job = Job(cluster, history, model, Program([Action("restore")], 1, read_only=True))
+        await next_message(cluster, "Locate", 5)
+        await asyncio.sleep(0.1)
+        for name in cluster.coordinators:
+            cluster.kill(name)
+        await asyncio.sleep(8)
+        for node, folder, save in zip(nodes, folders, hidden, strict=True):
+            cluster.kill(node)
+            folder.entries["1"] = save
+            cluster.start(node)
+        for name in cluster.coordinators:
+            cluster.start(name)
+        await finish(job)
 
     play(script, Shape(domains=3, is_warm=False))
 

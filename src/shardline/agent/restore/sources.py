@@ -12,7 +12,7 @@ from shardline.agent.context import AgentContext
 from shardline.agent.restore.cache import KEEP_SECONDS
 from shardline.agent.restore.peer_client import PeerClient
 from shardline.agent.restore.peer_server import parts_of
-from shardline.errors import ShardlineError
+from shardline.errors import ShardlineError, UnavailableError
 from shardline.format.lookup import Lookup
 from shardline.format.records import SaveId
 from shardline.format.strips import Cutter
@@ -95,6 +95,8 @@ class BlockFetcher:
         self._segments = Segments([], [])
         self._has_warm_caches = False
         self._located_at = 0.0
+        self._locate_error: UnavailableError | None = None
+        """Why the last try to renew the placements failed, if it did."""
 
     async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Fetch]:
         hold = _hold_seconds(restore)
@@ -265,10 +267,17 @@ class BlockFetcher:
         except ShardlineError:
             if clock.now() - self._located_at > _RELOCATE_SECONDS:
                 await self._locate()
+            if self._locate_error:  # placements that the leader has not confirmed cannot show that data is lost
+                raise UnavailableError(str(self._locate_error)) from None
             raise
 
     async def _locate(self) -> None:
         self._located_at = clock.now()
-        located = await self._context.leader.call(api.Locate(self._save, self._sections), api.Placements)
+        try:
+            located = await self._context.leader.call(api.Locate(self._save, self._sections), api.Placements)
+        except UnavailableError as error:
+            self._locate_error = error
+            raise
+        self._locate_error = None
         self._segments = Segments(located.placements, located.first_sections)
         self._has_warm_caches = any(placement.warm_address for placement in located.placements)
