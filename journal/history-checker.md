@@ -583,3 +583,25 @@ then raise `NotFoundError`. Nothing is lost. It is not fixed, since the leader w
 `describe` first waits for the rank's save in flight, and the leader hears that the restore has begun only after that wait. That wait lasts about a second if the save lacks a rank, and rank 0 was paused for 5 s in it. Meanwhile rank 1 restored and saved again, the leader failed that save
 for different numbers of restores, and rank 1's next `save` raised. No data was lost. This is [an earlier defect](handling-failures.md#a-slow-restore-was-taken-for-a-missing-one) by a new path.
 It [is fixed](changed-states.md) in fdfffc1.
+
+## The long checks after the trainers
+
+A sweep of 20,000 seeds from 13000000 on 3aff2a8 had five failures. Three were the store's, and are fixed: a flush gave a silent host no time (13000618), a restore that timed out called an intact step lost (13009429),
+and a drain let go of a node because a step only seemed lost (13014660). In the other two [the check was wrong](replaced-tests.md).
+
+`make faults FIRST=14000000` then ran once on d670179, at a load of about 70 on 32 cores. **It failed.**
+
+| Check | Result |
+|---|---|
+| History checker, three runs | 3,542 faults, 11,748 commits and no violation. |
+| Soaks | Both on SQLite are level. [The one on etcd fails](soak.md), and that is open. |
+| 10,000 seeds | Three fail, and are dealt with below. |
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 14003272 | A host lost power after its ranks had staged a launch's first snapshot, and before it sent its layout. A flush waited for that snapshot until its deadline. | The flush stops waiting once that host counts as lost. |
+| 14005610 | The only reachable leader was restarting, so one fetch failed to renew the placements. The fetches beside it took the old ones for confirmed, and raised `DataLossError` for a step that was intact. | Until a renewal succeeds, they raise `UnavailableError` and try again. |
+| 14004238 | A rescue committed while a check took the store for idle. | [The check allows the rescue its writes](replaced-tests.md#a-rescue-in-a-store-that-should-be-idle). |
+
+Both fixes have a scripted case that fails without them. The first version of the second case passed on the old code too, because its state was too small for two fetches at once.
+After the fixes, the history checker ran once more on 509ac89 with `--seed 15000001 --faults 500`: 675 faults, 3,239 commits and no violation. The rate of failing seeds is still about 3 in 10,000.
