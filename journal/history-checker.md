@@ -544,7 +544,7 @@ Seeds 10106347, 10108909, 10111057, 10112037 and 10501521 [were closed later](wh
 
 These are open:
 
-- **A save can still fail on a store that has exactly enough room.** One case of `test_room.py` [shows that, and fails](nearly-full-disks.md#what-is-open). We did not trace 10300548, 10103631 and 10112010 to their ends.
+- **A save can still fail on a store that has exactly enough room.** The case of `test_room.py` that showed it now passes, but [a limit remains](nearly-full-disks.md#what-is-open). We did not trace 10300548, 10103631 and 10112010 to their ends.
 
 ## `describe`, changed states, and floors that are aimed at
 
