@@ -21,6 +21,7 @@ from shardline.protocol.operator_api import GetStatus, Recover, Recovered, Statu
 from simulation.auditor import Auditor
 from simulation.cases.test_cases import MODEL, finish, start
 from simulation.cases.test_kept import call, keep, ls
+from simulation.cases.test_recovery import recover_by_force
 from simulation.cases.test_upkeep import fragments_on, holders_of, leave_surplus
 from simulation.cluster import Cluster, Shape
 from simulation.copies import COPY, rehearsed
@@ -146,9 +147,7 @@ def test_nodes_that_alone_heard_of_a_term_keep_their_notes_if_they_alone_witness
             for node in others:  # as docs/operations.md says
                 cluster.kill(node)
             await asyncio.sleep(2)
-            auditor.witnesses.recoveries[True] += 1
-            assert (await call(cluster, Recover(force=True), Recovered)).is_done
-            auditor.witnesses.recoveries[True] -= 1
+            await recover_by_force(cluster, auditor)
             cluster.start_servers()
             await asyncio.sleep(10)
         assert await steps(cluster) == acknowledged
@@ -362,9 +361,7 @@ def test_a_forced_recovery_counts_the_witnesses_that_are_left_by_their_failure_d
             cluster.drives[node].is_read_only = True
         cluster.start("coordinator0")
         await asyncio.sleep(2)
-        auditor.witnesses.recoveries[True] += 1
-        assert (await call(cluster, Recover(force=True), Recovered)).is_done
-        auditor.witnesses.recoveries[True] -= 1
+        await recover_by_force(cluster, auditor)
         left = {name: domain for name, domain in cluster.nodes.items() if cluster.is_alive(name)}
         assert auditor.store.quorums == [Quorum(left, needed=2, silent_max=1)]
         for drive in cluster.drives.values():

@@ -23,6 +23,13 @@ from simulation.scenario import _foreign_disk, _traced, play
 from simulation.witnesses import durable_note
 
 
+async def recover_by_force(cluster: Cluster, auditor: Auditor) -> None:
+    """The auditor must know that an operator gives up the silent witnesses, for as long as the call takes."""
+    auditor.witnesses.recoveries[True] += 1
+    assert (await call(cluster, Recover(force=True), Recovered)).is_done
+    auditor.witnesses.recoveries[True] -= 1
+
+
 def play_with_auditor(script: Callable[[Cluster, History, Auditor], Awaitable[None]], shape: Shape) -> None:
     """Commit a step, run the script, and then require that a job restores the latest step and saves again."""
     cluster, history = Cluster(Loop(0), shape), History()
@@ -125,9 +132,7 @@ def test_the_leader_does_not_wait_for_more_votes_on_a_lost_term_once_every_node_
             for name in sorted(cluster.nodes.keys() - {"node1", "node2"}):  # as docs/operations.md says
                 cluster.kill(name)
             await asyncio.sleep(2)
-            auditor.witnesses.recoveries[True] += 1
-            assert (await call(cluster, Recover(force=True), Recovered)).is_done
-            auditor.witnesses.recoveries[True] -= 1
+            await recover_by_force(cluster, auditor)
             cluster.start_servers()
 
     play_with_auditor(script, Shape(domains=7))

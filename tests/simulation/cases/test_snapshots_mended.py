@@ -386,21 +386,26 @@ def test_a_rank_that_finds_its_restore_already_pinned_is_not_taken_for_one_that_
     play(script, Shape(domains=3, hosts=2, is_warm=False))
 
 
+async def flushed_step(cluster: Cluster) -> int | None:
+    return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
+
+
+async def fill_the_arenas_before_a_save(cluster: Cluster, history: History) -> None:
+    """No mirror ends, so three snapshots fill the arenas. This returns shortly before the job saves step 4."""
+    cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
+    cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
+    snapshots = [Action("snapshot", after_seconds=0.1, waits=False) for _ in range(3)]
+    job = start(cluster, history, [*snapshots, Action("save", after_seconds=0.5), FOR_GOOD])
+    await job.changed.until(lambda: job.action == 3, 10)
+    await asyncio.sleep(0.2)
+
+
 def test_a_flush_waits_for_the_save_that_has_taken_its_snapshot_s_arena() -> None:
-    """No mirror ends, so three snapshots fill the arenas. The save takes that of the third during its slow upload."""
+    """The save takes the arena of the third snapshot during its slow upload."""
 
     async def script(cluster: Cluster, history: History) -> None:
-        cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
-        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
-        snapshots = [Action("snapshot", after_seconds=0.1, waits=False) for _ in range(3)]
-        job = start(cluster, history, [*snapshots, Action("save", after_seconds=0.5), FOR_GOOD])
-        await job.changed.until(lambda: job.action == 3, 10)
-        await asyncio.sleep(0.2)
-
-        async def flush() -> int | None:
-            return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
-
-        assert await cluster.new_process("flush", "laptop").spawn(flush()) == 4
+        await fill_the_arenas_before_a_save(cluster, history)
+        assert await cluster.new_process("flush", "laptop").spawn(flushed_step(cluster)) == 4
 
     play(script, Shape(domains=3, hosts=2))
 
@@ -411,17 +416,8 @@ def test_a_flush_waits_for_a_save_that_has_taken_the_arena_and_is_still_copying(
     """The upload finds the arena overwritten before the leader can know of the save."""
 
     async def script(cluster: Cluster, history: History) -> None:
-        cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
-        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
-        snapshots = [Action("snapshot", after_seconds=0.1, waits=False) for _ in range(3)]
-        job = start(cluster, history, [*snapshots, Action("save", after_seconds=0.5), FOR_GOOD])
-        await job.changed.until(lambda: job.action == 3, 10)
-        await asyncio.sleep(0.2)
-
-        async def flush() -> int | None:
-            return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
-
-        flushing = cluster.new_process("flush", "laptop").spawn(flush())
+        await fill_the_arenas_before_a_save(cluster, history)
+        flushing = cluster.new_process("flush", "laptop").spawn(flushed_step(cluster))
         stage = WorkerProtocol.stage
         monkeypatch.setattr(WorkerProtocol, "stage", lambda *arguments: cluster.loop.call_later(4, stage, *arguments))
         assert await flushing == 4
@@ -442,13 +438,13 @@ def test_a_flush_gives_a_host_that_was_already_silent_time_to_return(returns: bo
         cluster.network.cuts += [({"host0"}, others), (others, {"host0"})]
         await asyncio.sleep(15)
 
-        async def flush() -> int | str | None:
+        async def flush_or_fail() -> int | str | None:
             try:
-                return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
+                return await flushed_step(cluster)
             except NotSavedError:
                 return "not saved"
 
-        flushing = cluster.new_process("flush", "laptop").spawn(flush())
+        flushing = cluster.new_process("flush", "laptop").spawn(flush_or_fail())
         await asyncio.sleep(1)
         if returns:
             cluster.network.cuts.clear()
@@ -473,13 +469,10 @@ def test_a_flush_does_not_wait_for_the_layout_of_a_lost_host(monkeypatch: pytest
                 cluster.network.cuts += [({host}, others), (others, {host})]
             return wanted
 
-        async def flush() -> int | None:
-            return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
-
         monkeypatch.setattr(Saves, "hear", hear_and_lose_the_host)
         start(cluster, history, [Action("snapshot"), FOR_GOOD])
         await asyncio.wait_for(lost.wait(), 30)
-        assert await asyncio.wait_for(cluster.new_process("flush", "laptop").spawn(flush()), 15) is None
+        assert await asyncio.wait_for(cluster.new_process("flush", "laptop").spawn(flushed_step(cluster)), 15) is None
 
     play(script, Shape(domains=3, hosts=2))
 
