@@ -140,7 +140,7 @@ class Worker:
                 filling = RestoreTarget(state, member.rank, member.world_size, found.world_size)
                 layout = pack_layout(filling.layout)
                 read = partial(api.Read, number=number, serial=found.serial, layout=layout, timeout=self._timeout)
-                await self._ask(partial(read, copied=filling.copied), api.BlocksCopied, filling)
+                filling.end(await self._ask(partial(read, copied=filling.copied), api.BlocksCopied, filling))
                 filling.finish()
             elif step is not None:
                 raise NotFoundError(f"The run has no committed step {step}.")
@@ -166,7 +166,7 @@ class Worker:
                         case api.Waiting(Failure() as failure):
                             why = failure.error()
                             continue
-                        case api.RestorePlan() as plan if filling and memory:
+                        case api.RestorePlan() as plan if filling:
                             filling.begin(plan, memory)
                         case api.BlocksReady() as fill if filling:
                             filling.copy(fill)

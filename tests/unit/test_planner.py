@@ -31,7 +31,7 @@ from shardline.plan.restore.overlaps import Overlaps
 from shardline.plan.restore.owners import no_partitions, share_out
 from shardline.plan.save import plan_save
 from shardline.plan.tiling import find_flaw
-from shardline.protocol.agent_api import BlocksReady, Placed, RestorePlan
+from shardline.protocol.agent_api import BlocksReady, Placed, PlanId, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.restore import RestoreTarget
@@ -76,9 +76,9 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
     window = SharedMemory.create("test", SECTION_BYTES)
     partitions = share_out([found.demands] * 4)[0] if from_peers else no_partitions()
     rounds = list(found.rounds(plan_fetches(found.demands, partitions, np.random.default_rng(0)), lambda _: from_peers))
-    for fetches, pieces in rounds:
+    for number, (fetches, pieces) in enumerate(rounds):
         for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):
-            filling.begin(RestorePlan(own.counts.shape[1], dump_columns(own)), window)
+            filling.begin(RestorePlan(own.counts.shape[1], dump_columns(own), PlanId(0, number)), window)
         for fetch, strips, ranges, _ in fetches:
             parts = [
                 (start, memoryview(segments[start // SECTION_BYTES])[start % SECTION_BYTES :][: stop - start])
@@ -92,6 +92,7 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
                 Cutter(fetch.runs, strips).cut(parts, window.view)
             offsets = accumulate((stop - start for start, stop in ranges), initial=0)
             fill = BlocksReady([Placed(*addresses, offset) for addresses, offset in zip(ranges, offsets, strict=False)])
+            fill.plan = PlanId(0, number)
             for filling in fillings:
                 filling.copy(fill)
     for filling in fillings:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import socket
 from collections.abc import AsyncIterator
 
@@ -15,6 +16,8 @@ from shardline.runtime import clock
 
 Messages = AsyncIterator[tuple[FromWorker, SharedMemory | None]]
 
+log = logging.getLogger(__name__)
+
 _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 
 
@@ -26,6 +29,7 @@ class WorkerChannel:
         self._loop = asyncio.get_running_loop()
         self._readable = asyncio.Event()
         self.is_open = True
+        self._has_hung_up = False
 
     async def messages(self) -> Messages:
         """Yield messages until `close` is called, or until the worker has gone and all that it sent has been read."""
@@ -39,12 +43,14 @@ class WorkerChannel:
                     yield received
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> None:
-        """A worker that has gone is noticed by `messages`, so there is nothing to raise here."""
-        if self.is_open:
-            with contextlib.suppress(OSError):
+        """Never raises. If this fails, the worker gets no later message, connects again and repeats what matters."""
+        if self.is_open and not self._has_hung_up:
+            try:
                 self._channel.send(message, memory)
                 if self._channel.outbox:
                     self._loop.add_writer(self.fd, self._flush)
+            except (OSError, MemoryError) as error:
+                self._hang_up(error)
 
     def close(self) -> None:
         self.is_open = False
@@ -59,10 +65,19 @@ class WorkerChannel:
     def _flush(self) -> None:
         try:
             self._channel.flush()
-        except OSError:
-            self._channel.outbox.clear()
+        except OSError as error:
+            self._hang_up(error)
         if not self._channel.outbox:
             self._loop.remove_writer(self.fd)
+
+    def _hang_up(self, error: Exception) -> None:
+        """Only this direction ends, so that `messages` still yields all that the worker has sent."""
+        if not isinstance(error, ConnectionError):  # otherwise the worker has gone
+            log.warning("A message to a worker could not be sent, so the worker must connect again: %r", error)
+        self._has_hung_up = True
+        self._channel.outbox.clear()
+        with contextlib.suppress(OSError):
+            self._channel.socket.shutdown(socket.SHUT_WR)
 
 
 class Call:

@@ -155,12 +155,24 @@ class Contents(Message):
     tensors: list[Tensor]
 
 
+class PlanId(msgspec.Struct, frozen=True, array_like=True):
+    series: int = 0
+    """Random. An agent that takes a read over, or returns to a worker that it had left behind, begins a new series."""
+    number: int = 0
+    """Counts a series' plans for one worker. Together they account for every byte that the worker wants."""
+
+
 class RestorePlan(Message):
-    """Comes with the window's descriptor."""
+    """The first of a series comes with the window's descriptor."""
 
     dimensions: int
     pieces: list[tuple[int, bytes]]
     """The columns as they lie in memory. Compressing them would take longer than working them out."""
+    id: PlanId = PlanId()
+    spared_ranges: list[tuple[int, int]] = []
+    """The addresses of this plan that need not come, since the worker has copied their bytes in an earlier series."""
+    spared_runs: list[tuple[int, int]] = []
+    """The addresses in the save that those come from."""
 
 
 class Placed(msgspec.Struct, array_like=True):
@@ -175,10 +187,11 @@ class BlocksReady(Message):
     ranges: list[Placed]
     runs: list[tuple[int, int]] = []
     """The addresses in the save that these come from. They hold all that the worker wants of those addresses."""
+    plan: PlanId = PlanId()
 
 
 class BlocksCopied(Message):
-    pass
+    last_plan: PlanId | None = None
 
 
 class Waiting(Message):

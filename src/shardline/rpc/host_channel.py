@@ -1,6 +1,7 @@
 """The channel between a worker and its host's agent: packets on a Unix socket, with descriptors attached."""
 
 import contextlib
+import errno
 import hashlib
 import mmap
 import os
@@ -101,8 +102,10 @@ class Channel(Generic[M]):
     def send(self, message: Message, memory: SharedMemory | None = None) -> None:
         packet, attached = msgspec.msgpack.encode(message), [memory] if memory else []
         if len(packet) > _PACKET_BYTES_MAX:
-            attached.append(SharedMemory.create("message", len(packet)))
-            attached[-1].view[:], packet = packet, _SPILLED
+            attached.append(SharedMemory(os.memfd_create("shardline-message")))
+            with open(attached[-1].fd, "wb", closefd=False) as file:  # a mapping would need a second descriptor
+                file.write(packet)
+            packet = _SPILLED
         if len(self.outbox) >= _OUTBOX_MAX:
             raise BlockingIOError("the other end has stopped reading")
         self.outbox.append((packet, attached))
@@ -118,16 +121,25 @@ class Channel(Generic[M]):
                 self.outbox.popleft()
 
     def receive(self) -> tuple[M, SharedMemory | None] | None:
-        """Return the next message and what came with it, not yet mapped, or None if there is none yet."""
+        """Return the next message and what came with it, not yet mapped, or None if there is none yet.
+
+        The memory is missing if this process had no descriptor free for it.
+        """
         try:
-            packet, control, _, _ = self._receive_packet()
+            packet, control, flags, _ = self._receive_packet()
         except BlockingIOError:
             return None
         attached = [SharedMemory(fd) for *_, rights in control for (fd,) in struct.iter_unpack("i", rights)]
         if not packet:
             raise ConnectionResetError("the other end has gone")
-        message = self._decoder.decode(attached.pop().mapped().view if packet == _SPILLED else packet)
-        return message, attached[0] if attached else None
+        if packet == _SPILLED:
+            if flags & socket.MSG_CTRUNC:  # The message's own descriptor is the last, so it was dropped.
+                raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+            spilled = attached.pop()
+            with open(spilled.fd, "rb", closefd=False) as file:
+                file.seek(0)
+                packet = file.read()
+        return self._decoder.decode(packet), attached[0] if attached else None
 
     def _receive_packet(self) -> tuple[bytes, list[tuple[int, int, bytes]], int, object]:
         arguments = _PACKET_BYTES_MAX, socket.CMSG_SPACE(8), socket.MSG_CMSG_CLOEXEC

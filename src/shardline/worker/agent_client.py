@@ -36,6 +36,9 @@ log = logging.getLogger("shardline")
 
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
 
+_LOSSES_MIN = 3
+"""A read gives up on agents that keep dying only once it has lost this many connections with no block between them."""
+
 
 class _Received(NamedTuple):
     answer: api.Answer
@@ -56,6 +59,9 @@ class AgentClient:
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
         self._calls = 0
+        self._last_loss = ""
+        self._send_error: OSError | None = None
+        """Why this worker has hung up, if the fault was its own. The listening thread cannot see that."""
         self._ask: api.Ask | None = None
         self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
         self._thread.start()
@@ -83,7 +89,8 @@ class AgentClient:
             if self._channel:
                 try:
                     self._channel.send(message, memory)
-                except OSError:
+                except OSError as error:
+                    self._send_error = None if isinstance(error, ConnectionError) else OSError(*error.args)
                     self._hang_up()
             return self._channel is not None
 
@@ -93,12 +100,18 @@ class AgentClient:
         silence = UnavailableError(f"The store did not answer in {timeout:g} s. {self._finder.where_to_look()}")
         why: ShardlineError = silence
         deadline = time.monotonic() + timeout
+        last_channel, losses = None, list[float]()
         try:
             while True:
                 try:
                     answer, memory, channel = self._answers.get(timeout=min(max(deadline - time.monotonic(), 0), 1e6))
                 except queue.Empty:
                     raise why from None
+                if channel and answer.call == ask.call and isinstance(ask, api.Read):
+                    if last_channel and channel is not last_channel:
+                        losses.append(time.monotonic())
+                        self._require_headway(losses, timeout)
+                    last_channel = channel
                 match answer.content:
                     case _ if answer.call != ask.call:
                         pass
@@ -111,6 +124,7 @@ class AgentClient:
                             yield content, memory
                         if isinstance(content, api.BlocksReady):  # the caller is back for more, so it has copied this
                             self._confirm_copy(ask.call, channel)
+                            losses.clear()
                         why, deadline = silence, time.monotonic() + timeout
         finally:
             with self.lock:
@@ -132,6 +146,14 @@ class AgentClient:
         self._ask = ask = make(self._calls)
         self.send(ask)
         return ask
+
+    def _require_headway(self, losses: list[float], timeout: float) -> None:
+        """Each new agent plans the read again, which looks like progress and may rightly take longer than `timeout`."""
+        if len(losses) >= _LOSSES_MIN and (seconds := losses[-1] - losses[0]) > timeout:
+            raise UnavailableError(
+                f"The restore got no bytes in {seconds:.0f} s, and lost its agent {len(losses)} times "
+                f"({self._last_loss}). The host may be short of memory or descriptors. {self._finder.where_to_look()}"
+            )
 
     def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
         """Tell only the agent that sent the blocks. A new agent would overwrite blocks that are not copied yet."""
@@ -163,7 +185,9 @@ class AgentClient:
             self._closed.wait(pause)
 
     def _note_loss(self, error: Exception) -> None:
+        error, self._send_error = self._send_error or error, None
         self._finder.lost(error)
+        self._last_loss = str(error)
         with self.lock:
             if self._ask and self._finder.trouble:
                 failure = Failure.of(UnavailableError(self._finder.trouble))

@@ -121,11 +121,12 @@ class Pinned:
         read = partial(api.Read, number=self._number, serial=self._serial, layout=layout, timeout=self._timeout)
         for content, window in self._link.ask(partial(read, copied=target.copied), self._timeout):
             match content:
-                case api.RestorePlan() if window:
+                case api.RestorePlan():
                     target.begin(content, window)
                 case api.BlocksReady():
                     target.copy(content)
                 case api.BlocksCopied():
+                    target.end(content)
                     break
         target.finish()
 

@@ -5,17 +5,18 @@ from typing import Any
 
 import numpy as np
 
-from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
+from shardline.errors import InvalidInputError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.tables import load_columns
 from shardline.format.values import unpack_value
 from shardline.native.copy import Copies
-from shardline.plan.boxes import PER_RANK, Tensor, dot
+from shardline.plan.boxes import PER_RANK, Ints, Tensor, dot
 from shardline.plan.restore.pieces import PieceFinder, Pieces, boxes_within
-from shardline.protocol.agent_api import BlocksReady, RestorePlan
+from shardline.protocol.agent_api import BlocksCopied, BlocksReady, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.aliases import Aliases, one_object_error
 from shardline.worker.devices import DeviceArray
 from shardline.worker.fitting import Conversion, as_saved
+from shardline.worker.receipts import Receipts
 from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of, locate
 
 
@@ -49,11 +50,16 @@ class RestoreTarget:
         if saved:
             flat.boxes = [box._replace(name=saved[box.name].name) for box in flat.boxes]
         self.layout, self._box_of_row = layout_of(flat.boxes, rank)
-        self.copied: list[tuple[int, int]] = []
+        self._receipts = Receipts(len(self._box_of_row))
+        self.copied = self._receipts.runs
         """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
 
-    def begin(self, plan: RestorePlan, window: SharedMemory) -> None:
+    def begin(self, plan: RestorePlan, window: SharedMemory | None) -> None:
         """Work out the copies for the agent's next plan. A large restore has many, one after the other."""
+        if window:
+            self._window = window.mapped()
+        elif not plan.id.number:  # the kernel drops a descriptor for which the receiver has no room
+            raise UnavailableError(f"Rank {self._rank} has too many open files to restore. Raise its `ulimit -n`.")
         pieces = load_columns(Pieces, plan.pieces, plan.dimensions)
         boxes = np.array(self._box_of_row, np.int64)[pieces.box]
         for piece in np.flatnonzero(boxes >= self._first_value):
@@ -65,14 +71,15 @@ class RestoreTarget:
         pointers, strides = locate(arrays, wanted.dimensions)
         axes = slice(pieces.counts.shape[1])
         extents, strides = (each[:, axes].take(pieces.box, axis=0) for each in (wanted.hi - wanted.lo, strides))
-        itemsizes = np.array([array.itemsize for array in arrays], np.int64)[pieces.box]
+        itemsizes = self._itemsizes()[pieces.box]
         if (
             (pieces.offset < 0).any()
             or (pieces.offset + pieces.counts > extents).any()
             or (pieces.itemsize != itemsizes).any()
         ):
             raise ShardlineError("The agent's plan does not fit the arrays.")
-        self._window, self._devices = window.mapped(), None
+        self._receipts.begin(plan, pieces)
+        self._devices = None
         targets = pointers[pieces.box] + dot(pieces.offset, strides)
         if any(are_on_device := [isinstance(array, DeviceArray) for array in arrays]):
             on_host = ~np.array(are_on_device)[pieces.box]
@@ -82,15 +89,24 @@ class RestoreTarget:
         self._finder = PieceFinder(pieces)
 
     def copy(self, fill: BlocksReady) -> None:
+        self._receipts.require_plan(fill.plan)
         for placed in fill.ranges:
             rows = self._finder.within(placed.start, placed.stop)
             if rows.stop > rows.start:
                 self._copies[rows].run_from(placed.start, placed.stop, self._window.pointer + placed.offset)
             if self._devices:
                 self._devices.copy(placed.start, placed.stop, placed.offset)
-        self.copied += fill.runs
+        self._receipts.add(fill)
+
+    def end(self, ending: BlocksCopied) -> None:
+        """Only a plan tells of a plain value's size, or that it was saved at all. So none may be missing."""
+        self._receipts.require_plan(ending.last_plan)
 
     def finish(self) -> None:
+        wanted, filled = self.layout.boxes.volumes() * self._itemsizes(), self._receipts.bytes_by_box()
+        for row in np.flatnonzero(filled != wanted)[:1]:
+            name = self.layout.tensors[self.layout.boxes.tensor[row]].name
+            raise ShardlineError(f"Rank {self._rank} was sent {filled[row]} of the {wanted[row]} bytes of {name!r}.")
         while self._conversions:
             self._conversions.pop().run()
         self._aliases.refuse_different()
@@ -105,6 +121,10 @@ class RestoreTarget:
                 if packed != first_packed:
                     raise one_object_error(first, slot.name)
                 slot.parent[slot.key] = values[0]
+
+    def _itemsizes(self) -> Ints:
+        """For each row of the layout."""
+        return np.array([self._arrays[box].itemsize for box in self._box_of_row], np.int64)
 
     def _choose(self, slot: ValueRef, values: list[Any]) -> Any:
         """Return this rank's PerRank value. `values` leaves out the ranks that saved none."""

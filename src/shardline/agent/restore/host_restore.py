@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from shardline.agent.context import AgentContext
 from shardline.agent.restore.sources import BlockFetcher, asking_others_to_wait, look_up
 from shardline.agent.tracing import SpanRecorder
@@ -19,7 +21,7 @@ from shardline.plan.restore import owners
 from shardline.plan.restore.fetches import BlockRun, RunSet, size_of
 from shardline.plan.restore.overlaps import PlannedFetch
 from shardline.plan.restore.pieces import PieceFinder, Pieces
-from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, RestorePlan
+from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, PlanId, RestorePlan
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.messages import Failure, as_shardline_error
 from shardline.rpc.host_channel import SharedMemory
@@ -94,6 +96,8 @@ class HostRestore:
         self._save = save
         self._readers = readers
         self._finders: dict[Reader, PieceFinder] = {}
+        self._plans: dict[Reader, PlanId] = {}
+        """The last plan that each was sent."""
         self._had_before = {reader: RunSet(reader.runs_sent) for reader in readers}
         self._is_resumed = any(reader.runs_sent for reader in readers)
         # A worker that is left behind or has hung up may still copy from a slot, and would get wrong bytes if it were
@@ -109,12 +113,12 @@ class HostRestore:
                 await self._deliver()
             if not all(reader.is_finished for reader in self._readers):  # otherwise the workers have given up
                 self._span_recorder.finish()
-            ending: BlocksCopied | Failure = BlocksCopied()
+            failure = None
         except Exception as error:
-            ending = Failure.of(as_shardline_error(error, "agent"))
+            failure = Failure.of(as_shardline_error(error, "agent"))
         for reader in self._readers:
             if not reader.is_finished:
-                reader.call.answer(ending)
+                reader.call.answer(failure or BlocksCopied(self._plans.get(reader)))
                 reader.finish()
 
     async def _deliver(self) -> None:
@@ -138,7 +142,7 @@ class HostRestore:
                 if all(reader.is_finished for reader in self._readers):
                     break
                 for reader, plan in zip(readers, lookup.by_reader(pieces), strict=True):
-                    self._send_plan(reader, plan, window)
+                    self._send_plan(reader, source.nonce, plan, fetches, window)
                 await self._deliver_round(source, fetches, window)
 
     async def _deliver_round(self, source: BlockFetcher, fetches: list[PlannedFetch], window: SharedMemory) -> None:
@@ -160,18 +164,27 @@ class HostRestore:
 
         await run_all(map(deliver, _batches(fetches)), EXTENTS_AT_ONCE)
 
-    def _send_plan(self, reader: Reader, pieces: Pieces, window: SharedMemory) -> None:
+    def _send_plan(
+        self, reader: Reader, series: int, pieces: Pieces, fetches: list[PlannedFetch], window: SharedMemory
+    ) -> None:
         """Send the worker its plan for this round. It has copied all blocks of the previous plan by now."""
         if reader in self._readers:
             self._finders[reader] = PieceFinder(pieces)
             if len(pieces) and not reader.is_finished:
-                reader.call.answer(RestorePlan(pieces.counts.shape[1], dump_columns(pieces)), window)
+                last = self._plans.get(reader)
+                self._plans[reader] = PlanId(series, last.number + 1 if last else 0)
+                plan = RestorePlan(pieces.counts.shape[1], dump_columns(pieces), self._plans[reader])
+                for fetch in fetches if self._is_resumed else ():
+                    if self._had_before[reader].covers(fetch.fetch.runs):
+                        plan.spared_ranges += fetch.ranges
+                        plan.spared_runs += fetch.fetch.runs
+                reader.call.answer(plan, None if last else window)
 
     async def _hand_over(self, fill: BlocksReady) -> bool:
         """Have the workers copy the blocks, and return whether all have done so, which frees the slot."""
         ranges = [(each.start, each.stop) for each in fill.ranges]
         readers = [reader for reader in self._readers if not reader.is_finished and self._is_for(reader, ranges)]
-        have_kept_up = await asyncio.gather(*(each.fill(fill) for each in readers))
+        have_kept_up = await asyncio.gather(*(each.fill(replace(fill, plan=self._plans[each])) for each in readers))
         for reader, has_kept_up in zip(readers, have_kept_up, strict=True):
             if not has_kept_up and not reader.is_finished and reader in self._readers:
                 self._readers.remove(reader)

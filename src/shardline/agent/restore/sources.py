@@ -82,7 +82,7 @@ class BlockFetcher:
         self._peers = PeerClient(context, timeout)
         # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
-        self._nonce, self._began = clock.new_id(), clock.now()
+        self.nonce, self._began = clock.new_id(), clock.now()
         self._owners = api.Owners(is_ready=False)
         self._partitions: dict[int, Partition] = {}
         self._owners_of: dict[int, list[str]] = {}
@@ -100,7 +100,7 @@ class BlockFetcher:
 
     async def plan(self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None]) -> list[Fetch]:
         hold = _hold_seconds(restore)
-        demand = api.Demand(restore, ranks, self._nonce, self._context.peer_address, pack_table(self._demands), hold)
+        demand = api.Demand(restore, ranks, self.nonce, self._context.peer_address, pack_table(self._demands), hold)
         while not self._owners.is_ready:
             self._owners = await self._context.leader.call(demand, api.Owners, held_seconds=hold)
             on_waiting()

@@ -103,11 +103,12 @@ class RunSet:
     """The addresses of some runs, which may overlap and come in any order."""
 
     def __init__(self, runs: Iterable[BlockRun]) -> None:
-        self._runs = _joined(sorted(runs))
+        self.runs = _joined(sorted(runs))
+        """Disjoint, and in order."""
 
     def covers(self, runs: Iterable[BlockRun]) -> bool:
-        rows = ((bisect_right(self._runs, start, key=lambda run: run[0]) - 1, stop) for start, stop in runs)
-        return all(row >= 0 and stop <= self._runs[row][1] for row, stop in rows)
+        rows = ((bisect_right(self.runs, start, key=lambda run: run[0]) - 1, stop) for start, stop in runs)
+        return all(row >= 0 and stop <= self.runs[row][1] for row, stop in rows)
 
 
 def _joined(runs: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
