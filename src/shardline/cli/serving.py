@@ -20,6 +20,7 @@ from shardline.native.library import isal
 from shardline.rpc.config import parse_address
 from shardline.rpc.metrics import Metric, serve_metrics
 from shardline.rpc.server import listen
+from shardline.runtime.tasks import reserve_threads
 
 log = logging.getLogger(__name__)
 
@@ -74,6 +75,7 @@ def run_server(
 
     async def run() -> None:
         isal()  # a server that lacks it must fail now, and not at its first save
+        reserve_threads()
         asyncio.get_running_loop().call_later(_COLLECTION_SECONDS, _collect_garbage)
         _serving = asyncio.create_task(serve_metrics(metrics_listener, describe)) if metrics_listener else None
         await main()

@@ -4,17 +4,26 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from shardline.limits import BULK_BYTES
+from shardline.runtime.threads import ThreadPool
 
 T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
 # Sized for threads that wait on disks and sockets. They start only when needed.
-_threads = ThreadPoolExecutor(128, thread_name_prefix="shardline")
+_threads = ThreadPool(128)
+_loop_threads = ThreadPool(32)
+"""For what asyncio itself hands to a thread, such as looking up a host's name. A hung disk must not hold that up."""
+
+
+def reserve_threads() -> None:
+    """A server calls this as it starts. If the system refuses it threads later, work is delayed but does not fail."""
+    asyncio.get_running_loop().set_default_executor(_loop_threads)
+    _threads.grow()
+    _loop_threads.grow()
 
 
 async def in_thread(function: Callable[..., T], *arguments: object) -> T:
