@@ -84,7 +84,7 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
     segment, position = np.divmod(blocks, EXTENT_BLOCKS)
     density = np.where(position < 48 * (segment % 3), hot_density, 0.002)
     demand = DemandedRuns(blocks * BLOCK_BYTES, (blocks + 1) * BLOCK_BYTES, (density * BLOCK_BYTES).astype(np.int64))
-    demands = demands_of([demand])
+    demands = demands_of([demand], np.arange(16))
     assert len(demands) <= 2 * 16
 
     partitions, _ = share_out([demands] * hosts)
@@ -119,8 +119,8 @@ def test_a_strip_of_every_block_of_5_tb_takes_few_requests_and_little_memory_to_
 def test_columns_of_rows_that_are_longer_than_a_block_are_few_runs() -> None:
     start = np.arange(10_000) * 8 * MIB
     demand = DemandedRuns(start + BLOCK_BYTES, start + 8 * MIB, np.full(len(start), 40_000))
-    assert len(demands_of([demand])) == 1
-    assert len(demands_of([demand[:100]])) == 100  # a small read reads no block that it does not want
+    assert len(demands_of([demand], sections := np.arange(2500))) == 1
+    assert len(demands_of([demand[:100]], sections)) == 100  # a small read reads no block that it does not want
 
 
 def copies(rank: int, size: int) -> Shard:

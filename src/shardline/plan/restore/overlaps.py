@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.limits import EXTENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SECTION_BYTES
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, Mask, c_strides, expand, product, run_starts, starts_of
 from shardline.plan.index import Listings
@@ -57,15 +57,16 @@ class Overlaps:
         `weights` say how many pieces each piece of a box counts for in a round.
         """
         self._wanted = wanted
-        filled, demands, reached = np.zeros(len(wanted.boxes), np.int64), [], []
+        filled, demands, reached, full_sections = np.zeros(len(wanted.boxes), np.int64), [], [], []
         for part in (part for table in listings for part in wanted.select(table, PIECES_AT_ONCE)):
             pieces, row = wanted.find_pieces(part)
             np.add.at(filled, pieces.box, product(pieces.counts))
             counts = np.bincount(row, weights[pieces.box], len(part)).astype(np.int64) * (part.itemsize > 0)
             demands.append(demand_of(pieces[pieces.itemsize > 0]))
+            full_sections.append(_full_sections(part))
             reached.append(_Reached(**vars(part), pieces=counts)[counts > 0].narrowed())
         self.unfilled_boxes = np.flatnonzero(filled != wanted.boxes.volumes())
-        self.demands = demands_of(demands)
+        self.demands = demands_of(demands, np.concatenate(full_sections))
         chunks = _Reached.concatenate(reached)
         reached.clear()
         self._chunks = chunks[np.argsort(chunks.address)]
@@ -93,6 +94,14 @@ class Overlaps:
         address = self._addresses
         last = np.maximum(np.searchsorted(address, runs.start, "right") - 1, 0)
         return np.searchsorted(address, address[last]), np.searchsorted(address, runs.stop)  # one may be listed twice
+
+
+def _full_sections(chunks: Listings) -> Ints:
+    """The numbers of the sections in whose last block one of the chunks has a byte."""
+    chunks = chunks[chunks.itemsize > 0]
+    first = chunks.address // SECTION_BYTES
+    stop = (chunks.address + product(chunks.hi - chunks.lo) * chunks.itemsize + BLOCK_BYTES - 1) // SECTION_BYTES
+    return expand(first, stop - first)[1]
 
 
 def _lay_out(block_fetches: list[Fetch], pieces: Pieces, is_from_peer: Callable[[Fetch], bool]) -> Round:

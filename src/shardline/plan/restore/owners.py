@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, MIB, SECTION_BYTES
 from shardline.plan.batches import batched_by_size
-from shardline.plan.boxes import Ints, Table, expand, product, run_starts, starts_of
+from shardline.plan.boxes import Ints, Mask, Table, expand, product, run_starts, starts_of
 from shardline.plan.restore.pieces import Pieces
 
 Floats = NDArray[np.float64]
@@ -45,8 +45,12 @@ _REPLY_BYTES_MIN = 1 * MIB
 _RUNS_AT_ONCE = 1 << 20
 _SPARSE_RUNS_MAX = 4096
 _GAPS_FRACTION = 1 / 16
+_OPEN_GAPS_MAX = 1 << 16
+"""Beyond this many, gaps between sparse runs are bridged at any cost, since the leader holds all hosts' runs."""
 _REREAD_FRACTION = 0.02
 """Neighbours often share just the block at their border. Both read it, up to this fraction of a restore."""
+_ISLANDS_MAX = 1 << 14
+"""An island is a run of shared blocks. Each is a row of `Partitions`, and a host may be told nearly all the rows."""
 
 
 @dataclass(frozen=True)
@@ -102,9 +106,12 @@ def demand_of(pieces: Pieces) -> DemandedRuns:
     return _add_up([DemandedRuns(start, stop, product(pieces.counts) * pieces.itemsize)])
 
 
-def demands_of(demands: Sequence[DemandedRuns]) -> DemandedRuns:
-    """Add the demands up into few runs. Dense and sparse runs are not merged, since that would hide a hot spot."""
-    demand = _close_gaps(_add_up(demands))
+def demands_of(demands: Sequence[DemandedRuns], full_sections: Ints) -> DemandedRuns:
+    """Add the demands up into few runs. Dense and sparse runs are not merged, since that would hide a hot spot.
+
+    `full_sections` are the numbers of those sections that are known to have all of their blocks.
+    """
+    demand = _close_gaps(_add_up(demands), full_sections)
     cells = _join(demand, demand.start // _CELL_BYTES)
     return _join(cells, np.searchsorted(_DENSITY_STEPS, cells.density()))
 
@@ -153,17 +160,30 @@ def _add_up(overlapping: Sequence[DemandedRuns]) -> DemandedRuns:
     return DemandedRuns(runs.start, runs.stop, size)[covers > 0]
 
 
-def _close_gaps(demands: DemandedRuns) -> DemandedRuns:
+def _close_gaps(demands: DemandedRuns, full_sections: Ints) -> DemandedRuns:
     """Bridge small gaps between sparse runs. Reading columns of long rows would otherwise make a run of every chunk."""
     gaps, is_sparse = demands.start[1:] - demands.stop[:-1], demands.density() <= STRIPS_FRACTION_MAX
-    small = np.flatnonzero((gaps > 0) & (gaps <= _CELL_BYTES) & is_sparse[1:] & is_sparse[:-1])
-    if len(small) <= _SPARSE_RUNS_MAX:
-        return demands
-    small = small[np.argsort(gaps[small], kind="stable")]
-    closed = small[np.cumsum(gaps[small]) <= _GAPS_FRACTION * (demands.stop - demands.start)[is_sparse].sum()]
+    rows = np.flatnonzero((gaps > 0) & (gaps <= SECTION_BYTES) & is_sparse[1:] & is_sparse[:-1])
+    between = Runs(demands.stop[rows], demands.start[rows + 1])
+    rows = rows[_are_surely_stored(between) | np.isin(between.start // SECTION_BYTES, full_sections)]
+    rows = rows[np.argsort(gaps[rows], kind="stable")]
+    small, budget = (
+        gaps[rows][gaps[rows] <= _CELL_BYTES],
+        _GAPS_FRACTION * (demands.stop - demands.start)[is_sparse].sum(),
+    )
+    cheap = np.count_nonzero(np.cumsum(small) <= budget) if len(small) > _SPARSE_RUNS_MAX else 0
+    closed = rows[: max(cheap, len(rows) - _OPEN_GAPS_MAX)]
     stop = demands.stop.copy()
     stop[closed] += gaps[closed]
     return DemandedRuns(demands.start, stop, demands.size)
+
+
+def _are_surely_stored(gaps: Runs) -> Mask:
+    """Whether a gap has blocks, given that there is one at its `stop`.
+
+    Each host's share of a save begins a section. So a section may end in addresses at which nothing was stored.
+    """
+    return np.equal(gaps.start // SECTION_BYTES, gaps.stop // SECTION_BYTES)
 
 
 def _join(demands: DemandedRuns, kind: Ints) -> DemandedRuns:
@@ -188,7 +208,23 @@ def _shared_stretches(hosts: Sequence[DemandedRuns]) -> tuple[Runs, Ints]:
     cheapest = np.argsort(rereads, kind="stable")
     affordable = cheapest[np.cumsum(rereads[cheapest]) <= _REREAD_FRACTION * lengths[readers > 0].sum()]
     is_shared &= ~np.isin(island, affordable)
+    is_shared = _join_islands(is_shared, lengths, (readers > 0) | _are_surely_stored(stretches))
     return stretches[is_shared], ((1 + demand) * lengths).astype(np.int64)[is_shared]
+
+
+def _join_islands(is_shared: Mask, lengths: Ints, is_stored: Mask) -> Mask:
+    """Share the shortest gaps between islands too, until few islands are left.
+
+    When every host wants a thin slice of every chunk, the borders between the slices are millions of islands. Leaving
+    them to each of their readers would multiply the reads from storage. This way the gaps merely pass through an owner.
+    """
+    firsts = np.flatnonzero(run_starts(is_shared.astype(np.int64)))
+    if (excess := np.count_nonzero(is_shared[firsts]) - _ISLANDS_MAX) <= 0:
+        return is_shared
+    is_taken = is_shared[firsts]
+    gaps = 1 + np.flatnonzero((~is_taken & np.logical_and.reduceat(is_stored, firsts))[1:-1])
+    is_taken[gaps[np.argsort(np.add.reduceat(lengths, firsts)[gaps], kind="stable")[:excess]]] = True
+    return np.repeat(is_taken, np.diff(firsts, append=len(is_shared)))
 
 
 def _even_cuts(shared: Runs, load: Ints, hosts: int) -> Ints:
