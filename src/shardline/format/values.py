@@ -72,7 +72,7 @@ def pack_value(value: object) -> bytes:
     return _LENGTH.pack(len(body)) + body + bytes(-size % unit)
 
 
-def unpack_value(data: bytes) -> Any:
+def unpack_value(data: bytes | memoryview) -> Any:
     try:
         (length,) = _LENGTH.unpack_from(data)
         return _from_tree(msgspec.msgpack.decode(data[_LENGTH.size : _LENGTH.size + length]))

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.errors import DataLossError, DiskError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SILENT_READ_SECONDS, TRANSFER_SECONDS
@@ -30,6 +30,8 @@ _LOOK_SECONDS = 0.25
 _TIMES_FELLOWS = 4
 _QUEUED_SECONDS_MAX = 10.0
 _SHUN_SECONDS = 10.0
+_LOSSES = NotFoundError, DataLossError, DiskError
+"""What a node says of a fragment that is gone, cut short or unreadable. Other errors say nothing about the fragment."""
 
 
 class SegmentReader:
@@ -59,7 +61,7 @@ class SegmentReader:
     async def read(self, save: SaveId, placement: Placement, blocks: Blocks, out: memoryview) -> NDArray[np.uint64]:
         """Fill `out` with these blocks, and return their checksums.
 
-        Raise `UnavailableError` if nodes that are silent now might help, and `DataLossError` if none can.
+        Raise `UnavailableError` if nodes that are silent or in trouble now might help, and `DataLossError` if none can.
         """
         segment, damaged = placement.segment, list[tuple[int, str]]()
         holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
@@ -83,7 +85,7 @@ class SegmentReader:
         if replaceable := [holder for holder in damaged if fetch.has_duplicate(holder[0])]:
             others = [holder for holder in placement.holders if holder not in replaceable]
             return await self.read(save, msgspec.structs.replace(placement, holders=others), blocks, out)
-        has_hope = not placement.is_complete or any(isinstance(each, UnavailableError) for each in fetch.errors)
+        has_hope = not placement.is_complete or not all(isinstance(each, _LOSSES) for each in fetch.errors)
         raise (UnavailableError if has_hope else DataLossError)(
             f"A part of run {save.run!r} cannot be read: it needs {segment.k} intact fragments of {segment.width}, "
             f"and {len(fetch.records)} came, intact or not{''.join(f'; {each}' for each in fetch.errors[:3])}"

@@ -45,8 +45,9 @@ class RestoreTarget:
             self._value_boxes.append((slot, range(len(flat.boxes), len(flat.boxes) + len(boxes))))
             flat.boxes += boxes
         self._first_value = len(self._arrays)
-        # These are placeholders, since only the agent's plan says how large each plain value is.
-        self._arrays += [np.empty((), "V0")] * (len(flat.boxes) - self._first_value)
+        # These are placeholders, since only the agent's plan says how large each plain value is. A value is one
+        # item, but is held as an array of bytes, since NumPy has no item of 2 GiB.
+        self._arrays += [np.empty(0, np.uint8)] * (len(flat.boxes) - self._first_value)
         if saved:
             flat.boxes = [box._replace(name=saved[box.name].name) for box in flat.boxes]
         self.layout, self._box_of_row = layout_of(flat.boxes, rank)
@@ -64,8 +65,8 @@ class RestoreTarget:
         boxes = np.array(self._box_of_row, np.int64)[pieces.box]
         for piece in np.flatnonzero(boxes >= self._first_value):
             # Otherwise keep what an earlier plan filled.
-            if self._arrays[boxes[piece]].itemsize != pieces.itemsize[piece]:
-                self._arrays[boxes[piece]] = np.empty((), f"V{pieces.itemsize[piece]}")
+            if len(self._arrays[boxes[piece]]) != pieces.itemsize[piece]:
+                self._arrays[boxes[piece]] = np.empty(pieces.itemsize[piece], np.uint8)
         arrays = [self._arrays[box] for box in self._box_of_row]
         wanted = self.layout.boxes.widened(max(self.layout.boxes.dimensions, pieces.counts.shape[1]))
         pointers, strides = locate(arrays, wanted.dimensions)
@@ -110,21 +111,23 @@ class RestoreTarget:
         while self._conversions:
             self._conversions.pop().run()
         self._aliases.refuse_different()
-        places: dict[tuple[int, Any], tuple[str, bytes]] = {}
+        places: dict[tuple[int, Any], tuple[str, memoryview]] = {}
         for slot, boxes in self._value_boxes:
-            values = [unpack_value(self._arrays[box].tobytes()) for box in boxes if self._arrays[box].itemsize]
+            values = [unpack_value(self._arrays[box].data) for box in boxes if len(self._arrays[box])]
             if slot.kind == PER_RANK:
                 slot.value.value = self._choose(slot, values)
             elif values:  # none for an empty list that stood for no boxes of a tensor
-                packed = self._arrays[boxes[0]].tobytes()
+                packed = self._arrays[boxes[0]].data
                 first, first_packed = places.setdefault((id(slot.parent), slot.key), (slot.name, packed))
-                if packed != first_packed:
+                if packed is not first_packed and packed != first_packed:
                     raise one_object_error(first, slot.name)
                 slot.parent[slot.key] = values[0]
 
     def _itemsizes(self) -> Ints:
         """For each row of the layout."""
-        return np.array([self._arrays[box].itemsize for box in self._box_of_row], np.int64)
+        arrays, first_value = self._arrays, self._first_value
+        sizes = [arrays[box].itemsize if box < first_value else len(arrays[box]) for box in self._box_of_row]
+        return np.array(sizes, np.int64)
 
     def _choose(self, slot: ValueRef, values: list[Any]) -> Any:
         """Return this rank's PerRank value. `values` leaves out the ranks that saved none."""

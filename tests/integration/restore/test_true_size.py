@@ -117,7 +117,8 @@ def check_host(
             if planned.strips is not None:
                 request.strips = pack_table(planned.strips)
                 unpack_strips(request.strips, len(request.wanted))
-            assert len(encoded := msgspec.msgpack.encode(request)) <= MIB
+            encoded = msgspec.msgpack.encode(request)
+            assert len(encoded) <= MIB
             peer_server._check(msgspec.msgpack.decode(encoded, type=GetBlocks))
     assert delivered == Counter(expected.items())
 

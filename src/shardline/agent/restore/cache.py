@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import mmap
 from bisect import bisect_right
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import accumulate
 
 import numpy as np
 
 from shardline.format.records import SaveId
+from shardline.format.segments import Segment
 from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
 from shardline.plan.restore.fetches import BlockRun, by_section, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES
@@ -36,6 +37,8 @@ class CachedPartition:
         self.save, self.partition, self.unserved, self.memory = save, partition, unserved, memory
         self.extents = {runs[0][0] // SECTION_BYTES: runs for runs in by_section(partition.runs)}
         self.loads: dict[int, asyncio.Task[None]] = {}
+        self.segments: dict[int, Segment] = {}
+        """For each section whose load has begun, the segment that its blocks are checked against."""
         self.data = memoryview(memory)
         self.checksums = np.zeros(len(self.data) // BLOCK_BYTES, np.uint64)
         self.users = 0
@@ -82,9 +85,19 @@ class PartitionCache:
         self._dropped: dict[_Key, tuple[float, float]] = {}
         """When each partition was dropped, and how many readers it still had."""
 
-    def take(self, save: SaveId, partition: Partition) -> CachedPartition | None:
-        """Return the partition, empty if it is new, or None if there is no room for it yet."""
+    def take(self, save: SaveId, partition: Partition, segments: Mapping[int, Segment]) -> CachedPartition | None:
+        """Return the partition, empty if it is new, or None if there is no room for it yet.
+
+        `segments` are those of the sections that the caller wants. A store that is made anew uses the same serials
+        again, so only their random ids show whether the bytes in memory are this save's.
+        """
         key = save, partition.runs
+        held = self._held.get(key)
+        if held and any(held.segments.get(section, segment) != segment for section, segment in segments.items()):
+            if held.is_busy:
+                return None
+            held.unserved = 0
+            self._drop(held)
         if key not in self._held:
             if not self._make_room(save, partition):
                 return None

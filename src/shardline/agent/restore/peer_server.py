@@ -118,7 +118,7 @@ class PeerServer:
         async def load(partition: Partition, section: int) -> None:
             cache, is_done = self._cache, partial(self._cache.has_dropped, save, partition, since)
             await cache.changed.until(lambda: is_done() or cache.has_spare_room(save, partition), None)
-            if not is_done() and (cached := cache.take(save, partition)):
+            if not is_done() and (cached := cache.take(save, partition, {})):
                 await asyncio.wait([self._start_loading(cached, section, segments())])
 
         extents = (
@@ -167,13 +167,14 @@ class PeerServer:
     ) -> AsyncIterator[CachedPartition]:
         """Wait until the wanted blocks are in memory. Meanwhile, tell `reassure` since when storage is awaited."""
         cache = self._cache
-        while not (cached := self._take(request)):
-            if not await cache.changed.until(lambda: self._take(request), PEER_KEEPALIVE_SECONDS):
+        sections = (section for first, stop in sections_of(request.wanted) for section in range(first, stop))
+        segments = {section: request.segments.placement_at(section * SECTION_BYTES).segment for section in sections}
+        while not (cached := self._take(request, segments)):
+            if not await cache.changed.until(lambda: self._take(request, segments), PEER_KEEPALIVE_SECONDS):
                 await reassure(clock.now())
         cached.users += 1
         try:
-            sections = (section for first, stop in sections_of(request.wanted) for section in range(first, stop))
-            loads = [self._start_loading(cached, section, request.segments) for section in sections]
+            loads = [self._start_loading(cached, section, request.segments) for section in segments]
             while pending := [load for load in loads if not load.done()]:
                 if (await asyncio.wait(pending, timeout=PEER_KEEPALIVE_SECONDS))[1]:
                     await reassure(cached.last_load_began)
@@ -185,9 +186,9 @@ class PeerServer:
             cached.unserved -= request.portion
             cache.settle(cached)
 
-    def _take(self, request: GetBlocks) -> CachedPartition | None:
+    def _take(self, request: GetBlocks, segments: dict[int, Segment]) -> CachedPartition | None:
         """Return the partition, or None if there is no room. Then ask the leader for a watermark that makes room."""
-        cached, restore = self._cache.take(request.save, request.partition), request.partition.restore
+        cached, restore = self._cache.take(request.save, request.partition, segments), request.partition.restore
         may_ask = not cached and restore not in self._watched
         if may_ask and restore and (position := self._cache.watermark_needed(request.partition)) is not None:
             self._watched.add(restore)
@@ -207,10 +208,11 @@ class PeerServer:
     def _start_loading(self, cached: CachedPartition, section: int, segments: Segments) -> asyncio.Task[None]:
         def on_done(load: asyncio.Task[None]) -> None:
             if load.cancelled() or load.exception():
-                del cached.loads[section]
+                del cached.loads[section], cached.segments[section]
             self._cache.settle(cached)
 
         if section not in cached.loads:
+            cached.segments[section] = segments.placement_at(section * SECTION_BYTES).segment
             cached.loads[section] = asyncio.create_task(self._load(cached, cached.extents[section], segments))
             cached.loads[section].add_done_callback(on_done)
             cached.last_load_began = clock.now()
