@@ -198,7 +198,7 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
         run.retention = retention.changed(run.retention, intent.retention)
         warnings += _keep_if_periodic(run, step)
         run.checkpoints = retention.survivors(run)
-    run.abandoned = sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned))
+    _set_abandoned(run, sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned)))
     point = ResumePoint(step, checkpoint.serial, _job_of(launch))
     outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
     if outcome.attempt.is_snapshot:
@@ -227,11 +227,12 @@ def writer_of(run: Run) -> Launch:
 
 
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
-    require_step(run, step)
+    serial = require_step(run, step).serial
     if is_kept:
         _keep(run, step)
     elif step in run.kept_steps:
         run.kept_steps.remove(step)
+    run.kept_abandoned = [each for each in run.abandoned if (is_kept if each == serial else each in run.kept_abandoned)]
     if step in run.periodic_steps:
         run.periodic_steps.remove(step)
 
@@ -271,7 +272,8 @@ def remove_run(run: Run, serials: Collection[int]) -> None:
         remove_checkpoints(run, serials, gives_up=True)
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
-        run.retention, run.rewinds, run.abandoned = Retention(), {}, []
+        run.retention, run.rewinds = Retention(), {}
+        _set_abandoned(run, [])
 
 
 def is_removed(run: Run) -> bool:
@@ -381,13 +383,16 @@ def _make_latest(run: Run, checkpoint: Checkpoint, job: int, overwrite: bool) ->
     run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]
     # A rewind to an abandoned checkpoint undoes an earlier one, so the steps that led up to it count again.
     before = set() if checkpoint.serial in run.abandoned else set(run.abandoned)
-    run.abandoned = [
-        each.serial
-        for each in run.checkpoints
-        if each.serial > checkpoint.serial or each.step > step or each.serial in before
-    ]
+    past = (
+        each for each in run.checkpoints if each.serial > checkpoint.serial or each.step > step or each.serial in before
+    )
+    _set_abandoned(run, [each.serial for each in past])
     others = [each for each in run.rewinds.items() if each[0] != step]
     run.rewinds = dict([*others, (step, run.next_serial)][-_REWINDS_KEPT:])
+
+
+def _set_abandoned(run: Run, serials: list[int]) -> None:
+    run.abandoned, run.kept_abandoned = serials, [each for each in serials if each in run.kept_abandoned]
 
 
 def _give_up_latest(run: Run, remaining: list[Checkpoint]) -> None:
@@ -452,14 +457,15 @@ def _is_stale(run: Run, launch: Launch, serial: int) -> bool:
 def is_protected(run: Run, step: int) -> bool:
     """Whether an operator has kept this step, so that only a job with `overwrite` may replace it."""
     old = find_step(run, step) if step in run.kept_steps and step not in run.periodic_steps else None
-    return old is not None and old.serial not in run.abandoned
+    return old is not None and (old.serial not in run.abandoned or old.serial in run.kept_abandoned)
 
 
 def _require_replaceable(run: Run, step: int, intent: Intent) -> None:
     if is_protected(run, step) and not intent.overwrite:
+        would_a_rewind_help = require_step(run, step).serial not in run.abandoned
         raise RefusedError(
-            f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. "
-            "To allow that, release it with `shardline keep --undo`, or rewind to an earlier step."
+            f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. To allow that, "
+            f"release it with `shardline keep --undo`{', or rewind to an earlier step' * would_a_rewind_help}."
         )
 
 
