@@ -26,7 +26,7 @@ from shardline.coordinator.nodes.registry import NodeRegistry
 from shardline.coordinator.records import lineage, quorum, recovery, rules
 from shardline.coordinator.status import problems
 from shardline.errors import RefusedError, UnavailableError, VersionError
-from shardline.format import FORMAT_VERSION, READABLE_FORMATS
+from shardline.format import READABLE_RECORD_FORMATS, RECORD_FORMAT
 from shardline.format.checksums import with_crc, without_crc
 from shardline.format.records import RUN_KEY_PREFIX, STORE_KEY, TERM_SHIFT, RecordCopy, Run, Store, Term
 from shardline.limits import CONTROL_SECONDS
@@ -477,9 +477,9 @@ class Records:
         self._record_copies[record_copy.key] = record_copy
 
     def _apply(self, record_copy: RecordCopy) -> None:
-        if record_copy.format not in READABLE_FORMATS:
+        if record_copy.format not in READABLE_RECORD_FORMATS:
             raise VersionError(
-                f"The catalog has format {record_copy.format}, and this release reads up to {FORMAT_VERSION}."
+                f"The catalog has format {record_copy.format}, and this release reads up to {RECORD_FORMAT}."
             )
         self._record_copies[record_copy.key] = record_copy
         if record_copy.key == STORE_KEY:
