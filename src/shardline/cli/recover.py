@@ -45,7 +45,8 @@ def _get_consent(plan: Recovered, yes: bool) -> None:
     if not (yes or (sys.stdin.isatty() and typer.confirm("Delete these checkpoints for good?", err=True))):
         raise RefusedError(
             "Nothing was changed. Either these checkpoints or the records that replace them come from a clone of the "
-            "store. Stop any node that does and run `shardline recover` again, or agree to delete them with --yes."
+            "store, or only the nodes that are ignored know of their commits. Stop any node of a clone, or else all "
+            "nodes but those that are ignored, and run `shardline recover` again. Or agree to delete them with --yes."
         )
 
 

@@ -92,6 +92,8 @@ def plan(catalog: CopiesByKey, holders: Sequence[RecordHolder], is_catalog_forei
     store = _store_of(newest[STORE_KEY]) if STORE_KEY in newest else None
     left_out = [each for each in holders if each not in believed]
     heard = believed + [each for each in left_out if store and _adds_nothing(each, store, newest)]
+    if force and store:  # otherwise the nodes that were heard must include a witness of every commit
+        deletions.update(each for holder in left_out for each in _known_only_to(holder, newest))
     return RecoveryPlan(store, changes, sorted(deletions), believed, left_out, heard)
 
 
@@ -116,18 +118,30 @@ def _adds_nothing(holder: RecordHolder, store: Store, newest: CopiesByKey) -> bo
     Recovery uses none of their records, since a clone's disk looks the same. But it must count them as having answered,
     or it would wait for them for ever.
     """
-
-    def is_covered(record_copy: RecordCopy) -> bool:
-        if record_copy.key != STORE_KEY and record_copy.key in newest and _is_of(newest[STORE_KEY], record_copy):
-            return record_copy.version <= newest[record_copy.key].version and not _have_diverged(
-                record_copy, newest[record_copy.key]
-            )
-        return lists_nothing_new(record_copy, newest)
-
     is_ours = store.nodes.get(holder.name) == holder.address and _are_all_of(
         newest[STORE_KEY].store_id, holder.record_copies
     )
-    return is_ours and all(map(is_covered, holder.record_copies.values()))
+    return is_ours and all(_is_covered(each, newest) for each in holder.record_copies.values())
+
+
+def _is_covered(record_copy: RecordCopy, newest: CopiesByKey) -> bool:
+    if record_copy.key != STORE_KEY and record_copy.key in newest and _is_of(newest[STORE_KEY], record_copy):
+        ours = newest[record_copy.key]
+        return record_copy.version <= ours.version and not _have_diverged(record_copy, ours)
+    return lists_nothing_new(record_copy, newest)
+
+
+def _known_only_to(holder: RecordHolder, newest: CopiesByKey) -> Iterator[Deletion]:
+    """The checkpoints that are given up with a node that is left out. It may be a clone's, or a commit's witness."""
+    for key, record_copy in holder.record_copies.items():
+        if record_copy.store_id == newest[STORE_KEY].store_id and not _is_covered(record_copy, newest):
+            yield from _checkpoints_beyond(record_copy, newest.get(key))
+
+
+def _checkpoints_beyond(record_copy: RecordCopy, other: RecordCopy | None) -> Iterator[Deletion]:
+    kept = {checkpoint.manifest for checkpoint in _run_of(other).checkpoints} if other else set()
+    run = _run_of(record_copy)
+    return (Deletion(run.name, each.step) for each in run.checkpoints if each.manifest not in kept)
 
 
 def _choose_source(catalog: CopiesByKey, holders: Sequence[RecordHolder], force: bool) -> CopiesByKey | None:
@@ -226,9 +240,7 @@ def _deletions(
     new = newest[old.key]
     is_ancestor = (STORE_KEY not in newest or _is_of(newest[STORE_KEY], old)) and not _have_diverged(old, new)
     if not (is_ancestor and _is_corroborated(new, old, catalog, believed)):
-        kept = {checkpoint.manifest for checkpoint in _run_of(new).checkpoints}
-        run = _run_of(old)
-        yield from (Deletion(run.name, each.step) for each in run.checkpoints if each.manifest not in kept)
+        yield from _checkpoints_beyond(old, new)
 
 
 def _is_corroborated(
