@@ -60,6 +60,7 @@ class Node:
         self._name = name
         self._domain = domain or name
         self._address = ""
+        self._coordinators: list[str] = []
         self._process_id = clock.new_id()
         self._token = token
         self._client = Client(token)
@@ -78,7 +79,7 @@ class Node:
 
     async def run(self, listener: socket.socket, address: str, store: str) -> None:
         self._address = address
-        coordinators = parse_store(store)
+        self._coordinators = coordinators = parse_store(store)
         announcements = (self._send_heartbeats(coordinator, coordinators, address) for coordinator in coordinators)
         serving = serve(listener, self._token, Request, self._handle, JobRequest)
         await asyncio.gather(serving, self._sweep(), self._scrub(), self._monitor.run(), self._probe(), *announcements)
@@ -247,6 +248,7 @@ class Node:
             self._address,
             self._process_id,
             unissued_bytes=disk.unissued_bytes(),
+            coordinators=self._coordinators,
         )
 
     async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:

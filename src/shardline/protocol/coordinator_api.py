@@ -494,6 +494,9 @@ class Heard(Message):
     is_leader: bool
 
 
+CALLERS_MAX = 32
+
+
 class Relay(Message):
     """From a client that cannot reach the leader, to a standby that can. Answered by `Relayed`."""
 
@@ -501,6 +504,8 @@ class Relay(Message):
     silence_seconds: Annotated[float, msgspec.Meta(ge=0, le=RELAY_SECONDS_MAX)]
     is_passed_on: bool = False
     """Only one hop is allowed, or two standbys that took each other for the leader would pass it back and forth."""
+    callers: Annotated[list[int], msgspec.Meta(max_length=CALLERS_MAX)] = []
+    """The `process_id` of some nodes that have called the standby. They show that it is of the leader's store."""
 
 
 class Relayed(Message):

@@ -195,3 +195,5 @@ class NodeReport(Message):
     disk_fault: DiskFault | None = None
     unissued_bytes: int = 0
     """What lies in the folders of saves that none of the node's record copies has issued."""
+    coordinators: list[str] = []
+    """The addresses in the node's `--store`."""

@@ -2,14 +2,18 @@
 
 The leader and its standbys measure this in the same way, so that their figures can be compared (transfer.py). A node
 counts if it answers a ping, whatever the state of its disk, since another leader would find the same disk.
+
+The nodes' calls also tell a store from a copy of it that has the same token. The copy's catalog has the addresses of
+the real leader and the real nodes, but no real node calls the copy's coordinator, and no copied node the real one.
 """
 
 import asyncio
 import contextlib
+from itertools import islice
 
 from shardline.errors import ShardlineError
 from shardline.limits import SILENT_NODE_SECONDS
-from shardline.protocol.coordinator_api import Heartbeat
+from shardline.protocol.coordinator_api import CALLERS_MAX, Heartbeat, NodeHeartbeat
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Ping
 from shardline.rpc.client import Client
@@ -18,6 +22,7 @@ from shardline.runtime.tasks import TaskScope
 
 _PING_SECONDS = 1.0
 _HOSTS_MAX = 1 << 16
+_PROCESSES_REMEMBERED = 1 << 14
 
 
 class Connectivity:
@@ -30,6 +35,8 @@ class Connectivity:
         """By the node's name and address."""
         self._answered_at: dict[tuple[str, str], float] = {}
         self._host_expires_at: dict[int, float] = {}
+        self._callers: dict[int, None] = {}
+        """The `process_id` of each node that has called, in the order of their last calls."""
 
     def nodes(self) -> set[str]:
         oldest = clock.now() - SILENT_NODE_SECONDS
@@ -39,7 +46,18 @@ class Connectivity:
         now = clock.now()
         return sum(expires_at > now for expires_at in self._host_expires_at.copy().values())
 
-    def hear_node(self, name: str, address: str) -> None:
+    def was_called_by(self, process_id: int) -> bool:
+        return process_id in self._callers
+
+    def last_callers(self) -> list[int]:
+        return list(islice(reversed(self._callers), CALLERS_MAX))
+
+    def hear_node(self, heartbeat: NodeHeartbeat) -> None:
+        name, address = heartbeat.name, heartbeat.address
+        self._callers.pop(heartbeat.process_id, None)
+        self._callers[heartbeat.process_id] = None
+        if len(self._callers) > _PROCESSES_REMEMBERED:
+            del self._callers[next(iter(self._callers))]
         if (name, address) not in self._announced_at:
             self._background.spawn(self._keep_pinging(name, address))
         self._announced_at[name, address] = clock.now()

@@ -4,14 +4,14 @@ A refused node counts as silent. The leader sends it no record copies or fragmen
 """
 
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from shardline.coordinator.records import lineage, recovery
-from shardline.errors import RefusedError
+from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import RecordCopy, Term
-from shardline.protocol.node_api import Origin
+from shardline.protocol.node_api import NodeReport, Origin
 from shardline.protocol.operator_api import RefusedInfo
 from shardline.runtime import clock
 
@@ -40,6 +40,8 @@ class _Vote(NamedTuple):
 
 class Admission:
     def __init__(self) -> None:
+        self.is_listed_by: Callable[[NodeReport], bool] = lambda _: True
+        """Whether a node has this coordinator in its `--store`."""
         self.store_id: str | None = None
         self.lineage: tuple[Term, ...] = ()
         self.members: Collection[str] = ()
@@ -58,6 +60,16 @@ class Admission:
     def refused_with_record_copies(self) -> list[RefusedInfo]:
         """The refused nodes that can be asked for their record copies at the address that they give."""
         return [each for each in self.refused() if self._refusals[each.name, each.address].has_record_copies]
+
+    def require_own_node(self, node_report: NodeReport) -> None:
+        """The catalog of a copy of a store has the addresses of the real nodes, which must never get its records.
+
+        Such a node counts as down and is not refused, since one that has another name for us will call in a moment.
+        """
+        if not self.is_listed_by(node_report):
+            raise UnavailableError(
+                f"it has not called this coordinator, and its --store is {','.join(node_report.coordinators)}"
+            )
 
     def count_vote(self, name: str, origin: Origin, has_caught_up: bool) -> None:
         is_ours = origin.store_id == self.store_id

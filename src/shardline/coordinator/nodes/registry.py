@@ -351,6 +351,7 @@ class NodeRegistry:
 
     async def _vet(self, node: NodeState, node_report: NodeReport) -> None:
         admission, origin = self.admission, node_report.origin
+        admission.require_own_node(node_report)
         admission.count_vote(node.name, origin, STORE_KEY in node_report.record_versions)
         try:
             admission.check(node.name, node.address, origin)
