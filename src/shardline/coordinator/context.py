@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from shardline.coordinator.election.confirmation import RollCall, SharedCheck
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.launch.warm import WarmLookup
 from shardline.coordinator.nodes.manifests import ManifestStore
@@ -31,6 +32,8 @@ class LeaderContext:
         self.leadership = leadership
         self.background = background
         self.registry = NodeRegistry(client, background)
+        self.confirm_with_catalog = SharedCheck(leadership.confirm, background)
+        self.confirm_with_nodes = SharedCheck(RollCall(client, self.registry, background), background)
         self.records = Records(leadership, self.registry)
         self.manifest_store = ManifestStore(client, self.records, self.registry, nodes_planned)
         self.tolerances = Tolerances(self.records, self.registry, self.manifest_store)

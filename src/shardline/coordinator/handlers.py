@@ -81,10 +81,18 @@ class Handlers:
             try:
                 return await self._read_manifest(request)
             except PinExpiredError:  # a deposed leader does not know of the checkpoints and pins of its successor
-                await self._context.leadership.confirm()
+                await self._confirm()
                 raise
-        await self._context.leadership.confirm()  # or a deposed leader would answer from outdated records
+        if isinstance(request, operator_api.GetStatus):  # it must answer at once, whatever the nodes do
+            await self._context.leadership.confirm()
+        else:
+            await self._confirm()
         return await (self._list(request) if isinstance(request, _Listing) else self._handle_admin(request))
+
+    async def _confirm(self) -> None:
+        """Without this, a deposed leader would answer from outdated records."""
+        await self._context.confirm_with_catalog()
+        await self._context.confirm_with_nodes()
 
     async def _serve_launch(self, request: _OfLaunch) -> Message:
         match request:

@@ -33,7 +33,7 @@ from shardline.runtime.tasks import in_thread, wait_for_event
 log = logging.getLogger(__name__)
 
 JobRequest = api.PutFragment | api.GetRecords | api.Inspect
-_RecordCopyRequest = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies
+_RecordCopyRequest = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies | api.GetOrigin
 Request = JobRequest | _RecordCopyRequest | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode | api.Ping
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
@@ -126,6 +126,8 @@ class Node:
                     await self._drop_duplicates(request)
             case api.GetRecordCopies():
                 return api.RecordCopies(list(self._disk.record_copies.values()))
+            case api.GetOrigin():
+                return api.OriginReply(self._disk.origin())
             case api.PollNode():
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
                 return await self._poll(request)

@@ -165,6 +165,14 @@ class Origin(msgspec.Struct, frozen=True):
     """Where the store's catalog is, as far as the node knows."""
 
 
+class GetOrigin(Message):
+    """Answered by `OriginReply`, without a look at the disk."""
+
+
+class OriginReply(Message):
+    origin: Origin
+
+
 DiskFaultKind = Literal["slow", "full", "failing", "hung", "unreadable"]
 """With the first four, what is on the disk can still be read. A node with an unreadable disk counts as down."""
 

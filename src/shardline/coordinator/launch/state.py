@@ -16,7 +16,7 @@ from shardline.coordinator.launch.rescue import Rescue
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
-from shardline.errors import LaunchError
+from shardline.errors import LaunchError, UnavailableError
 from shardline.format.records import Launch
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
@@ -64,6 +64,7 @@ class LaunchState:
         self._launch_states = launch_states
         self._records = context.records
         self._manifest_store = context.manifest_store
+        self._confirm_with_nodes = context.confirm_with_nodes
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership()
@@ -201,7 +202,7 @@ class LaunchState:
         token = self._id.token
         while self._asked_restores:
             number = min(self._asked_restores)
-            if self._must_wait(number):
+            if self._must_wait(number) or not await self._is_latest_known():
                 break
             (step, rewinds), overwrite = self._asked_restores.pop(number), self._membership.may_overwrite()
             pin = partial(
@@ -216,6 +217,13 @@ class LaunchState:
             }
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
+
+    async def _is_latest_known(self) -> bool:
+        """A pin's write shows only that nobody else leads on this catalog. Somebody may lead on a copy of it."""
+        with contextlib.suppress(UnavailableError):
+            await self._confirm_with_nodes()
+            return True
+        return False
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""

@@ -114,6 +114,10 @@ class Admission:
             reason = "its disk has a history that the catalog does not know. It waits until more nodes have answered."
             raise self.refuse(name, address, reason)
 
+    def is_in_dispute(self, name: str, address: str) -> bool:
+        """Whether a node is refused, and the others have not outvoted it."""
+        return (name, address) in self._refusals and not self._refusals[name, address].is_outvoted
+
     def may_start_over(self, name: str, address: str, origin: Origin) -> bool:
         """Whether a node was outvoted only for terms that committed nothing, so that it may drop their records.
 
