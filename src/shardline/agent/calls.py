@@ -9,7 +9,14 @@ from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.restore.host_restore import HostRestore, Reader
 from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import Call
-from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
+from shardline.errors import (
+    InvalidInputError,
+    LaunchError,
+    PinExpiredError,
+    RefusedError,
+    ShardlineError,
+    UnavailableError,
+)
 from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
@@ -79,6 +86,8 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
             f"Rank {worker.member.rank} asks to restore step={request.step}, rewind={request.rewind}, but another "
             f"rank asked for step={pin.asked_step}, rewind={pin.is_rewind}. All ranks must ask for the same."
         )
+    if pin.is_refused_by_store:
+        raise RefusedError(pin.refusal)
     if pin.refusal:
         raise LaunchError(pin.refusal) if launch.view.fenced else InvalidInputError(pin.refusal)
     call.answer(Resolved(pin))

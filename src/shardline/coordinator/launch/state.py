@@ -16,7 +16,7 @@ from shardline.coordinator.launch.rescue import Rescue
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
-from shardline.errors import LaunchError, UnavailableError
+from shardline.errors import LaunchError, RefusedError, UnavailableError
 from shardline.format.records import Launch
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
@@ -208,7 +208,10 @@ class LaunchState:
             pin = partial(
                 rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
             )
-            await self._records.update(self._id.run, pin)
+            try:
+                await self._records.update(self._id.run, pin)
+            except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
+                await self._records.update(self._id.run, partial(pin, store_refusal=str(error)))
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]

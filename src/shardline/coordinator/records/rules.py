@@ -306,17 +306,26 @@ def outcomes(launch: Launch) -> list[SaveOutcome]:
 
 
 def pin_restore(
-    run: Run, token: str, number: int, step: int | None, rewinds: bool = False, overwrite: bool = False
+    run: Run,
+    token: str,
+    number: int,
+    step: int | None,
+    rewinds: bool = False,
+    overwrite: bool = False,
+    store_refusal: str = "",
 ) -> None:
-    """Choose and pin the checkpoint for a launch's n-th restore. This happens once, even if the pin has since gone."""
+    """Choose and pin the checkpoint for a launch's n-th restore. This happens once, even if the pin has since gone.
+
+    `store_refusal` says why the store has just refused to record this restore's rewind.
+    """
     launch = find_launch(run, token)
     if launch is None or (number < launch.restores and number not in launch.unasked):
         return
     checkpoint = find_step(run, step)
-    refusal = _rewind_launch(run, launch, number, checkpoint, overwrite) if rewinds else ""
+    refusal = store_refusal or (_rewind_launch(run, launch, number, checkpoint, overwrite) if rewinds else "")
     found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
     point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
-    pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point)
+    pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point, bool(store_refusal))
     launch.pins = [*launch.pins, pin][-_PINS_MAX:]
     unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
