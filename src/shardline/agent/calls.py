@@ -17,7 +17,7 @@ from shardline.errors import (
     ShardlineError,
     UnavailableError,
 )
-from shardline.format.records import SaveId
+from shardline.format.records import GivenPin, SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
@@ -81,6 +81,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
             f"Rank {worker.member.rank} came to this restore after its pin had expired, so it cannot be sure to get "
             "the step that the other ranks got. Start a new launch."
         )
+    worker.member.last_pin = GivenPin.of(pin)
     if (pin.asked_step, pin.is_rewind) != (request.step, request.rewind):
         raise InvalidInputError(
             f"Rank {worker.member.rank} asks to restore step={request.step}, rewind={request.rewind}, but another "

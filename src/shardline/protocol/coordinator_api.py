@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from shardline.format.manifest import ManifestHeader
-from shardline.format.records import Attempt, Checkpoint, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
+from shardline.format.records import Attempt, Checkpoint, GivenPin, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
@@ -55,6 +55,7 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """The worker waits for the newest snapshot to be committed, and will then leave."""
     restores_begun: int = 0
     """Counted by the agent. A restore that raised before it asked the agent shows only in `restores_done`."""
+    last_pin: GivenPin | None = None
 
 
 class UploadGrant(msgspec.Struct, frozen=True):

@@ -9,7 +9,7 @@ from functools import partial
 from typing import NamedTuple
 
 from shardline.errors import NotFoundError
-from shardline.format.records import Pin
+from shardline.format.records import GivenPin, Pin
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
@@ -70,6 +70,7 @@ class Chooser:
         check()
         resolve = partial(api.Resolve, number=number, step=None if step is None else int(step), rewind=bool(rewind))
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+        self._link.protocol.member.last_pin = GivenPin.of(pin)  # for the next agent, if this one dies
         if pin.checkpoint is None and step is not None:
             raise NotFoundError(
                 f"Run {self._run!r} has no committed step {step}. Omit `step` to restore the latest, "

@@ -2,8 +2,12 @@
 
 import asyncio
 
+import pytest
+
 from simulation.cases.test_catalog_copies import latest_step_at
 from simulation.cases.test_first_save import MODEL, finish
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cases.test_stuck_commits import set_full
 from simulation.cluster import Cluster, Shape
 from simulation.history import History
 from simulation.loop import Loop
@@ -25,6 +29,43 @@ def test_a_rewind_that_was_refused_for_lack_of_witnesses_is_refused_to_a_late_ra
         assert [each.version for each in history.restores] == [None, None]
         assert sum("RefusedError" in text for _, _, text in cluster.trace) == 2
         assert await latest_step_at(cluster, "coordinator0") == 3
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())
+
+
+@pytest.mark.parametrize(
+    ("keep_last", "first_host", "steps"), [(2, "prompt", [1, 1]), (2, "late", [1, 1]), (1, "prompt", [1, None])]
+)
+def test_a_late_rank_gets_no_other_step_if_a_rollback_has_undone_the_pin(
+    keep_last: int, first_host: str, steps: list[int | None]
+) -> None:
+    """With `keep_last=1`, the step that the first rank got is retired before the second asks."""
+
+    async def script() -> None:
+        cluster.start_servers()
+        cluster.hosts = ["host1"]
+        saves = [Action("save"), Action("save", after_seconds=17)]
+        await outcomes(Job(cluster, history, MODEL, Program(saves, 1, keep_last=keep_last)), 1)
+        cluster.hosts = ["host0", "host1"]
+        actions = [Action("restore", 5, only_by=0), Action("restore", 15, only_by=1), FOR_GOOD]
+        reader = Job(cluster, history, MODEL, Program(actions, 2, read_only=True, uses_all_hosts=True))
+        await asyncio.sleep(3)
+        set_full(cluster, True)
+        keys = dict(cluster.etcd.keys)
+        await asyncio.sleep(10)
+        cluster.kill("coordinator0")
+        cluster.etcd.keys = keys
+        set_full(cluster, False)
+        if first_host == "late":
+            cluster.network.cuts.append(({"host0"}, {"coordinator0"}))
+        cluster.start("coordinator0")
+        await asyncio.sleep(10)
+        assert await latest_step_at(cluster, "coordinator0") == 2
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        assert await reader.changed.until(lambda: reader.action == 2 or reader.errors, 100)
+        assert [each.version and each.version.step for each in history.restores] == steps
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
     cluster.loop.run(script())

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from shardline.coordinator.records.rules import Intent
-from shardline.format.records import Launch, ResumePoint, RetentionChange
+from shardline.format.records import GivenPin, Launch, ResumePoint, RetentionChange
 from shardline.limits import SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
@@ -135,6 +135,11 @@ class Membership:
     def have_finished_restore(self, number: int, launch: Launch) -> bool:
         everyone = self.members.values()
         return len(everyone) == launch.world_size and all(each.left or each.restores_done > number for each in everyone)
+
+    def given_pins(self) -> list[GivenPin]:
+        """The last pin that each rank has been given, oldest first."""
+        by_number = {each.last_pin.number: each.last_pin for each in self.members.values() if each.last_pin}
+        return [by_number[number] for number in sorted(by_number)]
 
     def may_overwrite(self) -> bool:
         return bool(self.members) and all(each.overwrite for each in self.members.values())

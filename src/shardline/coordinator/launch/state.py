@@ -18,6 +18,7 @@ from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError, RefusedError, UnavailableError
 from shardline.format.records import Launch
+from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     Demand,
@@ -74,7 +75,7 @@ class LaunchState:
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
-        self._agents_heard = self._workers_heard = clock.now()
+        self._began = self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
@@ -202,8 +203,10 @@ class LaunchState:
         token = self._id.token
         while self._asked_restores:
             number = min(self._asked_restores)
-            if self._must_wait(number) or not await self._is_latest_known():
+            if self._awaits_members() or self._must_wait(number) or not await self._is_latest_known():
                 break
+            if given := self._membership.given_pins():
+                await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
             (step, rewinds), overwrite = self._asked_restores.pop(number), self._membership.may_overwrite()
             pin = partial(
                 rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
@@ -220,6 +223,12 @@ class LaunchState:
             }
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
+
+    def _awaits_members(self) -> bool:
+        """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
+        now = clock.now()
+        is_early = now < self._began + LOST_HOST_SECONDS + self._membership.stalled_seconds(now)
+        return is_early and self._membership.digest is None
 
     async def _is_latest_known(self) -> bool:
         """A pin's write shows only that nobody else leads on this catalog. Somebody may lead on a copy of it."""

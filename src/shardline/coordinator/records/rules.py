@@ -9,7 +9,7 @@ Joining and restoring change nothing for other launches. A launch takes the run 
 when it opens a save or rewinds. Its first save must continue the run (`require_continuation`).
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -19,6 +19,7 @@ from shardline.errors import InvalidInputError, LaunchError, NotFoundError, Refu
 from shardline.format.records import (
     Attempt,
     Checkpoint,
+    GivenPin,
     Launch,
     OpenSave,
     Pin,
@@ -334,6 +335,26 @@ def pin_restore(
     launch.fruitless = launch.restores - discarding
     if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
         launch.open = None
+
+
+def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
+    """Make up for a rollback of the catalog that has undone pins, so that no rank gets another answer than the rest.
+
+    A pin need not reach the witnesses, so such a rollback can go unnoticed. If the answer cannot be given again, or no
+    rank remembers it, the restore counts as one whose pin has expired.
+    """
+    if (launch := find_launch(run, token)) is None:
+        return
+    for pin in given:
+        if pin.number < launch.restores and pin.number not in launch.unasked:
+            continue
+        checkpoint = readable(run).get(pin.point.serial)
+        if not pin.is_refused and (checkpoint or not pin.point.serial):
+            again = Pin(pin.number, pin.asked_step, checkpoint, pin.is_rewind, "", pin.point)
+            launch.pins = [*launch.pins, again][-_PINS_MAX:]
+        launch.unasked = [each for each in launch.unasked if each != pin.number]
+        added = max(pin.number + 1 - launch.restores, 0)
+        launch.restores, launch.fruitless = launch.restores + added, launch.fruitless + added
 
 
 def rewind(run: Run, step: int, overwrite: bool) -> None:
