@@ -9,7 +9,7 @@ import pytest
 from etcd_cluster import TOKEN, etcd_cluster
 from simulation.etcd import standalone
 
-from shardline.catalog import ABSENT, Catalog, Entry, EtcdCatalog, SqliteCatalog
+from shardline.catalog import ABSENT, REQUEST_BYTES_MAX, Catalog, Entry, EtcdCatalog, SqliteCatalog, TooLargeError
 from shardline.errors import InvalidInputError, UnavailableError
 
 
@@ -45,6 +45,14 @@ def test_a_value_comes_back_with_its_revision(catalog: Catalog, value: bytes) ->
     revision = commit(catalog, {"clé": ABSENT}, {"clé": value})
     assert revision > ABSENT
     assert catalog.get("clé") == Entry(value, revision)
+
+
+@pytest.mark.parametrize("catalog", ["etcd", "fake etcd"], indirect=True)
+@pytest.mark.parametrize("size", [REQUEST_BYTES_MAX + 1000, 2 * REQUEST_BYTES_MAX])
+def test_etcd_refuses_a_write_that_is_too_large_for_certain(catalog: Catalog, size: int) -> None:
+    with pytest.raises(TooLargeError):
+        catalog.transact({}, {"key": bytes(size)})
+    assert catalog.get("key") is None
 
 
 def test_one_failed_expectation_stops_every_write(catalog: Catalog) -> None:

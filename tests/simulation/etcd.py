@@ -30,6 +30,7 @@ class Etcd:
         self.down: set[str] = set()
         """Members that refuse connections."""
         self.write_seconds = 0.0
+        self.request_bytes_max = 1536 << 10
         self.on_write: Callable[[bytes, bytes], None] = lambda key, value: None
         self.network = network
         self._lock = threading.Lock()  # the contract tests call from real threads
@@ -56,6 +57,9 @@ class Etcd:
             return 503, {"code": 14, "message": "etcdserver: no leader"}
         if len(request.get("success", ())) > _OPERATIONS_MAX:
             return 400, {"code": 3, "message": "etcdserver: too many operations in txn request"}
+        values = (each["request_put"]["value"] for each in request.get("success", ()) if "request_put" in each)
+        if sum(map(len, values)) * 3 // 4 > self.request_bytes_max:
+            return 400, {"code": 3, "message": "etcdserver: request is too large"}
         with self._lock:
             return 200, {"/v3/kv/range": self._range, "/v3/kv/txn": self._transact}[path](request)
 

@@ -5,16 +5,22 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
-from shardline.catalog.interface import Entry
+from shardline.catalog.interface import Entry, TooLargeError
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.runtime import clock
 
 PREFIX = "shardline/"
 
+REQUEST_BYTES_MAX = 1536 << 10
+"""What etcd takes in one transaction, unless it is started with another `--max-request-bytes`."""
+
 RETRY_SECONDS = 3.0
 """Long enough for most elections."""
 
 RETRY_PAUSE_SECONDS = 0.05
+
+_TOO_LARGE = "etcdserver: request is too large", "received message larger than max"
+"""etcd says the first before it proposes a write. gRPC says the second of one that is far too large to pass on."""
 
 _PROBE_KEY = "probe"
 """It is only ever read."""
@@ -52,7 +58,12 @@ class EtcdCatalog:
         # it answers a read as soon as there is a new leader. On a slow disk, the read also keeps writes from piling up.
         self.get(_PROBE_KEY)
         # Sent again, a transaction that had succeeded would fail its own expectations and report None.
-        reply = self._call("kv/txn", request, repeatable=False)
+        try:
+            reply = self._call("kv/txn", request, repeatable=False)
+        except (InvalidInputError, UnavailableError) as error:
+            if any(words in str(error) for words in _TOO_LARGE):
+                raise TooLargeError(str(error)) from error
+            raise
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     def close(self) -> None:

@@ -3,8 +3,14 @@
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
+from shardline.errors import InvalidInputError
+
 ABSENT = 0
 """The revision of a key that does not exist."""
+
+
+class TooLargeError(InvalidInputError):
+    """The catalog has refused a transaction for its size, and has not applied it."""
 
 
 class Entry(NamedTuple):

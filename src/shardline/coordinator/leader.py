@@ -8,6 +8,7 @@ from collections.abc import Collection, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
+from shardline.catalog import REQUEST_BYTES_MAX
 from shardline.coordinator import handlers
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.election.connectivity import Connectivity
@@ -66,6 +67,7 @@ class Leader:
         context = LeaderContext(leadership, client, self._background, settings.nodes)
         self._registry, self._records = context.registry, context.records
         self._records.location = settings.catalog
+        self._records.write_bytes_max = None if settings.is_catalog_embedded else REQUEST_BYTES_MAX
         self._tolerances, self._maintenance = context.tolerances, context.maintenance
         self._admission = context.registry.admission
         self._admission.is_listed_by = lambda node_report: (

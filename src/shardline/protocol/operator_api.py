@@ -31,6 +31,7 @@ ProblemCode = Literal[
     "sick_disk",
     "slow_node",
     "unissued_folders",
+    "large_record",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
 

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from shardline.catalog import ABSENT, Catalog, Entry
+from shardline.catalog import ABSENT, Catalog, Entry, TooLargeError
 from shardline.errors import AuthenticationError, NotFoundError, ShardlineError, UnavailableError
 from shardline.protocol.coordinator_api import CandidateInfo, FindProbe, IsLeading
 from shardline.protocol.messages import Done
@@ -53,11 +53,15 @@ class Leadership:
         self._ended = threading.Event()
 
     async def write(self, key: str, old_revision: int, value: bytes) -> int:
-        """Return the new revision. If it cannot be known whether the write happened, the leadership ends."""
+        """Return the new revision. If it cannot be known whether the write happened, the leadership ends.
+
+        After `TooLargeError` the write has not happened, and the leadership goes on.
+        """
         give_up, is_in_doubt = clock.now() + _WRITE_SECONDS, False
         expect: dict[str, int | Entry] = {_LEADER: self.claim, key: old_revision}
         while clock.now() < give_up and not self._ended.is_set():
-            with contextlib.suppress(UnavailableError):
+            # If an earlier try got no answer, another member may have taken it.
+            with contextlib.suppress(UnavailableError, *([TooLargeError] if is_in_doubt else [])):
                 # If a try got no answer, read the key before writing again, which would slow a slow etcd further. If
                 # the new try is refused, read once more, since an earlier try may have succeeded in between.
                 revision = (

@@ -33,6 +33,7 @@ from shardline.format.records import (
 from shardline.format.resuming import STALE_COMMITS, why_not_continuing
 
 _LAUNCHES_KEPT = 64
+_LAUNCHES_IN_FULL = 4
 _FAILURES_KEPT = 8
 _PINS_MAX = 64
 _REWINDS_KEPT = 64
@@ -110,6 +111,9 @@ def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active:
     run.launches[:-_LAUNCHES_KEPT] = [
         old for old in run.launches[:-_LAUNCHES_KEPT] if old.epoch in needed or old.pins or old.token in active
     ]
+    for old in run.launches[:-_LAUNCHES_IN_FULL]:
+        if old.epoch != run.writer_epoch and (old.token not in active or why_fenced(run, old)):
+            _drop_texts(old)
     run.launches.append(Launch(token, run.next_epoch, world_size, read_only))
     run.next_epoch += 1
 
@@ -444,6 +448,13 @@ def _take_over(run: Run, job: int, epoch: int) -> None:
     for launch in run.launches:
         if why_fenced(run, launch):
             launch.open, launch.failures = None, []
+
+
+def _drop_texts(launch: Launch) -> None:
+    """A host that was cut off may yet ask what became of a save. But the warnings of many restarts would fill etcd."""
+    launch.last_commit = launch.last_commit and launch.last_commit.in_brief()
+    launch.last_snapshot_commit = launch.last_snapshot_commit and launch.last_snapshot_commit.in_brief()
+    launch.failures = [each.in_brief() for each in launch.failures]
 
 
 def _require_not_undone(launch: Launch, attempt: Attempt) -> None:

@@ -19,7 +19,7 @@ from typing import TypeVar
 
 import msgspec
 
-from shardline.catalog import ABSENT
+from shardline.catalog import ABSENT, TooLargeError
 from shardline.coordinator.election.leadership import Leadership
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
@@ -71,6 +71,8 @@ class Records:
         """For each run whose commit is stuck, the token of the launch that made it."""
         self.location: tuple[str, ...] = ()
         """Where the catalog is. The nodes learn it from the store's record, and repeat it to every coordinator."""
+        self.write_bytes_max: int | None = None
+        """What the catalog is expected to take in one write. It only decides when `status` warns."""
         self._leadership = leadership
         self._registry = registry
         self._record_copies: dict[str, RecordCopy] = {}
@@ -101,6 +103,10 @@ class Records:
             if body := without_crc(entry.value):  # a corrupt record counts as lost, and the nodes' copies reveal that
                 self._apply(msgspec.msgpack.decode(body, type=RecordCopy))
         self._admission.inherited = self._record_copies
+
+    def commit_bytes(self, name: str) -> int:
+        """About how large the write of the run's next commit is. It holds the run twice, unlike other writes."""
+        return 2 * len(self._record_copies[RUN_KEY_PREFIX + name].body)
 
     def is_behind(self, node: NodeState) -> bool:
         known = self._record_copies
@@ -247,8 +253,9 @@ class Records:
                     await self._record_change(key, before, run)
                     break
                 if combined := rules.beside_commit(before, run, _run_in(self._record_copies[key].body)):
-                    await self._record(self._next_unsettled_copy(key, combined, run))
-                    return result
+                    with contextlib.suppress(RefusedError):  # it is too large, and the settled record is half of that
+                        await self._record(self._next_unsettled_copy(key, combined, run))
+                        return result
             await self._registry.changed.until(lambda: name not in self.stuck, None)
         await self.settle_if_stuck(name)
         return result
@@ -417,7 +424,13 @@ class Records:
 
     async def _record(self, record_copy: RecordCopy, is_commit: bool = False) -> None:
         with self._ending_on_error():
-            await self._write_and_witness(record_copy, is_commit)
+            try:
+                await self._write(record_copy)  # if `is_commit`, this is the commit point
+            except TooLargeError as error:
+                log.warning("The catalog has refused the record %r: %s", record_copy.key, error)
+            else:
+                return await self._witness(record_copy, is_commit)
+        raise RefusedError(str(problems.record_full(record_copy.key.removeprefix(RUN_KEY_PREFIX))))
 
     @contextlib.contextmanager
     def _ending_on_error(self) -> Iterator[None]:
@@ -428,8 +441,7 @@ class Records:
             self._leadership.end()
             raise
 
-    async def _write_and_witness(self, record_copy: RecordCopy, is_commit: bool) -> None:
-        await self._write(record_copy)  # if `is_commit`, this is the commit point
+    async def _witness(self, record_copy: RecordCopy, is_commit: bool) -> None:
         self._registry.replicate(record_copy)
         patience = STUCK_SECONDS if record_copy.settled_body else None
         if not is_commit:  # restores must work with fewer nodes than commits

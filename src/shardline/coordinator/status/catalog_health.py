@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from shardline.catalog import Catalog, Entry
+from shardline.catalog import Catalog, Entry, TooLargeError
 from shardline.coordinator.status import problems
 from shardline.protocol.operator_api import Problem
 from shardline.runtime import clock
@@ -60,6 +60,8 @@ class MonitoredCatalog:
         self._started_at[call] = clock.now()
         try:
             yield
+        except TooLargeError:  # the catalog is well
+            raise
         except Exception as error:
             failure = str(error) or repr(error)
             raise

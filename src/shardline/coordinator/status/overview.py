@@ -18,6 +18,8 @@ from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
 
 _UNHEARD = NodeReport("", Origin(), {}, Page(), Traffic(), 0, 0)
+_LARGE_RECORD_SHARE = 0.6
+"""A run that keeps a commit every 20 minutes then has over a month left."""
 _OF_SAVES = ("committed", "skipped", "failed")
 _OF_SNAPSHOTS = ("held", "staged", "unmirrored", "skipped", "failed")
 """A launch that has turned the mirror off counts as "unmirrored", so that its choice sets off no alert."""
@@ -60,6 +62,7 @@ class Overview:
         sick += [problems.slow_node(node.name, each.blame) for node, each in health if each.blame]
         if holders := [node for node, _ in health if self._unissued_bytes(node)]:
             sick.append(self._describe_unissued(holders))
+        sick += self._large_records()
         pins, repairs, runs = self._pins(), self._repairs(), self._runs()
         maintenance = self._context.maintenance.current()
         return Status(
@@ -151,6 +154,12 @@ class Overview:
             checkpoint, run = max(latest, key=lambda each: each[0].committed_at)
             if (room := sum(max(size, 0) for size in free.values())) < checkpoint.size:
                 yield problems.no_room_for_another(run, checkpoint.size, room)
+
+    def _large_records(self) -> Iterator[Problem]:
+        if most := self._records.write_bytes_max:
+            for name, run in self._records.runs.items():
+                if (share := self._records.commit_bytes(name) / most) > _LARGE_RECORD_SHARE:
+                    yield problems.large_record(name, len(run.checkpoints), share)
 
     def _why_restores_fail(self) -> Iterator[Problem]:
         if runs := sorted({save.run for save, health in self._repair.health.items() if health.tolerates < 0}):

@@ -15,6 +15,9 @@ _MEND_THE_WITNESSES = (
     "Start these nodes, or mend or free their disks. If they are gone for good, run `shardline recover --force`."
 )
 _MAKE_ROOM = "Remove old steps with `shardline rm`, release kept ones with `shardline keep --undo`, or add nodes."
+_SHRINK_THE_RECORD = (
+    "Remove old steps with `shardline rm`, and keep fewer with a lower `keep_last`. Or go on under a new run's name."
+)
 
 
 def catalog_unavailable(coordinator: str, error: str) -> Problem:
@@ -177,6 +180,18 @@ def no_room_for_another(run: str, size: int, free: int) -> Problem:
         "without its parity. Retention makes room only after a commit, so the next save will fail."
     )
     return Problem("disks_full", cause, _MAKE_ROOM)
+
+
+def record_full(run: str) -> Problem:
+    return Problem("large_record", f"The record of run {run!r} has grown too large for etcd.", _SHRINK_THE_RECORD)
+
+
+def large_record(run: str, checkpoints: int, share: float) -> Problem:
+    cause = (
+        f"With its {checkpoints:,} checkpoints, a commit of run {run!r} takes {share:.0%} of what etcd allows in one "
+        "write by default. Beyond that the run's saves fail."
+    )
+    return Problem("large_record", cause, _SHRINK_THE_RECORD)
 
 
 def unreadable(runs: Sequence[str], nodes: Sequence[NodeState]) -> Problem:
