@@ -61,6 +61,8 @@ T = TypeVar("T")
 _FLUSH_FAILURES_MAX = 3
 _LOOK_SECONDS = 1.0
 _STUCK_SECONDS = 5.0
+_RESCUE_HELD_SECONDS = 5.0
+"""The leader holds an `AwaitRescue` back for this long."""
 _FAILOVER_SECONDS = 5.0
 """A store that is only changing its leader serves again within this time."""
 
@@ -126,7 +128,7 @@ class Admin:
     def await_rescue(self, run: str, step: int | None = None, seconds: float = 600) -> None:
         """Return once the store has committed what a job that has failed left in its hosts' memory, if anything."""
         request, deadline = AwaitRescue(check_run_name(run), check_step_if_named(step)), time.monotonic() + seconds
-        while not self._ask(request, Flushed).is_done:
+        while not self.converse(lambda leader: leader.call(request, Flushed, _RESCUE_HELD_SECONDS)).is_done:
             if time.monotonic() > deadline:
                 raise UnavailableError(f"The store is still committing the last step of run {run!r}. Try again.")
 

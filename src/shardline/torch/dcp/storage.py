@@ -13,12 +13,13 @@ from typing import Any, TypeVar, cast
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
+from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlanner
 from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
 from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
-from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, RefusedError, Shard
+from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, RefusedError, Shard, UnavailableError
 from shardline.adapter import PER_RANK, Tensor, check_run_name, gains_keys, parse_store, require_saved_keys
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.launches import RankInfo, job_of
@@ -138,12 +139,12 @@ class StorageReader(dcp.StorageReader):
     def read_metadata(self) -> dcp.Metadata:
         """Ranks may see different steps here, so this is only for planning. `read_data` picks one step for all."""
         seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
-        try:
-            found, tensors = Admin(self._store, timeout=seconds).contents(self._run, self._asked_step)
-        except NotFoundError:  # A job that has just failed may have left the step in its hosts' memory.
-            admin = Admin(self._store, timeout=_LISTING_SECONDS)
-            admin.await_rescue(self._run, self._asked_step, self._options.get("timeout", 600))
-            found, tensors = admin.contents(self._run, self._asked_step)
+        admin = Admin(self._store, timeout=seconds)
+        # A job that has just failed may have left a newer step in its hosts' memory, which `read_data` would get.
+        admin.await_rescue(self._run, self._asked_step, self._options.get("timeout", 600))
+        found, tensors = admin.contents(self._run, self._asked_step)
+        self._planned_by = found
+        self._planned_names = {tensor.name for tensor in tensors}
         self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
         paths = {name: _path_of(name, self._saved) for name in described}
@@ -178,6 +179,8 @@ class StorageReader(dcp.StorageReader):
             with checkpointer.pin(self._asked_step) as pinned:  # it counts as a restore only if nothing raises
                 if pinned is None:
                     raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
+                if (pinned.step, pinned.committed_at) != (self._planned_by.step, self._planned_by.committed_at):
+                    self._refuse_unplanned({*pinned.tensors, *pinned.values}, pinned.step, planner, branches)
                 pinned.fill(state)
                 for name, branch in branches:
                     refuse_reordered_groups(name, branch, state)
@@ -196,6 +199,19 @@ class StorageReader(dcp.StorageReader):
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
+
+    def _refuse_unplanned(
+        self, names: set[str], step: int, planner: dcp.LoadPlanner, branches: list[tuple[str, Any]]
+    ) -> None:
+        """A step was committed after the planning. Raise if the load would have taken an entry that only it has."""
+        growing = tuple(f"{name}." for name, branch in branches if gains_keys(branch))
+        has_template = hasattr(planner, "state_dict") and not isinstance(planner, _EmptyStateDictLoadPlanner)
+        for name in sorted(names - self._planned_names):
+            if not has_template or name in cast(Any, planner).state_dict or name.startswith(growing):
+                raise UnavailableError(
+                    f"Run {self._run!r} committed step {step} while this load was planned by step "
+                    f"{self._planned_by.step}, which has no {name!r}. Nothing was loaded. Load again."
+                )
 
     def _aim(
         self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
