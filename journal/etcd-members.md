@@ -15,8 +15,8 @@ others the last (term, index) in its write-ahead log. The rules are in `local/et
 | The others | What the member does |
 |---|---|
 | run as a majority | Commits a write through them, removes its old ID, and catches up as a learner in a scratch directory. Then it stops the learner, is promoted, moves the files into place and starts. |
-| no majority, and one is silent | Waits, and logs why. After 5 s, members with [intact directories](#a-restart-while-another-member-is-down) start if they are a majority. |
-| no majority, and all are heard | The freshest waiting log starts, then the next (intact ones first), until a bare majority runs. The rest take the first row. |
+| no majority, and one is silent | Waits, and says for whom. |
+| no majority, and all are heard | The freshest waiting log starts, then the next, until a bare majority runs. The rest take the first row, and so does a member on whose directory etcd cannot start. |
 | all empty | Founds the cluster. |
 
 The command ends in `exec`, so its pid is etcd's. The learner is a child that dies with it.
@@ -49,6 +49,8 @@ and repeats it only after 7 s. Now a learner that has a snapshot and does not se
 | With the restart | 57 | 0 | 0.6 to 2.4 s |
 
 ## A restart while another member is down
+
+**The shortcut in this section has been taken out again,** since it [let an old disk vote](bug-old-etcd-disk-votes.md). Members wait for C.
 
 At first no member ever trusted its directory. So with C down, say for a repair that takes days, a plain restart of B stopped the store until C was back.
 
@@ -107,8 +109,7 @@ finds a dead or paused member before a write is sent to it. These times are from
 - **One doubtful disk at a time.** A member that is rejoining counts as one. If a second loses its disk then, the
   members wait for ever or come up with an older catalog. Empty all their directories, and recover the catalog from
   the storage nodes.
-- **With two of three down, one that returns on an empty or copied directory waits for the other.** So does one whose files had their owner or
-  label changed, one from before there were marks, and one that was in the middle of a rejoin.
+- **With two of three down, one that returns waits for the other.**
 - After a loss of quorum, the second member to start does vote before it has caught up. The freshest log is then in
   every majority, so that vote cannot elect a leader that lacks a committed write.
 - Every restart beside a live majority copies the whole catalog and changes the member's ID.

@@ -41,6 +41,8 @@ class EtcdCatalog:
         self._token = token
         self._connect = connect
         self._preferred = 0  # only a hint, so threads may race on it
+        self._troubles: dict[int, str] = {}
+        """Each member's last error since any call succeeded. One that waits to start says for which other it does."""
 
     def get(self, key: str) -> Entry | None:
         return self._range({"key": _encode_key(key)}).get(key)
@@ -61,7 +63,7 @@ class EtcdCatalog:
         try:
             reply = self._call("kv/txn", request, repeatable=False)
         except (InvalidInputError, UnavailableError) as error:
-            if any(words in str(error) for words in _TOO_LARGE):
+            if any(words in str(error.__cause__ or error) for words in _TOO_LARGE):
                 raise TooLargeError(str(error)) from error
             raise
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
@@ -85,11 +87,14 @@ class EtcdCatalog:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
                     require_safe_version(gateway.get("/version")["etcdserver"])
                     sent = True
-                    return gateway.call(method, request)
-            except UnavailableError:
+                    reply = gateway.call(method, request)
+                self._troubles = {}
+                return reply
+            except UnavailableError as error:
+                troubles = self._troubles = self._troubles | {chosen: str(error).rstrip(".")}
                 self._preferred = (chosen + 1) % len(self._endpoints)
                 if (sent and not repeatable) or clock.now() > deadline:
-                    raise
+                    raise UnavailableError(". ".join(troubles[each] for each in sorted(troubles))) from error
             clock.sleep(RETRY_PAUSE_SECONDS)
 
 

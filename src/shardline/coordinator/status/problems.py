@@ -24,8 +24,8 @@ def catalog_unavailable(coordinator: str, error: str) -> Problem:
     return Problem(
         "catalog_unavailable",
         f"The coordinator at {coordinator} cannot read the catalog: {_sentence(error)}",
-        "Start etcd's members until a majority runs, and check that this coordinator reaches them at its --etcd. "
-        "If the majority is gone for good, start an empty etcd and run `shardline recover`. "
+        "Start etcd's members until a majority runs, and any that they wait for. Check that this coordinator reaches "
+        "them at its --etcd. If those members are gone for good, start an empty etcd and run `shardline recover`. "
         "Without etcd, check the disk under the coordinator's --dir.",
     )
 

@@ -1,4 +1,4 @@
-"""Stands in for etcd on its peer port, and tells the other members how far our log goes and whether it is intact."""
+"""Stands in for etcd on its peer port, and tells the other members how far our log goes and whether it is damaged."""
 
 import json
 import socket
@@ -40,7 +40,7 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
         state = self.server.state
-        self.wfile.write(json.dumps(state.position._asdict() | {"is_intact": state.is_intact}).encode())
+        self.wfile.write(json.dumps(state.position._asdict() | {"is_damaged": state.is_damaged}).encode())
 
     def log_message(self, *_: Any) -> None:
         """Say nothing of each request."""

@@ -3,7 +3,7 @@
 etcd's own users and roles would not do: they leave anyone free to raise an alarm that stops all writes. So etcd
 serves its clients on a private Unix socket, and no byte from a stranger ever reaches it.
 
-The gate is the only code of ours that runs beside etcd, so it also reports whether the directory is intact (origin.py).
+The gate is the only code of ours that runs beside etcd, so it also passes on what the member is waiting for.
 """
 
 import asyncio
@@ -26,17 +26,15 @@ from pathlib import Path
 
 from shardline.catalog.gateway import CHALLENGE_HEADER, PROOF_HEADER, prove, split_url
 from shardline.errors import UnavailableError
-from shardline.local.etcd.origin import is_intact, mark_intact
 from shardline.rpc.auth.tls import etcd_context, etcd_tls_folder
 from shardline.rpc.config import family_of, parse_address
 
 ETCD_SOCKET = "client:0"
 """The name of etcd's socket, in its working directory. etcd accepts only names of the form host:port."""
 
-INTACT_PATH = "/intact"
-"""The gate answers this itself, since an etcd that has had no quorum since it started answers nothing."""
+WAITING_FILE = "waiting"
+"""In the same folder, the member says what it waits for. The coordinators pass that on to `shardline status`."""
 
-MARK_POLL_SECONDS = 0.2
 UNAUTHENTICATED_MAX = 256
 STRANGER_SECONDS = 30.0
 HEAD_BYTES_MAX = 4096
@@ -47,10 +45,9 @@ ACCEPTS_AT_ONCE = 8
 
 _PROBE = re.compile(rb"(GET /(?:health|version|metrics)(?:\?[\w=&]*)?|POST /v3/maintenance/status) ")
 _REFUSED = b"401 Unauthorized", "This takes the operator's token, the one that the member has in SHARDLINE_TOKEN."
-_NOT_RUNNING = b"503 Service Unavailable", "etcd is not running yet. The member's log says what it waits for."
 
 
-def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
+def start_gate(client_url: str, token: str) -> Path:
     """Fork a gate, and return the folder in which etcd must run. When either process ends, so does the other."""
     host, port = parse_address(split_url(client_url)[1])
     tls = etcd_context(certificates, ssl.PROTOCOL_TLS_SERVER) if (certificates := etcd_tls_folder()) else None
@@ -60,7 +57,7 @@ def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
         raise UnavailableError(f"Cannot listen on {client_url}: {error}. Is the member still running?") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    folder, data_dir = _make_folder(), data_dir.absolute()
+    folder = _make_folder()
     ours, theirs = socket.socketpair()
     if os.fork() == 0:
         try:
@@ -70,7 +67,7 @@ def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             _signal_when_closed(theirs.fileno(), signal.SIGCONT)  # a paused gate would hold the port for ever
             os.chdir(folder)
-            asyncio.run(_Gate(token, tls, data_dir).serve(listener, lifeline=theirs))
+            asyncio.run(_Gate(token, tls).serve(listener, lifeline=theirs))
         except Exception:
             traceback.print_exc()
         finally:
@@ -104,10 +101,9 @@ def _signal_when_closed(lifeline: int, number: signal.Signals) -> None:
 
 
 class _Gate:
-    def __init__(self, token: str, tls: ssl.SSLContext | None, data_dir: Path) -> None:
+    def __init__(self, token: str, tls: ssl.SSLContext | None) -> None:
         self._token = token
         self._tls = tls
-        self._data_dir = data_dir
         self._unauthenticated: dict[asyncio.Timeout, str] = {}
         """The client's host for each unauthenticated connection, oldest first."""
         self._etcd = _Etcd()
@@ -116,22 +112,7 @@ class _Gate:
         lifeline.setblocking(False)
         with closing(await asyncio.start_server(self._attend, sock=listener, backlog=ACCEPTS_AT_ONCE)):
             listener.listen(socket.SOMAXCONN)  # asyncio uses `backlog` both for this and for accepts at once
-            marking = asyncio.create_task(self._mark_once_caught_up())
             await asyncio.get_running_loop().sock_recv(lifeline, 1)
-            marking.cancel()
-
-    async def _mark_once_caught_up(self) -> None:
-        """Mark a directory intact once its etcd has served a read through a quorum, and so has caught up."""
-        while True:
-            await asyncio.sleep(MARK_POLL_SECONDS)
-            if self._is_in_doubt():
-                with suppress(OSError, ValueError):
-                    status, _ = await self._etcd.ask(b"GET /health")
-                    if status.startswith(b"200") and self._is_in_doubt():
-                        mark_intact(self._data_dir)
-
-    def _is_in_doubt(self) -> bool:
-        return (self._data_dir / "member").exists() and not is_intact(self._data_dir)
 
     async def _attend(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:
@@ -176,10 +157,7 @@ class _Gate:
                 return head
             await reader.readexactly(min(int(headers.get(b"content-length", 0)), CHUNK_BYTES))
             probe = _PROBE.match(request_line)
-            if request_line.startswith(f"GET {INTACT_PATH} ".encode()):
-                status, body = b"200 OK\r\nConnection: close", json.dumps(is_intact(self._data_dir)).encode()
-            else:
-                status, body = await self._etcd.ask(probe[1]) if probe else _error(*_REFUSED)
+            status, body = await self._etcd.ask(probe[1]) if probe else _error(*_REFUSED)
             ours = f"Content-Length: {len(body)}\r\n{CHALLENGE_HEADER}: {challenge}\r\n\r\n"
             writer.write(b"HTTP/1.1 " + status + b"\r\n" + ours.encode() + body)
             await writer.drain()
@@ -198,7 +176,7 @@ class _Etcd:
         try:
             reader, writer = await self._connect()
         except OSError:
-            return _error(*_NOT_RUNNING)
+            return _error(b"503 Service Unavailable", _why_not_running())
         with closing(writer):
             writer.write(probe + b" HTTP/1.0\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{}")
             head, body = (await reader.read()).split(b"\r\n\r\n", 1)
@@ -222,6 +200,12 @@ def _parse(head: bytes) -> tuple[bytes, dict[bytes, bytes]]:
         raise ValueError("too long")
     request_line, *lines = head.split(b"\r\n")
     return request_line, {name: value.strip() for name, _, value in (line.lower().partition(b":") for line in lines)}
+
+
+def _why_not_running() -> str:
+    with suppress(OSError):
+        return f"etcd is not running yet. {Path(WAITING_FILE).read_text()}"
+    return "etcd is not running yet. The member's log says what it waits for."
 
 
 def _error(status: bytes, message: str) -> tuple[bytes, bytes]:

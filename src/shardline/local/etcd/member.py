@@ -8,9 +8,9 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
@@ -18,10 +18,10 @@ from shardline.catalog.gateway import Gateway, encode, require_safe_version, spl
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.local.etcd.beacon import run_beacon
 from shardline.local.etcd.certificate import PeerTls
-from shardline.local.etcd.gate import ETCD_SOCKET, INTACT_PATH, start_gate
-from shardline.local.etcd.origin import is_intact, mark_intact, require_ours, unmark, unmark_if_copied
+from shardline.local.etcd.directory import TRIAL_OPTIONS, fails_to_start, require_ours
+from shardline.local.etcd.gate import ETCD_SOCKET, WAITING_FILE, start_gate
 from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
-from shardline.local.etcd.wal import Position, read_member_id, read_position
+from shardline.local.etcd.wal import EMPTY, Position, read_position
 from shardline.local.ports import await_free
 from shardline.rpc.auth.tls import ETCD_TLS_VARIABLE, TLS_VARIABLE, etcd_tls_folder
 from shardline.rpc.config import parse_address
@@ -118,16 +118,14 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Etc
 
     require_ours(data_dir)
     await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
-    unmark_if_copied(data_dir)
-    workdir = start_gate(me.client_url, token, data_dir)
+    workdir = start_gate(me.client_url, token)
     keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     data_dir.chmod(0o700)  # etcd insists
     while True:
-        verdict, cluster = _await_turn(data_dir, me, others, keys)
+        verdict, cluster = _await_turn(binary, workdir, data_dir, me, others, keys)
+        (workdir / WAITING_FILE).unlink(missing_ok=True)
         argv = _etcd_argv(binary, me, cluster, founding=verdict is StartDecision.FOUND) + keys.peers.etcd_options
-        if verdict is StartDecision.FOUND:
-            mark_intact(data_dir)
         if verdict is not StartDecision.REJOIN or _earn_vote(argv, workdir, data_dir, me, others, token):
             os.chdir(workdir)
             os.execve(binary, [*argv, f"--data-dir={data_dir}"], _etcd_environment())
@@ -153,28 +151,28 @@ def _etcd_argv(binary: Path, me: EtcdMember, cluster: Sequence[EtcdMember], *, f
 
 
 def _await_turn(
-    data_dir: Path, me: EtcdMember, others: Sequence[EtcdMember], keys: _Keys
+    binary: Path, workdir: Path, data_dir: Path, me: EtcdMember, others: Sequence[EtcdMember], keys: _Keys
 ) -> tuple[StartDecision, list[EtcdMember]]:
     """Return how to start and with whom. To rejoin, we are by then enrolled as a learner with no data."""
     everyone = [me, *others]
     said = ""
-    heard_at = {other.name: time.monotonic() for other in others}
-    with run_beacon(me.name, me.peer_url, _read_state(data_dir), keys.peers.server) as beacon:
+    needs_trial = bool(others)
+    with run_beacon(me.name, me.peer_url, WaitingMember(read_position(data_dir)), keys.peers.server) as beacon:
         while True:
-            sightings, now = {other.name: _sight(other, keys) for other in others}, time.monotonic()
-            heard_at |= {name: now for name, seen in sightings.items() if seen}
-            silent_seconds = min((now - heard_at[name] for name, seen in sightings.items() if not seen), default=0.0)
-            verdict = decide(me.name, beacon.state, sightings, silent_seconds)
-            if (
-                verdict is StartDecision.RESUME
-                and beacon.state.is_intact
-                and _was_replaced(data_dir, me, others, keys.token)
-            ):
-                unmark(data_dir)
-                beacon.state = _read_state(data_dir)
+            sightings = {other.name: _sight(other, keys) for other in others}
+            verdict = decide(me.name, beacon.state, sightings)
+            # A member that failed only once it was etcd would fall silent, or keep coming back to the head of the line.
+            if needs_trial and beacon.state.position != EMPTY and verdict is not StartDecision.REJOIN:
+                argv = [*_etcd_argv(binary, me, everyone, founding=False), *TRIAL_OPTIONS, f"--data-dir={data_dir}"]
+                log.info("%s tries etcd on its directory, cut off from the others", me.name)
+                with _child(argv, workdir) as trial:
+                    beacon.state = replace(beacon.state, is_damaged=fails_to_start(trial, workdir))
+                needs_trial = False
                 continue
-            if verdict.value != said:
-                log.info("%s, %s: %s", me.name, beacon.state, said := verdict.value)
+            if (news := _describe(me, verdict, sightings)) != said:
+                log.info("%s (%s)", said := news, beacon.state)
+                with suppress(OSError):
+                    (workdir / WAITING_FILE).write_text(news)
             if verdict in (StartDecision.FOUND, StartDecision.RESUME):
                 return verdict, everyone
             if verdict is StartDecision.REJOIN:
@@ -182,25 +180,17 @@ def _await_turn(
                     with suppress(UnavailableError), Gateway(other.client_url, keys.token) as gateway:
                         _resign(gateway, me)
                         _discard(data_dir)
-                        beacon.state = _read_state(data_dir)
+                        beacon.state = WaitingMember(read_position(data_dir))
                         peer_urls = _add_as_learner(gateway, me, others, keys.token)
                         return verdict, [member for member in everyone if member.peer_url in peer_urls]
             time.sleep(POLL_SECONDS)
 
 
-def _read_state(data_dir: Path) -> WaitingMember:
-    return WaitingMember(read_position(data_dir), is_intact(data_dir))
-
-
-def _was_replaced(data_dir: Path, me: EtcdMember, others: Sequence[EtcdMember], token: str) -> bool:
-    """Whether the member has since rejoined from another disk under a new ID, which makes this disk outdated."""
-    for other in others:
-        with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
-            entries = gateway.call("cluster/member/list", {}, needs_leader=False)["members"]
-            return read_member_id(data_dir) not in [
-                int(each["ID"]) for each in entries if me.peer_url in each["peerURLs"]
-            ]
-    return False
+def _describe(me: EtcdMember, verdict: StartDecision, sightings: Mapping[str, Sighting]) -> str:
+    if verdict is not StartDecision.AWAIT_SILENT:
+        return f"{me.name}: {verdict.value}"
+    silent = " and ".join(name for name, seen in sightings.items() if seen is None)
+    return f"{me.name} has no word from {silent}, and is {verdict.value}"
 
 
 def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
@@ -210,7 +200,7 @@ def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
     except UnavailableError:
         return None
     if isinstance(reply, dict):
-        return WaitingMember(Position(reply["term"], reply["entry"]), reply.get("is_intact", False))
+        return WaitingMember(Position(reply["term"], reply["entry"]), reply.get("is_damaged", False))
     if any(url.startswith("http:") for entry in reply or () for url in entry["peerURLs"]):
         raise InvalidInputError(
             "This etcd was founded without TLS between its members, who can no longer reach each other. "
@@ -221,14 +211,7 @@ def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
         # A member publishes its client URLs through Raft before it opens to clients.
         has_served=any(entry.get("clientURLs") for entry in reply or ()),
         leads=status is not None and status.get("leader") == status["header"]["member_id"],
-        is_intact=_says_intact(member, keys.token),
     )
-
-
-def _says_intact(member: EtcdMember, token: str) -> bool:
-    with suppress(UnavailableError), Gateway(member.client_url, token) as gateway:
-        return bool(gateway.get(INTACT_PATH))
-    return False
 
 
 def _status(member: EtcdMember, token: str) -> Any | None:
@@ -272,7 +255,6 @@ def _earn_vote(
     status = _catch_up([*argv, f"--data-dir={scratch}"], workdir, scratch, me, others, token)
     if not status:
         return False
-    mark_intact(scratch)
     for other in others:
         with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
             gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})

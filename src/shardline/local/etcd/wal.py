@@ -1,4 +1,4 @@
-"""How far a stopped etcd member's Raft log goes and whose it is, read from its write-ahead log.
+"""How far a stopped etcd member's Raft log goes, read from its write-ahead log.
 
 The log is a series of frames: 8 bytes of length, a protobuf record, and padding to a multiple of 8.
 """
@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
-METADATA_RECORD = 1
 ENTRY_RECORD = 2
 SNAPSHOT_RECORD = 5
 RECORD_BYTES_MAX = 64 << 20
@@ -36,17 +35,12 @@ def read_position(data_dir: Path) -> Position:
     return position
 
 
-def read_member_id(data_dir: Path) -> int | None:
-    with max(data_dir.glob("member/wal/*.wal")).open("rb") as file:
-        return next((numbers.get(1) for kind, numbers in _records(file) if kind == METADATA_RECORD), None)
-
-
 def _records(file: BinaryIO) -> Iterator[tuple[int, dict[int, int]]]:
     """Yield each record's type and the numbers in its payload, up to the end or a torn write."""
     while 0 < (size := int.from_bytes(file.read(8)[:7], "little")) <= RECORD_BYTES_MAX:
         try:
             header, payload = _parse(file.read(size))
-            if header[1] in (METADATA_RECORD, ENTRY_RECORD, SNAPSHOT_RECORD):
+            if header[1] in (ENTRY_RECORD, SNAPSHOT_RECORD):
                 yield header[1], _parse(payload)[0]
         except LookupError:
             return

@@ -1,0 +1,48 @@
+"""Checks of a member's directory, before anything relies on it or deletes it."""
+
+import os
+import socket
+import subprocess
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from shardline.errors import InvalidInputError
+
+_CLIENT_SOCKET, _PEER_SOCKET = "trial-client:0", "trial-peer:0"
+
+TRIAL_OPTIONS = f"--listen-client-urls=unix://{_CLIENT_SOCKET}", f"--listen-peer-urls=unix://{_PEER_SOCKET}"
+"""With these, and without the members' certificate, etcd reads its directory but can exchange no vote with anybody."""
+
+_TRIAL_SECONDS_MAX = 60.0
+_REPLAY_SECONDS = 0.5
+"""etcd answers its peers while it still applies its log, and may yet fail in that."""
+_POLL_SECONDS = 0.05
+
+
+def require_ours(data_dir: Path) -> None:
+    """A member that rejoins deletes these two folders, so a mistyped --dir must not lead to somebody else's."""
+    for path in (*data_dir.glob("member/*"), *data_dir.glob("learner/*")):
+        if not path.name.startswith(("snap", "wal", "member", "shardline-")):
+            raise InvalidInputError(f"{data_dir} is not an etcd member's, since it has {path}. Choose another --dir.")
+
+
+def fails_to_start(trial: subprocess.Popen[bytes], workdir: Path) -> bool:
+    """Whether an etcd with `TRIAL_OPTIONS` gives up by itself. Being slow or killed says nothing against its disk."""
+    deadline = time.monotonic() + _TRIAL_SECONDS_MAX
+    while trial.poll() is None and not _answers_peers(workdir) and time.monotonic() < deadline:
+        time.sleep(_POLL_SECONDS)
+    with suppress(subprocess.TimeoutExpired):
+        return trial.wait(_REPLAY_SECONDS) >= 0
+    return False
+
+
+def _answers_peers(workdir: Path) -> bool:
+    with suppress(OSError), ExitStack() as stack:
+        stack.callback(os.close, found := os.open(workdir / _PEER_SOCKET, os.O_PATH))  # its path may be too long
+        sock = stack.enter_context(socket.socket(socket.AF_UNIX))
+        sock.settimeout(1)
+        sock.connect(f"/proc/self/fd/{found}")
+        sock.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+        return bool(sock.recv(1))
+    return False
