@@ -86,7 +86,12 @@ def test_an_import_reads_again_what_nodes_have_lost_in_mid_segment(lost: int) ->
         for number in range(lost):
             cluster.kill(f"node{number}")
         await importing
-        assert len([each for each in puts if each.fragment.segment.size >= BLOCK_BYTES]) > 6 * 6 and not rebuild_reads
+        segments = [each.fragment.segment for each in puts if each.fragment.segment.size >= BLOCK_BYTES]
+        if lost < 3:
+            assert len(segments) > 6 * 6
+        else:  # the three segments in flight are given up, and all six then go to the three nodes that are left
+            assert len(set(segments)) >= 3 + 6 and len(segments) >= 3 * 6 + 6 * 3
+        assert not rebuild_reads
         for number in range(lost):
             cluster.start(f"node{number}")
         await asyncio.sleep(30)
