@@ -31,10 +31,11 @@ class Bench:
         self.rebuilder._reader = mock.Mock(read=self._read)
 
     async def run(self, is_urgent: bool = False) -> None:
-        def encode(segment: Segment, spans: object, coded: list[memoryview], section: int) -> None:
+        def recode(segment: Segment, index: int, section: int, _: object, __: object, coded: list[memoryview]) -> bool:
             coded[0][0] = section
+            return True
 
-        with mock.patch.object(rebuild, "encode", encode):
+        with mock.patch.object(rebuild, "recode", recode):
             await self.rebuilder.rebuild(
                 PartialFragment(Fragment(SaveId("run", 1), SEGMENT, 0)), Placement(SEGMENT, []), is_urgent
             )

@@ -18,7 +18,7 @@ import struct
 from collections.abc import Iterator, Mapping, Sequence
 from ctypes import c_int64, c_void_p
 from functools import cache
-from itertools import pairwise
+from itertools import combinations, pairwise
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -111,6 +111,25 @@ def encode(segment: Segment, spans: Ints, records: Sequence[memoryview], section
     kernels.encode_blocks(_header(segment), segment.m, *bounds, tables, _at(consumed), _pointers(records))
 
 
+def recode(
+    segment: Segment,
+    index: int,
+    section: int,
+    plain: memoryview,
+    checksums: NDArray[np.uint64],
+    records: Sequence[memoryview],
+) -> bool:
+    """Code a section again, and say whether fragment `index` gives the blocks that have the writer's `checksums`.
+
+    `encode` makes valid checksums for whatever is in memory, so its work is decoded again, over `plain`.
+    """
+    encode(segment, spans_of(plain), records, section)
+    sources = range(segment.k) if index < segment.k else (*range(1, segment.k), index)
+    decoded = decode(segment, segment.section(section), {each: records[each] for each in sources}, plain)
+    is_the_writers = np.array_equal(checksums_in(segment, records[index]), checksums)
+    return is_the_writers and bool(decoded.intact.all())
+
+
 def checksums_in(segment: Segment, records: memoryview) -> NDArray[np.uint64]:
     """Return the blocks' checksums, which every fragment carries. `records` are one fragment's, of one section."""
     stride = segment.record_offset(1)
@@ -188,16 +207,20 @@ def are_intact(segment: Segment, blocks: Blocks, data: memoryview, checksums: by
 
 
 def salvage(segment: Segment, blocks: Blocks, records: Mapping[int, memoryview], out: memoryview) -> Decoded:
-    """Like `decode`, but given more fragments, and using for each block those in which it is intact."""
+    """Like `decode`, but given more fragments, and using for each block any k that give it intact.
+
+    A record that was spoilt as it was coded passes its own check, so the first k that pass need not do.
+    """
     intact = {index: check(segment, index, blocks, records[index]) for index in sorted(records)}
     decoded = Decoded(np.zeros(len(blocks), np.uint64), np.zeros(len(blocks), np.bool_))
     for position, block in enumerate(blocks):
-        usable = [index for index in intact if intact[index][position]][: segment.k]
-        if len(usable) == segment.k:
-            start, size = position * segment.record_offset(1), segment.records_size([block])
+        start, size = position * segment.record_offset(1), segment.records_size([block])
+        for usable in combinations([index for index in intact if intact[index][position]], segment.k):
             chosen = {index: records[index][start : start + size] for index in usable}
             one = decode(segment, [block], chosen, out[position * BLOCK_BYTES :])
             decoded.checksums[position], decoded.intact[position] = one.checksums[0], one.intact[0]
+            if one.intact[0]:
+                break
     return decoded
 
 

@@ -104,6 +104,11 @@ void decode_blocks(const Segment *segment, const int64_t *indexes, const uint8_t
         if (block != out) memcpy(out, block, size);
         checksums[n] = load(cells[0] + cell);
         intact[n] = checksum(segment, numbers[n], WHOLE_BLOCK, out, size) == checksums[n];
+        /* An intact record with another checksum was coded from other bytes, and we cannot tell which are the writer's. */
+        for (int i = 1; i < k; i++)
+            if (load(cells[i] + cell) != checksums[n] &&
+                checksum(segment, numbers[n], indexes[i], cells[i], cell + 8) == load(cells[i] + cell + 8))
+                intact[n] = 0;
     }
 }
 

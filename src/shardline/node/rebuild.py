@@ -9,7 +9,8 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, encode, spans_of
+from shardline.errors import DataLossError
+from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, recode
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.node.disk import Disk, PartialFragment
 from shardline.node.disk_health import DiskMonitor
@@ -78,7 +79,7 @@ class Rebuilder:
         self._appended = Notifier()
 
     async def rebuild(self, partial: PartialFragment, placement: Placement, is_urgent: bool = False) -> None:
-        """Every block is checked against the checksum made where it was staged, so rot is never copied."""
+        """Every block is checked against the writer's checksum, both as it is read and once it is coded again."""
         async with self._one_at_a_time:
             sections = range(placement.segment.sections)
             jobs = (self._rebuild_section(partial, placement, each, is_urgent) for each in sections)
@@ -92,8 +93,9 @@ class Rebuilder:
             plain = buffer[: segment.plain_size(blocks)]
             coded = carve(buffer[SECTION_BYTES:], segment.width, segment.records_size(blocks))
             async with self.throttle.reading(len(plain), is_urgent):
-                await self._reader.read(partial.fragment.save, placement, blocks, plain)
-            await in_thread(encode, segment, spans_of(plain), coded, section)
+                checksums = await self._reader.read(partial.fragment.save, placement, blocks, plain)
+            if not await in_thread(recode, segment, partial.fragment.index, section, plain, checksums, coded):
+                raise DataLossError("A section changed in the node's memory while it was rebuilt. Test that memory.")
             await self._appended.until(lambda: partial.sections == section, None)
             await self._monitor.call("write", self._disk.append, partial, coded[partial.fragment.index])
             self._appended.fire()

@@ -7,7 +7,14 @@ import socket
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from shardline.errors import DiskError, InvalidInputError, RefusedError, ShardlineError, UnavailableError
+from shardline.errors import (
+    AuthenticationError,
+    DiskError,
+    InvalidInputError,
+    RefusedError,
+    ShardlineError,
+    UnavailableError,
+)
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
 from shardline.limits import NODE_HEARTBEAT_SECONDS_MAX, TRANSFER_SECONDS
 from shardline.node import rebuild
@@ -95,7 +102,9 @@ class Node:
 
     async def _handle(self, request: Request, connection: Connection) -> Message | None:
         match request:
-            case api.PutFragment(fragment):
+            case api.PutFragment(fragment, write_key):
+                if not connection.is_operator and api.segment_id_for(fragment.save, write_key) != fragment.segment.id:
+                    raise AuthenticationError("A job can add a fragment only to a segment that it is writing itself.")
                 await self._put(fragment, connection)
             case api.GetRecords(fragment, blocks):
                 await self._get(fragment, blocks, connection)

@@ -1,5 +1,6 @@
 """What a storage node can be asked."""
 
+import hashlib
 from typing import Annotated, Literal
 
 import msgspec
@@ -10,6 +11,7 @@ from shardline.limits import EXTENT_BLOCKS
 from shardline.protocol.messages import Message
 
 Extent = Annotated[tuple[int, ...], msgspec.Meta(min_length=1, max_length=EXTENT_BLOCKS)]
+_KEY_ROUNDS = 512
 
 
 class Fragment(msgspec.Struct, frozen=True, array_like=True):
@@ -25,6 +27,17 @@ class PutFragment(Message):
     """
 
     fragment: Fragment
+    write_key: Natural = 0
+    """A job must show the key that the segment's id was made from, which only the segment's writer knows."""
+
+
+def segment_id_for(save: SaveId, write_key: int) -> int:
+    """Any job can learn the ids of a committed save, and a node may not know of the commit. So an id opens nothing.
+
+    An id has only 63 bits, so the hash is a slow one.
+    """
+    salt = f"shardline segment {save.serial} {save.run}".encode()
+    return int.from_bytes(hashlib.pbkdf2_hmac("sha256", write_key.to_bytes(8), salt, _KEY_ROUNDS, 8)) >> 1
 
 
 class GetRecords(Message):

@@ -16,12 +16,14 @@ SEAL = memoryview(b"")
 
 
 class FragmentStream:
-    def __init__(self, client: Client, node: str, fragment: Fragment, on_heard: Callable[[Message], None]) -> None:
+    def __init__(
+        self, client: Client, node: str, fragment: Fragment, on_heard: Callable[[Message], None], write_key: int = 0
+    ) -> None:
         self.node, self.index = node, fragment.index
         self._sections: asyncio.Queue[memoryview] = asyncio.Queue()
         self._acknowledged: asyncio.Future[None] | None = None
         self._call: asyncio.Task[Done] | None = None
-        self._begin = partial(client.call, node, PutFragment(fragment), Done, on_heard=on_heard)
+        self._begin = partial(client.call, node, PutFragment(fragment, write_key), Done, on_heard=on_heard)
 
     async def send(self, records: memoryview) -> None:
         """Return when the node has written these. If they are the last, or `SEAL`, the fragment is then durable.

@@ -19,7 +19,7 @@ from shardline.limits import CONTROL_SECONDS, SECTION_BYTES
 from shardline.plan.boxes import Ints
 from shardline.protocol.coordinator_api import NodeSet, Use
 from shardline.protocol.messages import Message, Queued
-from shardline.protocol.node_api import Fragment
+from shardline.protocol.node_api import Fragment, segment_id_for
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers, carve
@@ -74,6 +74,8 @@ class SegmentWriter:
         self._buffers = buffers
         self._save = save
         self._nodes = nodes
+        self._write_keys: dict[int, int] = {}
+        """By segment id. They are stored nowhere, so no job can add to these segments once this writer is gone."""
         self._failed: dict[str, ShardlineError] = {}
         self._retry_at: dict[str, float] = {}
         """When each node that has broken a connection gets its one second try. It has probably restarted."""
@@ -115,7 +117,9 @@ class SegmentWriter:
         give_up = None
         while True:
             if (stripe := self._stripe_for(self._candidates())).k >= 1:
-                segment = Segment(clock.new_id(), int(spans[:, 1].sum()), stripe.k, stripe.m)
+                segment_id = segment_id_for(self._save, write_key := clock.new_id())
+                self._write_keys[segment_id] = write_key
+                segment = Segment(segment_id, int(spans[:, 1].sum()), stripe.k, stripe.m)
                 if written := await self._stream(segment, stripe, spans, number):
                     return written
                 continue  # with fewer nodes than before
@@ -178,7 +182,7 @@ class SegmentWriter:
             return None
         segment = segment.sealed_at(len(checksums))
         section_seconds = (clock.now() - began) / segment.sections
-        top_up = partial(self._top_up, segment, stripe, spans, number, streams, section_seconds)
+        top_up = partial(self._top_up, segment, stripe, spans, checksums, number, streams, section_seconds)
         if len(streams) < before:
             await top_up()
         if len(streams) < segment.width and self._retry_at:
@@ -190,6 +194,7 @@ class SegmentWriter:
         segment: Segment,
         stripe: Stripe,
         spans: Ints,
+        checksums: list[NDArray[np.uint64]],
         number: int,
         durable: list[FragmentStream],
         section_seconds: float,
@@ -210,6 +215,8 @@ class SegmentWriter:
                 if not streams:
                     return
                 async with self._encoded(segment, spans, section) as records:
+                    if not np.array_equal(checksums_in(segment, records[0]), checksums[section]):
+                        return  # the bytes have changed since the other fragments were made, so leave these to repair
                     parts = {each: records[each.index] for each in streams}
                     streams = await self._send(parts, stripe, clock.now() - 2 * section_seconds, len(durable))
             durable += streams
@@ -235,8 +242,9 @@ class SegmentWriter:
     def _new_streams(self, segment: Segment, others: list[FragmentStream], nodes: list[str]) -> list[FragmentStream]:
         """Give each fragment that the other streams do not carry to one of the nodes, as far as those go."""
         missing = sorted(set(range(segment.width)) - {each.index for each in others})
+        key = self._write_keys[segment.id]
         return [
-            FragmentStream(self._client, node, Fragment(self._save, segment, index), partial(self._hear, node))
+            FragmentStream(self._client, node, Fragment(self._save, segment, index), partial(self._hear, node), key)
             for index, node in zip(missing, nodes, strict=False)
         ]
 

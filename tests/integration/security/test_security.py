@@ -37,7 +37,7 @@ from shardline.format.records import RecordCopy, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.protocol.agent_api import GetTraffic
 from shardline.protocol.messages import Done
-from shardline.protocol.node_api import Fragment, PutFragment
+from shardline.protocol.node_api import Fragment, PutFragment, segment_id_for
 from shardline.rpc.auth import handshake
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.host_channel import agent_address, unix_socket
@@ -130,22 +130,23 @@ def test_a_server_does_not_start_on_a_job_token(healthy: Cluster, role: str) -> 
 def test_a_job_can_neither_replace_nor_add_to_what_is_committed(healthy: Cluster, run: str) -> None:
     zeros = bytes(1000)
 
-    def put(save: SaveId, segment: Segment, index: int) -> None:
+    def put(save: SaveId, index: int) -> None:
+        segment = Segment(segment_id_for(save, 7), len(zeros), 4, 2)
         forged = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
         encode(segment, spans_of(zeros), forged)
-        request = PutFragment(Fragment(save, segment, index))
+        request = PutFragment(Fragment(save, segment, index), write_key=7)
         call(healthy.local.process("node-0").port, job_token(healthy.token), request, Done, payload=forged[index])
 
     def has_heard_of_the_commit() -> bool:
         return b"committed_serials\x91" in (healthy.folder("node-0") / "notes" / f"run.{run}").read_bytes()
 
     eventually(has_heard_of_the_commit)
-    (serial,), fresh = healthy.stored_serials(run), Segment(7, len(zeros), 4, 2)
+    (serial,) = healthy.stored_serials(run)
     with pytest.raises(AuthenticationError, match="committed"):
-        put(SaveId(run, serial), fresh, 0)
-    put(SaveId(run, serial + 1), fresh, 0)
+        put(SaveId(run, serial), 0)
+    put(SaveId(run, serial + 1), 0)
     with pytest.raises(AuthenticationError, match="replace"):  # as on a node that has missed the commit
-        put(SaveId(run, serial + 1), fresh, 0)
+        put(SaveId(run, serial + 1), 0)
     healthy.assert_restores(run, 1)
 
 
