@@ -25,8 +25,10 @@ _TIMES_TYPICAL = 4
 
 
 class AdmissionControl:
-    def __init__(self, buffers: Buffers) -> None:
+    def __init__(self, buffers: Buffers, is_stuck: Callable[[], bool] = bool) -> None:
+        """While the buffers are stuck at a hung disk, those who wait hear nothing, and so give up."""
         self._buffers = buffers
+        self._is_stuck = is_stuck
         self._permits = asyncio.Semaphore(AT_ONCE_MIN)
         self._at_once = AT_ONCE_MIN
         self._permits_to_withdraw = 0
@@ -44,7 +46,9 @@ class AdmissionControl:
         """
         async with contextlib.AsyncExitStack() as stack:
             must_wait = self._permits.locked() or self._buffers.are_all_lent
-            async with sending_keepalives(connection) if must_wait else contextlib.nullcontext():
+            async with (
+                sending_keepalives(connection, is_stuck=self._is_stuck) if must_wait else contextlib.nullcontext()
+            ):
                 await self._permits.acquire()
                 permit = _Permit(connection, self._pass_on, self._durations)
                 stack.callback(permit.release)

@@ -39,7 +39,8 @@ class _Calls:
     def __init__(self, operation: Operation, limit_seconds: float) -> None:
         self.complaint = f"has finished no {operation} for {limit_seconds:g} s"
         self._limit_seconds = limit_seconds
-        self.began: dict[object, float] = {}
+        self.began: dict[asyncio.Task[object] | None, float] = {}
+        """By the task that waits for the call."""
         self.last_ended = 0.0
 
     def longest_wait(self, now: float) -> float:
@@ -79,6 +80,15 @@ class DiskMonitor:
     def longest_wait(self) -> float:
         return max(calls.longest_wait(self._now) for calls in self._calls.values())
 
+    def is_stuck(self, operation: Operation, task: asyncio.Task[object] | None = None) -> bool:
+        """Whether all such calls hang, or this task's does. A request that depends on them must then fall silent."""
+        calls = self._calls[operation]
+        return calls.are_hung(self._now) or self._now - calls.began.get(task, self._now) >= _HUNG_SECONDS[operation]
+
+    def has_stuck_write(self) -> bool:
+        """Rebuilds and deletions wait for each other, so one write that hangs may hold up any of them."""
+        return self._calls["write"].longest_wait(self._now) >= _HUNG_SECONDS["write"]
+
     def require(self, operation: Operation) -> None:
         """A disk that hangs may yet answer, so its fragments are unavailable and not lost."""
         if self._calls[operation].are_hung(self._now):
@@ -86,7 +96,7 @@ class DiskMonitor:
 
     async def call(self, operation: Operation, function: Callable[..., T], *arguments: object) -> T:
         self.require(operation)
-        calls, key = self._calls[operation], object()
+        calls, key = self._calls[operation], asyncio.current_task()
         calls.began[key] = self._now
         try:
             return await in_thread(function, *arguments)

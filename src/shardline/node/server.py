@@ -76,8 +76,10 @@ class Node:
         self._usage = self._disk.usage()
         """As last measured. Asking the disk from the event loop could hang the whole node."""
         self._read_buffers = Buffers(_GETS_AT_ONCE, round_up(RECORDS_BYTES_MAX))
-        self._inbound = AdmissionControl(Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)))
-        self._outbound = AdmissionControl(self._read_buffers)
+        self._inbound = AdmissionControl(
+            Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)), lambda: self._monitor.is_stuck("write")
+        )
+        self._outbound = AdmissionControl(self._read_buffers, lambda: self._monitor.is_stuck("read"))
         self._traffic = api.Traffic()
         self._dropping: set[api.Fragment] = set()
         self._has_served = False
@@ -113,12 +115,13 @@ class Node:
                 if request.is_for_a_drop:
                     self._require_not_dropping(fragment)
                 sections = range(fragment.segment.sections) if section is None else [section]
-                async with sending_keepalives(connection):
+                task = asyncio.current_task()
+                async with sending_keepalives(connection, is_stuck=lambda: self._monitor.is_stuck("read", task)):
                     return api.Inspected(await self._inspect(fragment, sections))
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 self._require_not_dropping(fragment)  # a deletion that waits for the disk would take the new file
-                async with sending_keepalives(connection):
+                async with sending_keepalives(connection, is_stuck=self._monitor.has_stuck_write):
                     with self._writing_partial(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders), request.is_urgent)
             case api.PutRecordCopies(record_copies, run_keys):
@@ -130,7 +133,7 @@ class Node:
             case api.DropOrphans():
                 await self._monitor.call("write", self._disk.drop_orphans, request)
             case api.DropDuplicates():
-                async with sending_keepalives(connection):
+                async with sending_keepalives(connection, is_stuck=self._monitor.has_stuck_write):
                     await self._drop_duplicates(request)
             case api.GetRecordCopies():
                 return api.RecordCopies(list(self._disk.record_copies.values()))

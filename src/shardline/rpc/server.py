@@ -120,13 +120,16 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
 
 
 @contextlib.asynccontextmanager
-async def sending_keepalives(connection: Connection, seconds: float = QUEUED_SECONDS) -> AsyncIterator[None]:
-    """Send `Queued` as a keepalive, so that the client does not time out while its request waits."""
+async def sending_keepalives(
+    connection: Connection, seconds: float = QUEUED_SECONDS, is_stuck: Callable[[], bool] = bool
+) -> AsyncIterator[None]:
+    """Send `Queued` as a keepalive, so that the client does not time out while its request waits and is not stuck."""
 
     async def send_keepalives() -> None:
         await asyncio.sleep(seconds / 8)
         while True:
-            await connection.send(Queued())
+            if not is_stuck():
+                await connection.send(Queued())
             await asyncio.sleep(seconds)
 
     telling = asyncio.create_task(send_keepalives())

@@ -1,5 +1,6 @@
 """Which nodes hold which fragments of some segments. A map never changes and does no I/O, so threads may use it."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
@@ -14,7 +15,7 @@ from shardline.format.records import SaveId
 from shardline.format.segments import K_MAX, M_MAX, Segment
 from shardline.plan.boxes import Ints, Mask
 from shardline.protocol.listing import DAMAGED, Bits, unpack_holdings
-from shardline.storage.redundancy import fragments_per_domain, tolerated_losses, well_placed
+from shardline.storage.redundancy import fragments_per_domain, room_for, tolerated_losses, well_placed
 
 _INTACT_BITS = np.uint32((1 << DAMAGED) - 1)
 
@@ -146,6 +147,12 @@ class FragmentMap:
         is_stuck = ((self._bits & _INTACT_BITS) > 0) & ~is_writable[self._holders]
         left = np.maximum(limits - free[np.append(sites.domain_numbers, -1)[self._holders]], 0)
         room += np.minimum(self._by_domain(np.add, is_stuck.astype(np.int64)), left).sum(axis=0)
+        # A second copy of a fragment fills no place, so count only the copies that repair takes to be in place.
+        if len(irregular := np.flatnonzero(self.has_duplicates())):
+            places = [self.places[node] for node in set(writable) & set(self.nodes)]
+            for column, held in zip(irregular.tolist(), self.only(irregular).intact(), strict=True):
+                usable = {*places, *((node, self.domains[node]) for node in held.values())}
+                room[column] = room_for(limits[column], Counter(domain for _, domain in usable).values())
         short: Ints = np.maximum(widths - room, 0)
         return short
 

@@ -2,9 +2,13 @@
 
 Retention deletes a checkpoint only after the next one has committed. So if repair filled the disks, no save could
 commit, nothing would be deleted, and the store would stay full for good.
+
+That danger comes from squeezing the share of absent nodes onto the others. So the room is kept only while some node is
+down or draining, never against a segment that has no margin left, and never on a new disk that is still the emptier.
 """
 
-from collections.abc import Iterable
+import statistics
+from collections.abc import Collection, Iterable
 
 from shardline.coordinator.nodes.health import NodeState
 from shardline.format.records import Checkpoint, Run
@@ -12,6 +16,8 @@ from shardline.limits import RESERVED_BYTES
 
 _SAVES = 2
 """Room is kept for the next save, and one more as slack for uneven placement, a pinned checkpoint or a second run."""
+_PART_KEPT_ON_A_NEW_DISK = 0.75
+"""Of what the other disks have free. It is less than all, since no two disks hold quite the same."""
 
 
 def headroom_fraction(runs: Iterable[Run], nodes: Iterable[NodeState]) -> float:
@@ -22,6 +28,13 @@ def headroom_fraction(runs: Iterable[Run], nodes: Iterable[NodeState]) -> float:
     largest = max((_stored_bytes(run.checkpoints[-1]) for run in runs if run.checkpoints), default=0)
     total = sum(node.node_report.total_bytes for node in nodes if node.node_report)
     return _SAVES * largest / total if total else 0
+
+
+def headroom_of_new_disks(fraction: float, others: Collection[NodeState]) -> float:
+    """A new disk takes what the old one held, so it may become about as full as the others, beside which saves work."""
+    reports = [node.node_report for node in others if node.node_report]
+    free = [(each.free_bytes - RESERVED_BYTES) / max(each.total_bytes, 1) for each in reports]
+    return min(fraction, _PART_KEPT_ON_A_NEW_DISK * max(statistics.median(free), 0)) if free else fraction
 
 
 def is_short_of_room(node: NodeState, fraction: float, unreported_bytes: int = 0) -> bool:

@@ -2,7 +2,8 @@
 
 The nodes move the bytes (node/rebuild.py); this decides in which order, and from where. Segments with no margin left
 come first. Then comes each run's newest checkpoint, which a restart would read, then each run's second, and so on.
-Repair leaves room on each disk for the next saves (headroom.py), unless a run's latest checkpoint has no margin left.
+Repair leaves room on each disk for the next saves (headroom.py says when), but a margin comes before that room.
+A segment whose rebuild has failed may be lost for good, so it gets at most half of a node's time while others wait.
 While a domain is away for maintenance, it rebuilds only segments with no margin left.
 
 A checkpoint is examined again only when the nodes, or what they hold of it, have changed. Its jobs are listed only when
@@ -15,7 +16,7 @@ import logging
 import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
@@ -24,7 +25,7 @@ from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.upkeep.drain import Drainer
-from shardline.coordinator.upkeep.headroom import headroom_fraction, is_short_of_room
+from shardline.coordinator.upkeep.headroom import headroom_fraction, headroom_of_new_disks, is_short_of_room
 from shardline.coordinator.upkeep.level import underfilled
 from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Health, RepairJob, assess, list_jobs
 from shardline.errors import ShardlineError
@@ -72,6 +73,21 @@ class _Finding:
     listed_at: float = 0
 
 
+@dataclass
+class _Queue:
+    """One node's jobs."""
+
+    fresh: deque[RepairJob] = field(default_factory=deque)
+    retries: deque[RepairJob] = field(default_factory=deque)
+    """Those of segments that have failed before, the fewest failures first, so that hopeless ones starve no other."""
+
+    def pop(self, may_retry: bool) -> RepairJob | None:
+        if self.fresh and self.retries:
+            is_less_urgent = self.fresh[0].margin <= 0 < self.retries[0].margin
+            return (self.retries if may_retry and not is_less_urgent else self.fresh).popleft()
+        return jobs.popleft() if (jobs := self.fresh or self.retries) else None
+
+
 class Repair:
     def __init__(self, client: Client, records: Records, registry: NodeRegistry, manifest_store: ManifestStore) -> None:
         self.health: dict[SaveId, Health] = {}
@@ -83,12 +99,17 @@ class Repair:
         self._drain = Drainer(records, registry, manifest_store)
         self._findings: dict[SaveId, _Finding] = {}
         """Newest first."""
-        self._queues: dict[str, deque[RepairJob]] = {}
+        self._queues: dict[str, _Queue] = {}
+        self._failures: dict[SaveId, Counter[int]] = {}
+        """How often each segment's rebuild has failed since it last succeeded."""
         self._held_until: dict[tuple[int, str], float] = {}
         """By segment and node, until when a job must not be given out again, since it is under way or just ended."""
         self._avoid_until: dict[str, float] = {}
         self._avoided: set[str] = set()
         self._no_room: set[str] = set()
+        self._new_disks: set[str] = set()
+        """The nodes that have been underfilled since the last time that nothing was lacking."""
+        self._headroom_of_new_disks = 0.0
         self._underfilled: set[str] = set()
         self._underfilled_until, self._underfilled_version = 0.0, 0
         self._bytes_unreported: Counter[str] = Counter()
@@ -133,7 +154,7 @@ class Repair:
             self._registry.headroom = headroom_fraction(self._records.runs.values(), self._registry.staying())
             await asyncio.sleep(NODE_POLL_SECONDS)
 
-    async def _find_jobs(self) -> dict[str, deque[RepairJob]]:
+    async def _find_jobs(self) -> dict[str, _Queue]:
         """Replace every node's queue."""
         self._held_until = {key: when for key, when in self._held_until.items() if when > clock.now()}
         self._avoid_until = {node: when for node, when in self._avoid_until.items() if when > clock.now()}
@@ -142,6 +163,8 @@ class Repair:
             self._avoided = avoided
             for finding in self._findings.values():
                 finding.jobs = None
+        others = [node for node in self._registry.staying() if node.address not in self._new_disks]
+        self._headroom_of_new_disks = headroom_of_new_disks(self._registry.headroom, others)
         if (no_room := {node.address for node in self._registry.up() if self._has_no_room(node)}) != self._no_room:
             self._no_room, self._queues = no_room, {}
             for finding in self._findings.values():
@@ -151,11 +174,16 @@ class Repair:
         is_urgent_only = self._is_away_for_maintenance()
         await self._examine_changed()
         self._find_underfilled()
-        queues: dict[str, deque[RepairJob]] = defaultdict(deque)
-        for node, job in self._not_held(await self._list_most_urgent(is_urgent_only)):
-            queues[node].append(job)
+        self._failures = {save: each for save, each in self._failures.items() if save in self._findings}
+        jobs, queues = self._not_held(await self._list_most_urgent(is_urgent_only)), defaultdict[str, _Queue](_Queue)
+        for node, job in sorted(jobs, key=lambda each: self._failures_of(each[1])):
+            (queues[node].retries if self._failures_of(job) else queues[node].fresh).append(job)
         self._queues = dict(queues)
         return self._queues
+
+    def _failures_of(self, job: RepairJob) -> int:
+        failures = self._failures.get(job.fragment.save)
+        return failures[job.fragment.segment.id] if failures else 0
 
     def _count_repairable(self) -> int:
         return sum(max(each.lacking - each.homeless, 0) for each in self.health.values())
@@ -163,9 +191,12 @@ class Repair:
     def _find_underfilled(self) -> None:
         if not any(finding.fragment_map for finding in self._findings.values()):
             self._underfilled_until = 0
+            if not any(each.lacking for each in self.health.values()):
+                self._new_disks = set()
         elif clock.now() >= self._underfilled_until or self._registry.nodes_version() != self._underfilled_version:
             is_small = self._count_repairable() <= _SMALL_REPAIR_FRAGMENTS
-            before, self._underfilled = self._underfilled, underfilled(self._registry.staying()) if is_small else set()
+            self._new_disks |= (found := underfilled(self._registry.staying()))
+            before, self._underfilled = self._underfilled, found if is_small else set()
             self._underfilled_until = clock.now() + _UNDERFILLED_SECONDS
             self._underfilled_version = self._registry.nodes_version()
             if self._underfilled != before:
@@ -218,7 +249,7 @@ class Repair:
         turns = [(True, *each) for each in needy if self.health[each[0]].tolerates <= 0]
         if not is_urgent_only:
             turns += [(False, *each) for each in needy]
-        jobs, stop = list[tuple[str, RepairJob]](), math.inf
+        jobs, fresh, stop = list[tuple[str, RepairJob]](), 0, math.inf
         for is_urgent, save, finding, fragment_map in turns:
             if finding.jobs is None:
                 if clock.now() > stop:
@@ -226,22 +257,23 @@ class Repair:
                 stop, finding.listed_at = min(stop, clock.now() + _LISTING_SECONDS), clock.now()
                 await asyncio.sleep(0)
                 expected = [*finding.up, *finding.returning]
-                no_room = () if self._may_use_headroom(save) else self._no_room
                 listing = partial(
                     list_jobs,
                     save,
                     finding.up,
                     expected,
                     avoided=self._avoided,
-                    no_room=no_room,
+                    no_room=self._no_room,
                     underfilled=self._underfilled,
                 )
                 finding.jobs = await ask(fragment_map, listing)
             for node, job in finding.jobs:
                 if (job.margin <= 0) == is_urgent:
                     jobs.append((node, job))
-                    room[node] = room.get(node, 0) - max(job.fragment.segment.size, _JOB_BYTES_MIN)
-            if len(jobs) >= JOBS_MAX or max(room.values(), default=0) <= 0:
+                    if not self._failures_of(job):  # or hopeless jobs would keep all later ones from being listed
+                        fresh += 1
+                        room[node] = room.get(node, 0) - max(job.fragment.segment.size, _JOB_BYTES_MIN)
+            if fresh >= JOBS_MAX or max(room.values(), default=0) <= 0:
                 break
         return jobs
 
@@ -252,13 +284,8 @@ class Repair:
         return maintenance is not None and any(node.domain == maintenance.domain for node in down)
 
     def _has_no_room(self, node: NodeState) -> bool:
-        return is_short_of_room(node, self._registry.headroom, self._bytes_unreported[node.address])
-
-    def _may_use_headroom(self, save: SaveId) -> bool:
-        """A run's latest checkpoint may use the room kept for saves, if it could not survive the loss of a domain."""
-        if not self._no_room or self.health[save].tolerates > 0:
-            return False
-        return any(each.serial == save.serial for each in self._records.run(save.run).checkpoints[-1:])
+        headroom = self._headroom_of_new_disks if node.address in self._new_disks else self._registry.headroom
+        return is_short_of_room(node, headroom, self._bytes_unreported[node.address])
 
     def _not_held(self, jobs: list[tuple[str, RepairJob]]) -> list[tuple[str, RepairJob]]:
         return [(node, job) for node, job in jobs if (job.fragment.segment.id, node) not in self._held_until]
@@ -279,24 +306,28 @@ class Repair:
 
     async def _work(self, node: str) -> None:
         states = [each for each in self._registry.up() if each.address == node]
-        while queue := self._queues.get(node):
+        retry_at = -math.inf
+        while (queue := self._queues.get(node)) and (job := queue.pop(may_retry=clock.now() > retry_at)):
             if node not in self._no_room and any(map(self._has_no_room, states)):
                 return  # its queue was made while it had room, and the next round makes another
-            job = queue.popleft()
             save, key = job.fragment.save, (job.fragment.segment.id, node)
             if self._registry.is_dead(save):
                 continue
             request = Rebuild(job.fragment, self._least_read_first(job), is_urgent=job.margin <= 0)
-            self._held_until[key] = math.inf
+            self._held_until[key], began = math.inf, clock.now()
             try:
                 await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 self._held_until[key] = clock.now() + _RETRY_SECONDS
+                if self._failures_of(job):
+                    retry_at = clock.now() + (clock.now() - began)
+                self._failures.setdefault(save, Counter())[job.fragment.segment.id] += 1
                 if not self._registry.is_dead(save):  # a save that was retired meanwhile is no fault of the node
                     log.warning("%s could not rebuild a fragment of run %r: %s", node, save.run, error)
                     self._avoid_until[node] = clock.now() + _AVOID_SECONDS
             else:
                 self._held_until[key] = clock.now() + _SURVEYED_SECONDS
+                self._failures.get(save, Counter()).pop(job.fragment.segment.id, None)
                 self.rebuilt += 1
                 self._bytes_unreported.update(written := {node: job.fragment.segment.fragment_size})
                 asyncio.get_running_loop().call_later(_SURVEYED_SECONDS, self._bytes_unreported.subtract, written)

@@ -3,6 +3,7 @@
 import zlib
 from collections import Counter
 from collections.abc import Container, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import chain, islice
 from typing import NamedTuple
 
@@ -81,11 +82,20 @@ def assess(up: Sequence[NodeState], fragment_map: FragmentMap, no_room: Containe
     """
     staying = [node for node in up if not node.is_draining]
     lacking, tolerates = fragment_map.among(staying).lacking(), fragment_map.among(up).tolerance()
-    writable = {node for node in staying if node.is_writable and node.address not in no_room}
-    homeless = (
-        fragment_map.only(np.flatnonzero(lacking)).among(staying).unplaceable(writable) if tolerates >= 0 else lacking
-    )
+    if tolerates < 0:
+        return Health(tolerates, int(lacking.sum()), int(lacking.sum()))
+    needy = fragment_map.only(np.flatnonzero(lacking))
+    writable = [node for node in staying if node.is_writable]
+    homeless = needy.among(staying).unplaceable(writable)
+    if no_room and not _are_all_staying(staying, fragment_map):
+        without_headroom = needy.among(staying).unplaceable([node for node in writable if node.address not in no_room])
+        homeless = np.where(needy.among(up).tolerances() > 0, without_headroom, homeless)
     return Health(tolerates, int(lacking.sum()), int(homeless.sum()))
+
+
+def _are_all_staying(staying: Sequence[NodeState], fragment_map: FragmentMap) -> bool:
+    """If no node is down or draining, repair only puts back what the store has held before."""
+    return set(fragment_map.nodes) <= set(staying)
 
 
 def list_jobs(
@@ -127,6 +137,7 @@ def _needs(
         fragment_map.among(up),
     )
     roomy = [address for address in addresses if address not in no_room]
+    keeps_headroom = not _are_all_staying(staying, fragment_map)
     unwritable = {fragment_map.places[node][0] for node in up if not node.is_writable}
     domains = fragment_map.domains | reachable.domains  # a node that is down may have left its address to another
     holders = (fragment_map.among(nodes).intact() for nodes in (staying, awaited))
@@ -146,7 +157,12 @@ def _needs(
                 nodes = roomy + [node for node in damaged.values() if node in no_room and node in addresses]
                 # With no margin left, speed comes first, and all nodes together are faster than the emptiest.
                 preferred = underfilled if margin > 0 else ()
-                targets = assign(segment, held, damaged, nodes, domains, limit, readable, away, avoided, preferred)
+                place = partial(assign, segment, domains=domains, limit=limit, readable=readable, away=away)
+                targets = place(held, damaged, nodes, avoided=avoided, preferred=preferred)
+                if no_room and not keeps_headroom:
+                    targets |= place({**held, **targets}, damaged, addresses, avoided=avoided)
+                elif no_room and margin <= 0 and not targets:  # the room for saves gives way, by one fragment at a time
+                    targets = dict(islice(place(held, damaged, addresses, avoided=avoided).items(), 1))
             sound = [node for node in in_place.values() if node not in avoided]
             for index, node in targets.items():
                 yield node, RepairJob(margin, Fragment(save, segment, index), copies, sound)
