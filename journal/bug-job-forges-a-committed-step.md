@@ -6,6 +6,8 @@
 
 **Fix.** A writer draws a random key for each segment, and the segment's id is a slow hash of that key and the save (`segment_id_for`). A node takes a job's fragment only with the key, which is stored nowhere. This does not depend on what the node knows, so it also holds for a node that is cut off from the leader, or has an old or empty disk. Waiting until a node has caught up would not do, since a node that is cut off takes itself for up to date. The ids of older checkpoints are random, so nobody has a key for them.
 
+**Still open.** A step's own writer, if it runs hostile code and keeps its keys, can put a second content on a node that has missed the commit. No rule at the nodes can stop that, since the writer can put the same files there before the commit, with the same effect. It would take a cryptographic digest of each block in the manifest, which is a new format and costs time in every save and restore. An expected failure in `test_forgery.py` shows it.
+
 **Test.** `tests/simulation/cases/test_forgery.py`. `test_a_job_can_neither_replace_nor_add_to_what_is_committed` now shows a valid key, so that it still reaches the two refusals that it asserts.
 
 **Cost.** `PutFragment` has a new field, and the stored format is unchanged. The hash takes about 0.2 ms for each segment at the writer and for each fragment at a node. An id has 63 bits, so guessing a key for one of a save's 2,500 segments takes about 2^62 rounds of SHA-256.

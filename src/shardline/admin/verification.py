@@ -1,25 +1,26 @@
 """Has the nodes read and check every stored byte of one checkpoint."""
 
 import asyncio
-from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
-from functools import lru_cache
+from collections import Counter
+from collections.abc import Callable
+from itertools import starmap
 
 import msgspec
-import numpy as np
 
 from shardline.admin.agentless import AgentlessLaunch
 from shardline.errors import NotFoundError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.limits import TRANSFER_SECONDS
+from shardline.format.segments import Segment
+from shardline.limits import NODE_POLL_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import Find, Found, Placement, Placements
 from shardline.protocol.node_api import Fragment, Inspect, Inspected
 from shardline.protocol.operator_api import GetStatus, LocateAll, Status
-from shardline.rpc.client import Client, LeaderClient
+from shardline.rpc.client import LeaderClient
 from shardline.runtime.tasks import run_all
-from shardline.storage.redundancy import tolerated_losses
+from shardline.storage.redundancy import tolerance_of
 
 _SEGMENTS_AT_ONCE = 32
+_LOOKS = 4
 
 
 class Verification(msgspec.Struct):
@@ -46,46 +47,60 @@ async def verify(
         if (checkpoint := pins[0].checkpoint) is None:
             raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
         save, findings = SaveId(run, checkpoint.serial), Verification(run, checkpoint.step)
-        placements = (await leader.call(LocateAll(save), Placements)).placements
-        domains = {node.address: node.domain for node in (await leader.call(GetStatus(), Status)).nodes}
-        total = sum(each.segment.fragment_size * len(each.holders) for each in placements)
-
-        async def check(placement: Placement) -> None:
-            await _check_segment(leader.client, save, placement, domains, findings)
-            progress(findings.bytes_read, total)
-
-        await agentless.during(run_all(map(check, placements), _SEGMENTS_AT_ONCE))
+        await agentless.during(_Verifier(leader, save, findings, progress).run())
     return findings
 
 
-async def _check_segment(
-    client: Client, save: SaveId, placement: Placement, domains: Mapping[str, str], findings: Verification
-) -> None:
-    segment = placement.segment
+class _Verifier:
+    def __init__(
+        self, leader: LeaderClient, save: SaveId, findings: Verification, progress: Callable[[int, int], None]
+    ) -> None:
+        self._leader = leader
+        self._save = save
+        self._findings = findings
+        self._progress = progress
+        self._total = 0
+        self._domains: dict[str, str] = {}
+        self._unsettled: dict[Segment, dict[tuple[int, str], bool]] = {}
+        """For each segment that is still in question, whether each copy that has been read is intact."""
 
-    async def is_intact(index: int, node: str) -> bool:
-        if node in findings.silent:
-            return False
-        try:
-            request = Inspect(Fragment(save, segment, index))
-            reply = await client.call(node, request, Inspected, silence_seconds=TRANSFER_SECONDS)
-        except UnavailableError:
-            findings.silent.add(node)
-            return False
-        findings.bytes_read += segment.fragment_size
-        if not reply.is_intact:
-            findings.damaged[node] += 1
-        return reply.is_intact
+    async def run(self) -> None:
+        """The collector goes on meanwhile, so a segment of which a copy has gone is located again."""
+        for look in range(_LOOKS):
+            placements = (await self._leader.call(LocateAll(self._save), Placements)).placements
+            nodes = (await self._leader.call(GetStatus(), Status)).nodes
+            # A node that is down may have left its address to another.
+            self._domains = {node.address: node.domain for node in sorted(nodes, key=lambda node: node.up)}
+            if not look:
+                self._total = sum(each.segment.fragment_size * len(each.holders) for each in placements)
+                self._unsettled = {each.segment: {} for each in placements}
+            unsettled = [each for each in placements if each.segment in self._unsettled]
+            await run_all((self._check(each, is_last=look == _LOOKS - 1) for each in unsettled), _SEGMENTS_AT_ONCE)
+            if not self._unsettled:
+                return
+            await asyncio.sleep(2 * NODE_POLL_SECONDS)
 
-    outcomes = await asyncio.gather(*(is_intact(*holder) for holder in placement.holders))
-    intact = [holder for holder, is_so in zip(placement.holders, outcomes, strict=True) if is_so]
-    held = defaultdict[str, int](int)
-    for index, node in intact:
-        held[domains.get(node, node)] |= 1 << index
-    findings.lacking += segment.width - len({index for index, _ in intact})
-    findings.tolerates = min(findings.tolerates, _tolerates(tuple(sorted(held.values())), segment.k))
+    async def _check(self, placement: Placement, is_last: bool) -> None:
+        segment, findings, copies = placement.segment, self._findings, self._unsettled[placement.segment]
 
+        async def has_gone(index: int, node: str) -> bool:
+            if node in findings.silent or (index, node) in copies:
+                return False
+            try:
+                request = Inspect(Fragment(self._save, segment, index))
+                reply = await self._leader.client.call(node, request, Inspected, silence_seconds=TRANSFER_SECONDS)
+            except UnavailableError:
+                findings.silent.add(node)
+                return False
+            if not reply.is_gone:
+                copies[index, node] = reply.is_intact
+                findings.bytes_read += segment.fragment_size
+                findings.damaged.update([] if reply.is_intact else [node])
+            return reply.is_gone
 
-@lru_cache(1024)
-def _tolerates(held_by_domain: tuple[int, ...], k: int) -> int:
-    return int(tolerated_losses(np.array(held_by_domain, np.uint32)[:, None], np.array([k]))[0])
+        if not any(await asyncio.gather(*starmap(has_gone, placement.holders))) or is_last:
+            intact = [holder for holder in placement.holders if copies.get(holder)]
+            findings.lacking += segment.width - len({index for index, _ in intact})
+            findings.tolerates = min(findings.tolerates, tolerance_of(segment.k, self._domains, intact))
+            del self._unsettled[segment]
+        self._progress(findings.bytes_read, max(self._total, findings.bytes_read))

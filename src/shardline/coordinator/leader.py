@@ -97,7 +97,8 @@ class Leader:
             case api.NodeHeartbeat(name):
                 await self._registry.hear(request)
                 is_drained = name in self._records.store.drained if self._is_serving else None
-                return api.NodeHeartbeatReply(is_drained, len(self._registry.nodes))
+                was_down = name in self._records.store.drained_while_down
+                return api.NodeHeartbeatReply(is_drained, len(self._registry.nodes), was_down)
             case api.IsLeading(standby):
                 if standby and self.leadership_transfer.gives_way_to_caller(standby):
                     raise UnavailableError("the leader gives way to this standby")

@@ -5,15 +5,33 @@ what was not synced. A new method needs a counterpart there, and a test in tests
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from shardline.node.direct_io import read_ranges, write_all
 from shardline.runtime.files import sync_directory
+
+SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
+"""These errors say nothing about a file. After any other failed read, the fragment counts as damaged and is rebuilt.
+
+Linux has many names for a bad sector: EIO through the page cache, ENODATA or EILSEQ with direct I/O, and EBADMSG or
+EUCLEAN if the file system's own blocks are hit. A needless repair costs little, and a missed one can lose a checkpoint.
+"""
+
+
+@contextlib.contextmanager
+def skipping_damage() -> Iterator[None]:
+    """One bad inode must not fail the work on all other files."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in SHORTAGES:
+            raise
 
 
 class Usage(NamedTuple):

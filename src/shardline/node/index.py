@@ -13,7 +13,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from shardline.format.records import SaveId
-from shardline.node.filesystem import FileSystem
+from shardline.node.filesystem import SHORTAGES, FileSystem, skipping_damage
+from shardline.protocol.listing import as_damaged
 from shardline.protocol.node_api import Cursor, Page, SaveListing
 from shardline.runtime import clock
 
@@ -86,16 +87,21 @@ class SaveIndex:
             self._audited_at, self._run_times = clock.now(), dict.fromkeys(self._run_times, -1)
             self._to_audit = self._to_audit or list(self._save_times)
             self._stale.update(_take(self._to_audit, 1))
+        changed = {}
         for run in sorted({*self._run_times, *self._files.entries(self._root)}):
-            if (time := self._changed_at(run)) != self._run_times.get(run):
-                known = {save for save in self._save_times if save.run == run}
-                self._stale.update(known ^ set(saves_of(self._files, self._root, run)))
-                self._run_times[run] = time
+            with skipping_damage():  # the run's saves are still checked in their turn
+                if (time := self._changed_at(run)) != self._run_times.get(run):
+                    changed[run] = time, saves_of(self._files, self._root, run)
+        if changed:
+            known = {save for save in self._save_times if save.run in changed}
+            self._stale.update(known ^ {save for _, saves in changed.values() for save in saves})
+        for run, (time, _) in changed.items():
+            self._run_times[run] = time
             if time is None:
-                self._run_times.pop(run, None)
+                del self._run_times[run]
         self._to_check = self._to_check or list(self._save_times)
         for save in (*wanted, *_take(self._to_check, self._page_saves)):
-            with contextlib.suppress(OSError):  # listing it will then raise, now and at each later try
+            with contextlib.suppress(OSError):  # listing it will then deal with that
                 if self._changed_at(f"{save.run}/{save.serial}") == self._save_times.get(save):
                     continue
             self._stale.add(save)
@@ -106,9 +112,10 @@ class SaveIndex:
         for save in filter(stale.__contains__, wanted):
             self._list(save)
         for save in uploading:  # it stays stale, but a drain must know that it is here
-            if self._holding(save) is None and self._changed_at(f"{save.run}/{save.serial}") is not None:
-                self._record(save, b"")
-                self._stale.add(save)
+            with skipping_damage():
+                if self._holding(save) is None and self._changed_at(f"{save.run}/{save.serial}") is not None:
+                    self._record(save, b"")
+                    self._stale.add(save)
         for number, save in enumerate(newest_first(stale - {*uploading, *wanted})):
             if number and clock.now() > stop:
                 return False
@@ -124,9 +131,13 @@ class SaveIndex:
             else:
                 self._record(save, self._list_save(save))
                 self._save_times[save] = time
-        except OSError:
-            self._stale.add(save)
-            raise
+        except OSError as error:
+            if error.errno in SHORTAGES:
+                self._stale.add(save)
+                raise
+            # The folder's own blocks are damaged. No time matches this one, so it is tried again in its turn.
+            self._record(save, as_damaged(self._holding(save) or b""))
+            self._save_times[save] = -1
 
     def _record(self, save: SaveId, holding: bytes | None) -> None:
         if holding != self._holding(save):

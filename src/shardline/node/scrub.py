@@ -9,13 +9,13 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 from copy import copy
 
-from shardline.errors import DiskError, UnavailableError
+from shardline.errors import DiskError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
 from shardline.limits import MIB
 from shardline.node.disk import Disk
 from shardline.protocol.node_api import Fragment, Traffic
 from shardline.runtime import clock
-from shardline.runtime.tasks import in_thread
+from shardline.runtime.tasks import TaskScope, in_thread
 
 _PASS_SECONDS = 3 * 24 * 3600
 _BYTES_PER_SECOND_MIN = 32 * MIB
@@ -39,12 +39,13 @@ class Scrub:
         self._inspect = inspect
         self._bookmark: Fragment | None = None
         self._marked_at = clock.now()
+        self._writing = TaskScope()
 
     async def run(self) -> None:
         self._bookmark = await in_thread(self._disk.read_bookmark)
         while True:
             await asyncio.sleep(_PAUSE_SECONDS)
-            with contextlib.suppress(OSError, UnavailableError):  # the leader's polls report an unreadable disk
+            with contextlib.suppress(OSError, UnavailableError, DiskError):  # it goes on from the bookmark
                 await self._finish_pass()
 
     async def _finish_pass(self) -> None:
@@ -59,9 +60,9 @@ class Scrub:
                     if start is None or _order(fragment) > _order(start):
                         await self._check(fragment, used_bytes)
                         if clock.now() - self._marked_at > _BOOKMARK_SECONDS:
-                            await self._mark(fragment)
+                            self._mark(fragment)
         if self._bookmark:
-            await self._mark(None)
+            self._mark(None)
 
     async def _check(self, fragment: Fragment, used_bytes: int) -> None:
         segment = fragment.segment
@@ -74,11 +75,15 @@ class Scrub:
             # A disk that cannot keep up still gets some rest.
             await asyncio.sleep(max(share - (clock.now() - began), share / 2))
 
-    async def _mark(self, fragment: Fragment | None) -> None:
-        """A disk that takes no writes is scrubbed all the same."""
+    def _mark(self, fragment: Fragment | None) -> None:
+        """A disk whose writes fail or hang is scrubbed all the same."""
         self._bookmark, self._marked_at = fragment, clock.now()
-        with contextlib.suppress(DiskError):
-            await in_thread(self._disk.write_bookmark, fragment)
+        if self._writing.is_idle:
+            self._writing.spawn(self._write_bookmark())
+
+    async def _write_bookmark(self) -> None:
+        with contextlib.suppress(ShardlineError):
+            await in_thread(self._disk.write_bookmark, self._bookmark)
 
 
 def _save_order(save: SaveId) -> tuple[str, int]:

@@ -117,7 +117,9 @@ class Node:
                 sections = range(fragment.segment.sections) if section is None else [section]
                 task = asyncio.current_task()
                 async with sending_keepalives(connection, is_stuck=lambda: self._monitor.is_stuck("read", task)):
-                    return api.Inspected(await self._inspect(fragment, sections))
+                    is_intact = await self._inspect(fragment, sections)
+                    is_gone = not is_intact and await self._monitor.call("read", self._disk.lacks, fragment)
+                    return api.Inspected(is_intact, is_gone)
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 self._require_not_dropping(fragment)  # a deletion that waits for the disk would take the new file
@@ -277,14 +279,15 @@ class Node:
                 pause = min(max(pause, reply.nodes / _ANNOUNCEMENTS_PER_SECOND), NODE_HEARTBEAT_SECONDS_MAX)
                 self._has_served |= reply.is_drained is False
                 if reply.is_drained:
-                    return await self._retire()
+                    return await self._retire(reply.was_down)
             if news != said:
                 log.log(level, "%s", said := news)
             await asyncio.sleep(pause)
 
-    async def _retire(self) -> None:
-        if self._has_served:  # otherwise this may be another node's disk, started under a name that was drained
-            await in_thread(self._disk.discard_all)
+    async def _retire(self, was_down: bool) -> None:
+        # A process that has never served may have another node's disk, under a name that was drained.
+        if self._has_served and not was_down and (unissued := await in_thread(self._disk.discard_all)):
+            log.warning("The folders of %d saves that this store has never issued stay on the disk.", len(unissued))
         log.warning("%s is drained. Stop it, or start it again with another --name.", self._name)
 
     async def _sweep(self) -> None:

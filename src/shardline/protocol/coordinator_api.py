@@ -480,6 +480,8 @@ class NodeHeartbeatReply(Message):
     """None while the leader cannot know."""
     nodes: int = 0
     """How many nodes the leader has. In a large store, each node sends its heartbeats less often."""
+    was_down: bool = False
+    """The node was down when its drain ended, and so keeps its files."""
 
 
 class Heartbeat(Message):

@@ -23,6 +23,13 @@ def pack_holding(fragments: Iterable[tuple[int, int, bool]]) -> bytes:
     return np.array(sorted(bits.items()), _ROW).tobytes()
 
 
+def as_damaged(holding: bytes) -> bytes:
+    """The same fragments, with none intact."""
+    rows = np.frombuffer(holding, _ROW).copy()
+    rows["bits"] = (rows["bits"] | rows["bits"] >> DAMAGED) << DAMAGED
+    return rows.tobytes()
+
+
 def unpack_holdings(holdings: Sequence[bytes]) -> tuple[Ints, Ints, Bits]:
     """Return all rows as three columns: which listing the row is from, a segment's id, and its bits."""
     rows = np.frombuffer(b"".join(holdings), _ROW)

@@ -59,6 +59,8 @@ class Inspect(Message):
 
 class Inspected(Message):
     is_intact: bool
+    is_gone: bool = False
+    """The node has no such file, as after a move. That is no damage."""
 
 
 class Rebuild(Message):
@@ -107,6 +109,8 @@ class DropDuplicates(Message):
     record_version: int
     term_id: int
     other_copy: str
+    relies_on: tuple[str, ...] = ()
+    """The names of the segment's other holders. The node refuses if its store record says that one is leaving."""
 
 
 class GetRecordCopies(Message):

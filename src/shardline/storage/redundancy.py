@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterable, Mapping
+from functools import lru_cache
 from itertools import combinations, count
 
 import numpy as np
@@ -31,6 +32,19 @@ def tolerated_losses(held: Bits, k: Ints) -> Ints:
     for losses in range(1, min(M_MAX + 1, len(rows))):
         tolerated += np.all([surplus_without(lost) >= 0 for lost in combinations(range(len(rows)), losses)], axis=0)
     return tolerated
+
+
+def tolerance_of(k: int, domains: Mapping[str, str], intact: Iterable[tuple[int, str]]) -> int:
+    """`tolerated_losses` for one segment, given the index and the node of each intact copy."""
+    held = defaultdict[str, int](int)
+    for index, node in intact:
+        held[domains.get(node, node)] |= 1 << index
+    return _tolerance_of(tuple(sorted(held.values())), k)
+
+
+@lru_cache(1024)
+def _tolerance_of(held_by_domain: tuple[int, ...], k: int) -> int:
+    return int(tolerated_losses(np.array(held_by_domain, np.uint32)[:, None], np.array([k]))[0])
 
 
 def fragments_per_domain(width: int, domain_sizes: Collection[int]) -> int:

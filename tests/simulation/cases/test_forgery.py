@@ -66,3 +66,12 @@ def test_a_node_that_has_missed_a_commit_takes_no_fragment_of_it_from_another_jo
         await finish(start(cluster, history, Action("restore")))
 
     play(script, Shape(domains=6))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing binds a committed step to one content.")
+def test_a_writer_that_has_kept_its_key_cannot_give_its_own_step_a_second_content() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        put = await commit_without_node0(cluster, history, "cut off")
+        assert await count_taken(cluster, put.fragment, write_key=put.write_key) == 0
+
+    play(script, Shape(domains=6))

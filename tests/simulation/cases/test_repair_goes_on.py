@@ -2,19 +2,20 @@
 
 import asyncio
 from collections import Counter
+from unittest import mock
 
 import pytest
 from msgspec import structs
 
 from shardline.admin.verification import Verification, verify
 from shardline.errors import UnavailableError
-from shardline.node import server
+from shardline.node import scrub, server
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import GetRecords, PutFragment
 from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_kept import keep, ls, record
-from simulation.cases.test_upkeep import fragments_on, replace_disk
-from simulation.cluster import TOKEN, Cluster, Shape
+from simulation.cases.test_upkeep import fragments_on, plant, replace_disk
+from simulation.cluster import ROOT, TOKEN, Cluster, Shape
 from simulation.faults import next_message
 from simulation.history import History
 from simulation.scenario import play
@@ -92,3 +93,31 @@ def test_the_collector_gives_up_a_disk_that_hangs() -> None:
         assert set(copies.values()) == {1}
 
     play(script, Shape(domains=9, spares=3, section_blocks=2))
+
+
+def test_a_full_disk_loses_its_orphans() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        await asyncio.sleep(2)
+        orphan = plant(cluster, "node0", f"{ROOT}/saves/main/1/{1:016x}-1-2+1.0")
+        cluster.drives["node0"].is_full = True
+        await asyncio.sleep(60)
+        assert orphan not in fragments_on(cluster, "node0")
+
+    play(script, Shape(domains=3))
+
+
+def test_the_scrub_goes_on_while_writes_hang() -> None:
+    """Only the scrub reads here, so only it can find that the reads have come to hang too."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await keep(cluster, history, 1)
+        drive = cluster.drives["node0"]
+        drive.read_seconds, drive.is_hung = 2, True
+        await asyncio.sleep(30)
+        drive.hangs_reads = True
+        await asyncio.sleep(40)
+        assert await ls(cluster) == [0]
+
+    with mock.patch.object(scrub, "_BOOKMARK_SECONDS", 0):
+        play(script, Shape(domains=3))

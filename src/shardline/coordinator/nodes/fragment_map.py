@@ -172,10 +172,18 @@ class FragmentMap:
         is_so: Mask = np.bitwise_count(held).sum(axis=0) != np.bitwise_count(np.bitwise_or.reduce(held))
         return is_so
 
+    def shares_a_fragment_with(self, other: "FragmentMap") -> bool:
+        """Both maps are of the same segments, `among` different nodes."""
+        return bool((np.bitwise_or.reduce(self._bits) & np.bitwise_or.reduce(other._bits) & _INTACT_BITS).any())
+
     def intact(self) -> list[dict[int, str]]:
         """For each segment, node addresses by fragment index, with one fragment per node and `limits` per domain."""
         rows = zip(self.segments, self._list(self._bits & _INTACT_BITS), strict=True)
         return [well_placed(holders, self.domains, self.limits[segment.width]) for segment, holders in rows]
+
+    def intact_copies(self) -> list[list[tuple[int, str]]]:
+        """For each segment, the index and address of every intact copy of a fragment."""
+        return self._list(self._bits & _INTACT_BITS)
 
     def damaged(self) -> list[dict[int, str]]:
         return list(map(dict, self._list(self._bits & ~_INTACT_BITS)))

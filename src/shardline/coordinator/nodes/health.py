@@ -92,7 +92,7 @@ class NodeHealth(NamedTuple):
     is_worth_waiting_for: bool
     """Whether the leader can expect it to store a record at once."""
     can_free_space: bool
-    """Whether it may be asked to delete duplicates. A full disk may, since that is how it gets room."""
+    """Whether it may be asked to delete orphans and duplicates. A full disk may, since that is how it gets room."""
 
 
 @lru_cache(4096)  # the leader asks many times a second, and the evidence seldom changes

@@ -20,7 +20,7 @@ from shardline.coordinator.records import rules
 from shardline.coordinator.records.quorum import WITNESSES_MIN
 from shardline.coordinator.records.store import Records
 from shardline.errors import NotFoundError, RefusedError
-from shardline.format.records import SaveId, Store
+from shardline.format.records import STORE_KEY, SaveId, Store
 from shardline.storage.placement import choose_code
 
 log = logging.getLogger(__name__)
@@ -64,7 +64,9 @@ class Drainer:
             looks, staying = (self._registry.version_of(save), self._registry.nodes_version()), self._registry.staying()
             draining = [node for node in self._registry.nodes.values() if node.is_draining]
             can_leave = partial(_needs_only, staying, draining if self._registry.is_complete(save) else None)
-            if await ask(await self._manifest_store.fragment_map(save), can_leave):
+            may_delete = partial(_may_still_delete, [node for node in staying if not self._has_heard(node)], draining)
+            fragment_map = await self._manifest_store.fragment_map(save)
+            if await ask(fragment_map, can_leave) and not await ask(fragment_map, may_delete):
                 self._whole[save] = looks
         await self._records.update_store(self._let_go)
 
@@ -74,6 +76,8 @@ class Drainer:
         if self._still_whole(saves) == saves:
             idle = [node for name in store.draining if not self._holds_open_save(node := self._registry.nodes[name])]
             for name in [node.name for node in idle if self._records.release_witness(node)]:
+                if not self._registry.nodes[name].up:
+                    store.drained_while_down.append(name)
                 self._registry.remove_node(name)
                 del store.nodes[name]
                 store.domains.pop(name, None)
@@ -81,12 +85,30 @@ class Drainer:
                 store.drained.append(name)
                 log.info("%s is drained", name)
 
+    def _has_heard(self, node: NodeState) -> bool:
+        """Whether the node has listed all its changes since it stored the newest store record, and so every drain.
+
+        It then refuses to delete a duplicate that relies on a draining node, even for a deposed leader.
+        """
+        report, version = node.node_report, self._registry.record_copies[STORE_KEY].version
+        return report is not None and report.page.is_last and report.record_versions.get(STORE_KEY, 0) >= version
+
     def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
         nodes_version = self._registry.nodes_version()
         return [save for save in saves if self._whole.get(save) == (self._registry.version_of(save), nodes_version)]
 
     def _holds_open_save(self, node: NodeState) -> bool:
         return any(save.serial in rules.open_serials(self._records.run(save.run)) for save in node.holdings)
+
+
+def _may_still_delete(
+    unaware: Collection[NodeState], draining: Collection[NodeState], fragment_map: FragmentMap
+) -> bool:
+    """Whether a node that has not heard of the drain shares a fragment with a draining one, and could delete its copy.
+
+    Other such nodes are not waited for, since a disk that takes no writes would never hear.
+    """
+    return bool(unaware) and fragment_map.among(unaware).shares_a_fragment_with(fragment_map.among(draining))
 
 
 def _needs_only(

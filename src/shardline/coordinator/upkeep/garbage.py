@@ -17,7 +17,7 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -38,7 +38,7 @@ from shardline.protocol.messages import Done
 from shardline.protocol.node_api import DropDuplicates, DropOrphans, Fragment
 from shardline.rpc.client import Client
 from shardline.runtime import clock
-from shardline.storage.redundancy import well_placed
+from shardline.storage.redundancy import tolerance_of, well_placed
 
 log = logging.getLogger(__name__)
 
@@ -54,6 +54,7 @@ class Duplicate(NamedTuple):
     fragment: Fragment
     address: str
     other_copy: str
+    relies_on: tuple[str, ...]
 
 
 def find_orphans(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment]) -> dict[NodeState, list[int]]:
@@ -65,20 +66,28 @@ def find_orphans(holdings: Mapping[NodeState, bytes], segments: Sequence[Segment
     return orphans
 
 
-def find_duplicates(save: SaveId, donors: Sequence[str], fragment_map: FragmentMap) -> list[Duplicate]:
-    """Find at most one duplicate of each segment, without which it still has its full width in the right places.
+def find_duplicates(
+    save: SaveId, donors: Sequence[str], sound: Collection[NodeState], fragment_map: FragmentMap
+) -> list[Duplicate]:
+    """Find at most one duplicate of each segment, without which it keeps its margin and its width on `sound` nodes.
 
     `donors` are the addresses of the nodes that may lose a copy. The first of them that can spare one is chosen.
     """
-    fragment_map = fragment_map.only(np.flatnonzero(fragment_map.has_duplicates() & ~fragment_map.has_damage()))
+    placed = fragment_map.among(sound)
+    columns = np.flatnonzero(placed.has_duplicates() & ~placed.has_damage())
+    placed, names = placed.only(columns), {placed.places[node][0]: node.name for node in placed.nodes}
     ranks, found = {address: rank for rank, address in enumerate(donors)}, list[Duplicate]()
-    for segment, copies in zip(fragment_map.segments, fragment_map.copies(), strict=True):
-        counts = Counter(index for index, _ in copies)
+    rows = zip(placed.segments, placed.copies(), fragment_map.only(columns).intact_copies(), strict=True)
+    for segment, copies, all_copies in rows:
+        counts, margin = Counter(index for index, _ in copies), partial(tolerance_of, segment.k, fragment_map.domains)
         for _, index, address in sorted((ranks[at], i, at) for i, at in copies if at in ranks and counts[i] > 1):
             rest = [each for each in copies if each != (index, address)]
-            in_place = well_placed(rest, fragment_map.domains, fragment_map.limits[segment.width])
-            if index in in_place and len(in_place) >= segment.width:
-                found.append(Duplicate(Fragment(save, segment, index), address, in_place[index]))
+            in_place = well_placed(rest, placed.domains, placed.limits[segment.width])
+            # A stripe that is wider than the store has domains can be well placed, and owe its margin to a duplicate.
+            is_spare = index in in_place and len(in_place) >= segment.width
+            if is_spare and margin(set(all_copies) - {(index, address)}) >= margin(all_copies):
+                relies_on = tuple(names[at] for _, at in rest if at != address)
+                found.append(Duplicate(Fragment(save, segment, index), address, in_place[index], relies_on))
                 break
         if len(found) >= _DUPLICATES_AT_ONCE:
             break
@@ -175,7 +184,7 @@ class GarbageCollector:
         is_committed_list = tuple(fragment_map.segments[: len(checkpoint.manifest)]) == checkpoint.manifest
         if is_committed_list and await ask(fragment_map.among(self._registry.up()), FragmentMap.tolerance) >= 1:
             for node, ids in orphans.items():
-                if node.is_writable:
+                if node.own_health.can_free_space:
                     with contextlib.suppress(ShardlineError):  # the next round tries again
                         await self._client.call(node.address, DropOrphans(save, *self._record_copy_of(save), ids), Done)
                         log.info("%s has deleted %d orphaned segments of run %r", node.name, len(ids), save.run)
@@ -193,11 +202,13 @@ class GarbageCollector:
         record_copy = self._registry.record_copies[RUN_KEY_PREFIX + save.run]
         informed = [node.address for node in sorted(nodes, key=_free_fraction) if node.holds(record_copy)]
         donors = [address for address in informed if address in urgent or (is_calm and not is_postponed)]
-        duplicates = await ask(fragment_map.among(nodes), partial(find_duplicates, save, donors))
-        for fragment, address, other_copy in duplicates:
+        duplicates = await ask(
+            fragment_map.among(self._registry.staying()), partial(find_duplicates, save, donors, nodes)
+        )
+        for fragment, address, other_copy, relies_on in duplicates:
             is_calm = is_calm and not self._registry.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
-                request = DropDuplicates(fragment, *self._record_copy_of(save), other_copy)
+                request = DropDuplicates(fragment, *self._record_copy_of(save), other_copy, relies_on)
                 self._given_up.setdefault(save, set()).add((address, fragment.segment.id))
                 await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
         return is_postponed or bool(duplicates) or len(informed) < len(nodes)
