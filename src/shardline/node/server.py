@@ -7,7 +7,14 @@ import socket
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from shardline.errors import DiskError, InvalidInputError, RefusedError, ShardlineError, UnavailableError
+from shardline.errors import (
+    AuthenticationError,
+    DiskError,
+    InvalidInputError,
+    RefusedError,
+    ShardlineError,
+    UnavailableError,
+)
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks
 from shardline.limits import NODE_HEARTBEAT_SECONDS_MAX, TRANSFER_SECONDS
 from shardline.node import rebuild
@@ -70,8 +77,10 @@ class Node:
         self._usage = self._disk.usage()
         """As last measured. Asking the disk from the event loop could hang the whole node."""
         self._read_buffers = Buffers(_GETS_AT_ONCE, round_up(RECORDS_BYTES_MAX))
-        self._inbound = AdmissionControl(Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)))
-        self._outbound = AdmissionControl(self._read_buffers)
+        self._inbound = AdmissionControl(
+            Buffers(_PUTS_AT_ONCE, round_up(RECORDS_BYTES_MAX)), lambda: self._monitor.is_stuck("write")
+        )
+        self._outbound = AdmissionControl(self._read_buffers, lambda: self._monitor.is_stuck("read"))
         self._traffic = api.Traffic()
         self._dropping: set[api.Fragment] = set()
         self._has_served = False
@@ -96,7 +105,9 @@ class Node:
 
     async def _handle(self, request: Request, connection: Connection) -> Message | None:
         match request:
-            case api.PutFragment(fragment):
+            case api.PutFragment(fragment, write_key):
+                if not connection.is_operator and api.segment_id_for(fragment.save, write_key) != fragment.segment.id:
+                    raise AuthenticationError("A job can add a fragment only to a segment that it is writing itself.")
                 await self._put(fragment, connection)
             case api.GetRecords(fragment, blocks):
                 await self._get(fragment, blocks, connection)
@@ -105,12 +116,15 @@ class Node:
                 if request.is_for_a_drop:
                     self._require_not_dropping(fragment)
                 sections = range(fragment.segment.sections) if section is None else [section]
-                async with sending_keepalives(connection):
-                    return api.Inspected(await self._inspect(fragment, sections))
+                task = asyncio.current_task()
+                async with sending_keepalives(connection, is_stuck=lambda: self._monitor.is_stuck("read", task)):
+                    is_intact = await self._inspect(fragment, sections)
+                    is_gone = not is_intact and await self._monitor.call("read", self._disk.lacks, fragment)
+                    return api.Inspected(is_intact, is_gone)
             case api.Rebuild(fragment, holders):
                 self._monitor.require("write")
                 self._require_not_dropping(fragment)  # a deletion that waits for the disk would take the new file
-                async with sending_keepalives(connection):
+                async with sending_keepalives(connection, is_stuck=self._monitor.has_stuck_write):
                     with self._writing_partial(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders), request.is_urgent)
             case api.PutRecordCopies(record_copies, run_keys):
@@ -122,7 +136,7 @@ class Node:
             case api.DropOrphans():
                 await self._monitor.call("write", self._disk.drop_orphans, request)
             case api.DropDuplicates():
-                async with sending_keepalives(connection):
+                async with sending_keepalives(connection, is_stuck=self._monitor.has_stuck_write):
                     await self._drop_duplicates(request)
             case api.GetRecordCopies():
                 return api.RecordCopies(list(self._disk.record_copies.values()))
@@ -269,14 +283,15 @@ class Node:
                 pause = min(max(pause, reply.nodes / _ANNOUNCEMENTS_PER_SECOND), NODE_HEARTBEAT_SECONDS_MAX)
                 self._has_served |= reply.is_drained is False
                 if reply.is_drained:
-                    return await self._retire()
+                    return await self._retire(reply.was_down)
             if news != said:
                 log.log(level, "%s", said := news)
             await asyncio.sleep(pause)
 
-    async def _retire(self) -> None:
-        if self._has_served:  # otherwise this may be another node's disk, started under a name that was drained
-            await in_thread(self._disk.discard_all)
+    async def _retire(self, was_down: bool) -> None:
+        # A process that has never served may have another node's disk, under a name that was drained.
+        if self._has_served and not was_down and (unissued := await in_thread(self._disk.discard_all)):
+            log.warning("The folders of %d saves that this store has never issued stay on the disk.", len(unissued))
         log.warning("%s is drained. Stop it, or start it again with another --name.", self._name)
 
     async def _sweep(self) -> None:
