@@ -150,7 +150,7 @@ class _Judge(Model):
     def _of_save(self, save: Save) -> Iterator[Violation]:
         if "committed" in save.statuses and save.possible > save.known:
             yield Violation("final", f"{save} was {sorted(save.statuses)}, and ranks {sorted(save.calls)} saved it")
-        if "skipped" in save.statuses and not save.is_snapshot and not any(call.busy for call in save.calls.values()):
+        if "skipped" in save.statuses and not save.is_snapshot and not _may_be_skipped(save):
             yield Violation("skip", f"{save} was skipped with no save in flight")
         if save.known < inf and save.had("overruns"):
             yield Violation("stall", f"{save} committed, though a copy went on past the limit")
@@ -237,3 +237,7 @@ class _Judge(Model):
         causes: list[Change] = [got, *(each for each in rewinds if not self.precedes(each, got))]
         newer = [next((each for each in earlier if self.precedes(cause, each)), None) for cause in causes]
         return newer[-1] if all(newer) else None
+
+
+def _may_be_skipped(save: Save) -> bool:
+    return any(call.busy or call.may_lack_an_arena for call in save.calls.values())

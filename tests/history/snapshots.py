@@ -33,6 +33,7 @@ class SnapshotRank(Rank):
         self._rollbacks = self._failures = 0
         self._unheard: list[tuple[Save, record.Saving]] = []
         self._last_commit: int | None = None
+        self._last_whole: str | None = None
 
     def work(self, store: str) -> None:
         self._store = store
@@ -131,6 +132,9 @@ class SnapshotRank(Rank):
         self._state.write(self._launch.stamp(step, rollbacks))
         call = record.Saving(*self._me, step, is_busy(), copying, is_snapshot=is_snapshot, rollbacks=rollbacks)
         call.is_behind_others = is_behind
+        statuses = [status_of(save) for save, _ in self._unheard]
+        last_whole = [self._last_whole, *(each for each in statuses if each in record.WHOLE)][-1]
+        call.may_lack_an_arena = statuses.count(None) >= 2 or (self._launch.mirror and last_whole == "staged")
         self._note(call)
         self._meddler.next, began = copying, self._stopwatch.seconds
         with self._refusable(step, [], rollbacks):
@@ -156,6 +160,7 @@ class SnapshotRank(Rank):
             save, call = self._unheard.pop(0)
             outcome = save.wait()
             self._note(record.Decided(*self._me, save.step, outcome.status, outcome.reason, rollbacks=call.rollbacks))
+            self._last_whole = outcome.status if outcome.status in record.WHOLE else self._last_whole
             if outcome.status != "skipped":
                 self._failures = self._failures + 1 if outcome.status == "failed" else 0
 

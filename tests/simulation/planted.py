@@ -136,7 +136,7 @@ _SNAPSHOT_BUGS = {
         {"if attempt.is_snapshot and attempt.restores < launch.restores - launch.fruitless:": "if False:"},
     ),
     "save-skipped-for-snapshots": Bug(
-        "save skipped", "worker/flights.py", {"if flight.attempt.is_snapshot and not free": "if not free"}
+        "save skipped", "worker/flights.py", {"else free or for_a_save": "else free[1:]"}
     ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""

@@ -31,8 +31,11 @@ def launches_on(cluster: Cluster, host: str) -> list[HostLaunch]:
 def check_skip(cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> None:
     """The rank has skipped the last of its `calls` at once, while the others `in_flight` had no outcome."""
     if not calls[-1].is_snapshot:
-        if all(each.is_snapshot for each in in_flight):
-            cluster.violate("safety", "save skipped for a snapshot", f"rank {calls[-1].rank} had no save in flight")
+        # One arena has the newest held snapshot, so it takes two more that have no outcome, or whose mirrors failed.
+        whole = [each.status for each in calls if each.status in _WHOLE]
+        is_crowded = len(in_flight) >= _ARENAS - 1 or (is_mirrored and whole[-1:] == ["staged"])
+        if all(each.is_snapshot for each in in_flight) and not is_crowded:
+            cluster.violate("safety", "save skipped for a snapshot", f"rank {calls[-1].rank} had an arena for it")
     elif not in_flight:
         # One arena has the newest held snapshot, and one is being uploaded. Only a failed mirror needs the third.
         last = next(each for each in reversed(calls) if each.status in _WHOLE)
@@ -195,7 +198,6 @@ class SnapshotChecks:
         troubled = [each for each in self._storage_trouble.values() if _between(each, restore.began, restore.ended)]
         return (
             cluster.excuses("every copy of a part lost or out of reach", len(lost & old.hosts) >= copies)
-            or cluster.excuses("arena taken by a save", _may_be_taken(version, calls, len(lost & old.hosts), copies))
             or cluster.excuses("snapshot would replace a kept step", has_tried and is_refused)
             or cluster.excuses("two domains failed during the rescue", has_tried and len(troubled) >= 2)
             or self._was_catalog_lost(old.started, restore.ended)
@@ -263,16 +265,6 @@ class SnapshotChecks:
 
     def _violate(self, name: str, detail: str) -> None:
         self._cluster.violate("safety", name, detail)
-
-
-def _may_be_taken(version: Version, calls: list[SaveCall], lost: int, copies: int) -> bool:
-    """Whether a save may have taken the last copy of some part. It never takes what its rank knows to be held."""
-    for snapshot in (each for each in version.calls if each.is_snapshot):
-        known = snapshot.heard if snapshot.status == "held" else math.inf
-        saves = (each for each in calls if each.rank == snapshot.rank and not each.is_snapshot)
-        if any(snapshot.began < each.began < known for each in saves):
-            return lost + 1 >= copies
-    return False
 
 
 def _between(times: Iterable[float], since: float, until: float) -> list[float]:

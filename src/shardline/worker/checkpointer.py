@@ -50,6 +50,7 @@ log = logging.getLogger("shardline")
 _OUTCOME_SECONDS = 2.0
 """How long `commit` and `close` wait for a save's outcome after its deadline has passed."""
 _STEPS_SECONDS_MAX = 30.0
+_LOOK_SECONDS = 0.01
 _INT64 = range(-(1 << 63), 1 << 63)
 _PERIODS = range(1001)
 """These are limited because the run's record lists each checkpoint, and etcd stores at most 1.5 MiB in one."""
@@ -184,8 +185,8 @@ class Checkpointer:
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
         """Copy the state to shared memory and return, while the agent uploads it. All ranks call this.
 
-        The save is skipped if the previous one is still in flight. A failure in the store does not raise here, but
-        shows in the outcome of the returned `Save`.
+        The save is skipped if the previous one is still in flight, or if snapshots need all arenas. A failure in the
+        store does not raise here, but shows in the outcome of the returned `Save`.
 
         This raises `LaunchError` if a newer launch has fenced this one, and `InvalidInputError` if the state cannot be
         saved. Some mistakes, such as shards that leave a gap, show only once all ranks have saved. After two such
@@ -208,11 +209,13 @@ class Checkpointer:
     def commit(self, step: int, state: State) -> None:
         """Save the state and wait for its commit. All ranks call this for a step that must not be missed.
 
-        It first waits for a save in flight. It raises `NotSavedError` unless it hears that the step is committed.
+        It first waits for a save in flight, and for an arena. It raises `NotSavedError` unless it hears that the step
+        is committed.
         """
         self._require_writer("commit")
         self._call_off_interrupted_save()
         self._wait_within_deadline(snapshots=False)
+        self._wait_for_an_arena()
         # Earlier failures must not stop this save, which may succeed.
         self._link.locked(self._protocol.forget_failures)
         try:
@@ -495,6 +498,11 @@ class Checkpointer:
             if copying.save in saves and copying.can_be_waited_for:
                 copying.save.wait_staged()
                 copying.save._until_over(copying.started + self._save_deadline + _OUTCOME_SECONDS - time.monotonic())
+
+    def _wait_for_an_arena(self) -> None:
+        deadline = time.monotonic() + self._save_deadline
+        while not self._protocol.flights.slots_for_a_save() and time.monotonic() < deadline:
+            time.sleep(_LOOK_SECONDS)
 
     def _finish_saves(self) -> None:
         self._wait_within_deadline(snapshots=True)

@@ -63,8 +63,11 @@ class Flight:
 class Flights:
     """Other threads read this without the lock, so the list is replaced and never changed."""
 
-    def __init__(self, arenas: Arenas) -> None:
+    def __init__(self, arenas: Arenas, is_mirrored: bool = True) -> None:
         self._arenas = arenas
+        self._best_outcomes = ("held",) if is_mirrored else ("held", "staged")
+        self._keeps_room_for_saves = False
+        """Set once a save has found no arena. Where mirrors are slower than steps, every save would find none."""
         self._flights: list[Flight] = []
         self._committed: dict[int, int] = {}
         """The steps of the commits that are still in their slots, by slot and oldest first."""
@@ -82,16 +85,32 @@ class Flights:
     def is_free(self, slot: int) -> bool:
         return all(each.slot != slot for each in self._flights)
 
+    def slots_for_a_save(self) -> list[int]:
+        """The free slots, and those whose snapshots a newer one has replaced.
+
+        A snapshot with no outcome on this rank is never among them. The leader may have just called it held, and
+        released all older ones in its favour. If a save takes a slot, the agent sees the arena's generation change.
+        """
+        flights = self._flights
+        best = (each.sequence for each in flights if each.status and each.status.outcome in self._best_outcomes)
+        newest = max(best, default=0)
+        needed = {each.slot for each in flights if each.state is not StateOnWorker.KEPT or each.sequence >= newest}
+        return [slot for slot in range(ARENAS) if slot not in needed]
+
     def add(self, flight: Flight) -> str:
         """Give the flight an arena's slot and return "", or return why it must be skipped."""
-        free = list(filter(self.is_free, range(ARENAS)))
+        free, for_a_save = list(filter(self.is_free, range(ARENAS))), self.slots_for_a_save()
         saving = next((each for each in self._flights if not each.attempt.is_snapshot), None)
         if saving and not flight.attempt.is_snapshot:
             return f"the save of step {saving.attempt.step} was still in flight."
-        if flight.attempt.is_snapshot and not free:
+        if not (slots := free if flight.attempt.is_snapshot else free or for_a_save):
+            self._keeps_room_for_saves |= not flight.attempt.is_snapshot
             steps = ", ".join(str(each.attempt.step) for each in self._flights)
             return f"all {ARENAS} arenas were still in use, for steps {steps}."
-        flight.slot = min(free, key=self._reluctance) if free else min(self._flights, key=_worth).slot
+        if flight.attempt.is_snapshot and self._keeps_room_for_saves and len(for_a_save) == 1:
+            for pending in self.undecided()[:1] if not saving else ():
+                return f"step {pending.attempt.step} had no outcome yet, and the last arena is kept for a save."
+        flight.slot = min(slots, key=self._reluctance)
         self._committed.pop(flight.slot, None)
         self._flights = [*self._flights, flight]
         return ""
@@ -124,13 +143,3 @@ class Flights:
         """Prefer an arena that is ready, then one that no newer launch reads, then one without the last commit."""
         is_read = self._successor is not None and self._committed.get(slot) in self._successor.steps
         return not self._arenas.is_ready(slot), is_read, [slot] == list(self._committed)[-1:]
-
-
-def _worth(snapshot: Flight) -> tuple[bool, bool, int]:
-    """Rank the snapshots for a save that finds no free arena, and must overwrite the lowest.
-
-    The newest snapshot with no outcome goes first, and the newest held one last. The agent notices the overwrite
-    because the arena's generation changes.
-    """
-    outcome = snapshot.status.outcome if snapshot.status else None
-    return outcome is not None, outcome == "held", snapshot.sequence if outcome else -snapshot.sequence

@@ -4,13 +4,14 @@ import contextlib
 import os
 import signal
 from collections.abc import Iterator
+from concurrent.futures import wait
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 from commands import shardline_json
-from harness import COMMITTED, PATIENCE, Cluster, Job, eventually, outcome_of, split, tensor_of
+from harness import PATIENCE, Cluster, Job, eventually, in_background, outcome_of, split, tensor_of
 
 from integration.save.test_service_agent import has_exited
 from shardline import Checkpointer, InvalidInputError, NotFoundError, NotSavedError, Outcome, Save, Shard
@@ -163,16 +164,20 @@ def test_after_a_restore_that_raised_close_commits_the_last_snapshot_or_says_tha
             job.ranks[0].restore({"no such name": None})
 
 
-def test_a_save_is_not_skipped_when_snapshots_have_every_arena(cluster: Cluster) -> None:
+def test_when_snapshots_need_every_arena_a_save_is_skipped_and_commit_waits(cluster: Cluster) -> None:
     with cluster.launch("run", 2) as job:
         assert snapshot(job, 1) == {"held"}
         with cluster.frozen(cluster.processes("coordinator")[0].name):
             waiting = [begin(job, step) for step in (2, 3, 4)]
             assert outcome_of(waiting.pop()).status == "skipped"
-            saves = job.begin(5)
-        assert outcome_of(saves) == COMMITTED
-        assert outcome_of(waiting[1]).status == "skipped"
+            assert {save.wait(0).status for save in job.begin(5)} == {"skipped"}
+            commit = in_background(
+                lambda: job.each(lambda ckpt: ckpt.commit(5, {"w": split(tensor_of(5), ckpt.rank, 2)}))
+            )
+            assert not wait([commit], 0.5).done
+        commit.result(PATIENCE)
         assert outcome_of(waiting[0]).status == "held"
+        assert {save.wait(PATIENCE).status for save in waiting[1]} <= {"held", "staged"}
         assert snapshot(job, 6) == {"held"}
     assert cluster.steps("run") == [5, 6]
     cluster.assert_restores("run", 5, named=True)

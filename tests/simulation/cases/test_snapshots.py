@@ -119,15 +119,15 @@ def test_a_restore_of_a_step_that_is_not_there_discards_no_snapshot(before: int,
     play(script, SHAPE)
 
 
-def test_a_save_is_not_skipped_when_snapshots_have_all_three_arenas() -> None:
+def test_a_save_is_skipped_when_it_could_only_take_a_snapshot_that_may_be_needed() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         pending = Action("snapshot", after_seconds=0.5, waits=False)
-        job = start(cluster, history, [Action("snapshot"), *[pending] * 3, Action("save"), FOR_GOOD])
+        job = start(cluster, history, [Action("snapshot"), *[pending] * 3, *[Action("save")] * 2, FOR_GOOD])
         await outcomes(job, 1)
         cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
-        await outcomes(job, 5)
+        await outcomes(job, 6)
         statuses = [{call.status for call in version.calls} for version in history.versions.values()]
-        assert statuses == [{"held"}, {"staged"}, {"staged"}, {"skipped"}, {"committed"}]
+        assert statuses == [{"held"}, {"staged"}, {"staged"}, {"skipped"}, {"skipped"}, {"committed"}]
 
     play(script, SHAPE)
 

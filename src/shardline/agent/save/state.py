@@ -91,7 +91,7 @@ class HostSaveState:
 
     @property
     def is_overwritten(self) -> bool:
-        """A `save` is never skipped for a snapshot, so it takes a snapshot's arena if none is free."""
+        """A `save` that finds no free arena takes that of a snapshot which a newer one has replaced."""
         return any(each.arena and each.arena.generation != each.staged.generation for each in self.stagings.values())
 
     @property
