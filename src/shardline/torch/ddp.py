@@ -22,18 +22,18 @@ class BroadcastBuffers:
     """Finds the names of those buffers in a state, and caches them until its names or the wrappers change."""
 
     def __init__(self) -> None:
-        self._seen: object = None
-        self._names = frozenset[str]()
+        self._last: tuple[object, frozenset[str]] = None, frozenset()
 
     def names_in(self, tensors: Mapping[str, torch.Tensor], objects: Iterable[Any]) -> frozenset[str]:
         _note_wrappers(objects)  # A deep copy of a wrapper has not been noted yet.
         if not _wrappers:
             return frozenset()
-        if (seen := (list(tensors), set(map(id, _wrappers)))) != self._seen:
+        last_seen, names = self._last
+        if (seen := (list(tensors), set(map(id, _wrappers)))) != last_seen:
             buffers = set().union(*map(_broadcast_by, _wrappers))
-            self._seen = seen
-            self._names = frozenset(name for name in tensors if buffers and identity_of(tensors[name]) in buffers)
-        return self._names
+            names = frozenset(name for name in tensors if buffers and identity_of(tensors[name]) in buffers)
+            self._last = seen, names
+        return names
 
 
 def _broadcast_by(wrapper: DistributedDataParallel) -> set[object]:

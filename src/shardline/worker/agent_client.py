@@ -4,7 +4,6 @@ One thread listens on the socket. It receives outcomes and replaces an agent tha
 """
 
 import contextlib
-import logging
 import os
 import queue
 import select
@@ -13,6 +12,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -24,15 +24,14 @@ from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.host_channel import Channel, SharedMemory
 from shardline.worker.continuity import memory_of
-from shardline.worker.copy_thread import CopyThread
+from shardline.worker.copy_thread import CopyThread, Latch
 from shardline.worker.flights import Arenas
+from shardline.worker.logs import log
 from shardline.worker.outcome import log_trouble
 from shardline.worker.protocol import WorkerProtocol
 from shardline.worker.spawn import AgentFinder
 
 C = TypeVar("C")
-
-log = logging.getLogger("shardline")
 
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
 
@@ -52,7 +51,7 @@ class AgentClient:
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._copy_thread = CopyThread("shardline-calls")
         self._finder = AgentFinder(store, host, token)
-        self._closed = threading.Event()
+        self._closed = Latch()
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
         self._calls = 0
@@ -72,7 +71,11 @@ class AgentClient:
             with self.lock:
                 return job()
 
-        return self._copy_thread.call(run)
+        return self.aside(run)
+
+    def aside(self, job: Callable[[], C]) -> C:
+        """Run the job where no signal handler can land in it. A handler's own jobs come after it."""
+        return self._copy_thread.call(job)
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
         """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters.
@@ -113,18 +116,16 @@ class AgentClient:
                             self._confirm_copy(ask.call, channel)
                         why, deadline = silence, time.monotonic() + timeout
         finally:
-            with self.lock:
-                self._ask = None if self._ask is ask else self._ask
+            self.locked(partial(self._end_asking, ask))
 
     def ask_for(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float) -> C:
         return next(content for content, _ in self.ask(make, timeout) if isinstance(content, kind))
 
     def close(self) -> None:
         self._closed.set()
+        self.locked(self._hang_up)
         self._copy_thread.close()
-        with self.lock:
-            self._hang_up()
-        # A signal handler may have interrupted a call that has the lock, and the thread cannot end then.
+        # The caller may have the lock, and the thread cannot end then.
         self._thread.join(CONTROL_SECONDS)
 
     def _begin_asking(self, make: Callable[[int], api.Ask]) -> api.Ask:
@@ -132,6 +133,9 @@ class AgentClient:
         self._ask = ask = make(self._calls)
         self.send(ask)
         return ask
+
+    def _end_asking(self, ask: api.Ask) -> None:
+        self._ask = None if self._ask is ask else self._ask
 
     def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
         """Tell only the agent that sent the blocks. A new agent would overwrite blocks that are not copied yet."""
@@ -144,7 +148,7 @@ class AgentClient:
 
     def _listen(self) -> None:
         pause = RETRY_SECONDS / 8
-        while not self._closed.is_set():
+        while not self._closed.is_set:
             connected = time.monotonic()
             try:
                 with self._finder.connect() as sock:
@@ -156,7 +160,7 @@ class AgentClient:
             except Exception as error:  # without this thread, no save would ever get its outcome
                 if not isinstance(error, OSError):
                     log.exception("The connection to the agent failed, and is made again")
-                if not self._closed.is_set():
+                if not self._closed.is_set:
                     self._note_loss(error)
             # Back off only from an agent that dies as it starts.
             pause = RETRY_SECONDS / 8 if time.monotonic() - connected > 2 else min(2 * pause, 2)
@@ -182,7 +186,7 @@ class AgentClient:
                 self.send(self._ask)
         poller = select.poll()
         last_heartbeat = time.monotonic()
-        while not self._closed.is_set():
+        while not self._closed.is_set:
             poller.register(channel.socket, select.POLLIN | (select.POLLOUT if channel.outbox else 0))
             poller.poll(WORKER_HEARTBEAT_SECONDS * 1000)
             while received := channel.receive():

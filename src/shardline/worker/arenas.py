@@ -35,7 +35,11 @@ def lock_pages_once(arena: Arena, locker: PageLocker) -> None:
 
 
 class ArenaSlot:
-    """Holds one arena, which it allocates on first use and replaces when the state outgrows it."""
+    """Holds one arena, which it allocates on first use and replaces when the state outgrows it.
+
+    Touching writes zeros, so it must never resume in an arena that a copy has been given. That holds as long as no
+    method that changes the slot is interrupted by another. `Stager` sees to that.
+    """
 
     def __init__(self, rank: int, copy_thread: CopyThread) -> None:
         self._rank = rank
@@ -50,6 +54,12 @@ class ArenaSlot:
     def is_ready(self) -> bool:
         arena = self._arena
         return arena is not None and self._touched_bytes >= arena.capacity and not self._awaits_lock
+
+    def ready_arena(self, size: int) -> Arena | None:
+        """Return the arena if a copy of this size needs no change to the slot."""
+        arena = self._arena
+        is_idle = self.is_ready and not self._is_touching and arena is self._arena
+        return arena if arena and is_idle and arena.capacity >= size else None
 
     def begin_preparing(self, size: int) -> None:
         self._begin_touching(self._arena_of(size))

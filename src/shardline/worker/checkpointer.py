@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Self, Unpack
+from typing import NamedTuple, Self, Unpack
 
 from shardline.errors import (
     InvalidInputError,
@@ -70,6 +70,13 @@ class _Copying:
     @property
     def can_be_waited_for(self) -> bool:
         return self.has_returned or self.copier.locked()
+
+
+class _Ending(NamedTuple):
+    """What `close` has found. A signal handler's `close` and the one that it has interrupted both report it."""
+
+    error: NotSavedError | None
+    undecided: list[Flight]
 
 
 class Checkpointer:
@@ -149,7 +156,9 @@ class Checkpointer:
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._copy_thread = CopyThread()
-        self._stager = Stager(self.rank, self.world_size, self._copy_thread, patterns)
+        self._stager = Stager(
+            self.rank, self.world_size, self._copy_thread, patterns, lambda job: self._link.aside(job)
+        )
         self._copyings: list[_Copying] = []
         self._called_at = -math.inf
         """When the program last called `save` or `snapshot`."""
@@ -159,7 +168,9 @@ class Checkpointer:
             Checkpointer, store, run, rank=rank, world_size=world_size, host=host, read_only=True, timeout=timeout
         )
         self._readers_opened = 0
-        self._is_closed = False
+        self._ending: _Ending | None = None
+        """Set once `close` has stopped waiting. Until then a signal handler may still save."""
+        self._has_closed = False
         self._pid = os.getpid()
         self._link = AgentClient(
             store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
@@ -506,7 +517,7 @@ class Checkpointer:
 
     def _finish_saves(self) -> None:
         self._wait_within_deadline(snapshots=True)
-        if closing := self._link.locked(self._protocol.begin_closing):
+        if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + _OUTCOME_SECONDS)
 
     def _finish(self, leaving: BaseException | None) -> None:
@@ -517,19 +528,21 @@ class Checkpointer:
 
     def _close(self, waits: bool) -> NotSavedError | None:
         # A forked child has nothing to close. In a `__del__` at exit, the threads that this would wait for have gone.
-        if self._is_closed or os.getpid() != self._pid or sys.is_finalizing():
+        if self._has_closed or os.getpid() != self._pid or sys.is_finalizing():
             return None
-        self._is_closed = True
         try:
-            self._finish_saves() if waits else self.wait_staged()
+            while not self._ending:
+                called_at = self._called_at
+                self._finish_saves() if waits else self.wait_staged()
+                self._link.locked(partial(self._end_unless_saved_since, called_at))
         finally:
+            error, undecided = self._link.locked(self._end)
             self._link.close()
             self._stager.release()
             self._copy_thread.close()
-            for flight in self._protocol.flights.undecided():
+            for flight in undecided:
                 log.warning("Closed before the outcome of step %d was known.", flight.save.step)
-            with self._link.lock:
-                error = self._protocol.close()
+            self._has_closed = True
         if waits and not error and (step := self._protocol.unsaved_snapshot) is not None:
             log.warning(
                 "The job ends without its last snapshot, of step %d. %s. Use `commit` for the last step.",
@@ -538,9 +551,20 @@ class Checkpointer:
             )
         return error
 
+    def _end_unless_saved_since(self, called_at: float) -> None:
+        """A save that a signal handler has made while `close` waited must be waited for too."""
+        if self._called_at == called_at:
+            self._end()
+
+    def _end(self) -> _Ending:
+        if self._ending is None:
+            undecided = self._protocol.flights.undecided()
+            self._ending = _Ending(self._protocol.close(), undecided)
+        return self._ending
+
     def _require_open(self) -> None:
         require_process(self._pid)
-        if self._is_closed:
+        if self._ending:
             raise InvalidInputError("This Checkpointer is closed.")
 
     def _require_writer(self, verb: str) -> None:

@@ -2,8 +2,15 @@
 
 A handler can still interrupt the caller as it hands work over or waits for it, so each of those is a single call into
 C. `Event` and `ThreadPoolExecutor` would not do, since an interrupt inside them can leave their lock held.
+
+A handler may call the Checkpointer between any two instructions of another call. Three rules make that safe:
+
+1. What changes the protocol's state or an arena runs through `CopyThread.call`, where no handler can land.
+2. The main thread keeps only caches that are replaced and never changed, and a call reads each of them once.
+3. No other thread waits long for anything that the main thread may hold. So they use `Latch`, and log through logs.py.
 """
 
+import contextlib
 import queue
 import threading
 from collections.abc import Callable
@@ -13,18 +20,27 @@ T = TypeVar("T")
 
 
 class Latch:
-    """An event that one thread sets, once."""
+    """An event that stays set. Each waiter has a lock of its own, so one that is interrupted holds up nobody."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._lock.acquire()
+        self.is_set = False
+        self._waiters: list[threading.Lock] = []
 
     def set(self) -> None:
-        self._lock.release()
+        self.is_set = True
+        for waiter in self._waiters.copy():
+            with contextlib.suppress(RuntimeError):  # it was set before
+                waiter.release()
 
-    def wait(self) -> None:
-        with self._lock:
-            pass
+    def wait(self, timeout: float | None = None) -> bool:
+        (waiter := threading.Lock()).acquire()
+        self._waiters.append(waiter)
+        try:
+            if not self.is_set:
+                waiter.acquire(timeout=-1 if timeout is None else min(max(timeout, 0), threading.TIMEOUT_MAX))
+        finally:
+            self._waiters.remove(waiter)
+        return self.is_set
 
 
 class CopyThread:

@@ -1,15 +1,12 @@
 """What became of a save."""
 
-import logging
 import os
-import threading
 from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
 from shardline.format.records import SaveOutcome, Status
 from shardline.worker.copy_thread import Latch
-
-log = logging.getLogger("shardline")
+from shardline.worker.logs import log
 
 _PAST = {"skipped": "was skipped", "failed": "failed"}
 
@@ -61,7 +58,7 @@ class Save:
         self.step = step
         self._copy_is_over = Latch()
         self._outcome: Outcome | None = None
-        self._is_over = threading.Event()
+        self._is_over = Latch()
         self._has_raised = False
         """Whether the call that made this save has told the program of its failure, by an exception."""
         self._pid = os.getpid()
@@ -96,7 +93,7 @@ class Save:
     def _until_over(self, timeout: float | None) -> bool:
         if self._outcome is None:
             require_process(self._pid)
-            self._is_over.wait(timeout and min(timeout, threading.TIMEOUT_MAX))
+            self._is_over.wait(timeout)
         return self._outcome is not None
 
     def _settle(self, outcome: SaveOutcome | None) -> None:

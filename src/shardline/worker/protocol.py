@@ -201,6 +201,9 @@ class WorkerProtocol:
 
     def begin_closing(self) -> Save | None:
         """Ask for the newest snapshot to be committed if it is not yet. Return a `Save` for that commit."""
+        earlier, self._closing = self._closing, None
+        if earlier:  # the `close` that waits for it has been interrupted by a signal handler's
+            earlier._settle(None)
         if (newest := self._last_whole) is None or newest.sequence <= self._committed_sequence:
             return None
         self._closing, self.member.is_closing = Save(newest.attempt.step), True
@@ -214,6 +217,8 @@ class WorkerProtocol:
         for flight in self.flights.all():
             self.flights.move(flight, StateOnWorker.ENDED)
             flight.save._settle(None)
+        if self._closing:
+            self._closing._settle(None)
         if self._closing and (why := self._closing._why_not_committed()):
             return NotSavedError(f"The last snapshot, of step {self._closing.step}, {why}")
         # A snapshot that was skipped is no loss worth an error. The one before it has been committed in its place.

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import logging
 import os
 import socket
 import subprocess
@@ -16,8 +15,7 @@ from shardline.errors import InvalidInputError
 from shardline.rpc.auth.tls import tls_environment
 from shardline.rpc.host_address import describe_nearest_service, service_address
 from shardline.rpc.host_channel import LISTENER_VARIABLE, agent_address, unix_socket
-
-log = logging.getLogger("shardline")
+from shardline.worker.logs import log
 
 REQUIRE_SERVICE_VARIABLE = "SHARDLINE_REQUIRE_SERVICE"
 _YES, _NO = ("1", "true", "yes", "on"), ("", "0", "false", "no", "off")
