@@ -61,6 +61,13 @@ LOST_HOST_SECONDS = 10.0
 """A host that says nothing for this long is taken to be lost, so that nobody waits longer for its upload."""
 assert FALLBACK_SECONDS < SILENT_MIRROR_SECONDS < LOST_HOST_SECONDS
 
+# These two count only while the store is serving (coordinator/launch/patience.py).
+RESCUE_PATIENCE_SECONDS = 300.0
+"""A restart goes on without a snapshot whose commit has got no further for this long."""
+SNAPSHOT_KEPT_SECONDS = 600.0
+"""The least that agents keep a dead job's snapshot while nobody waits for it, and its commit gets no further."""
+assert RESCUE_PATIENCE_SECONDS < SNAPSHOT_KEPT_SECONDS
+
 PEER_KEEPALIVE_SECONDS = 0.5
 """How often an agent tells the hosts that wait for its blocks that it is alive."""
 SILENT_PEER_SECONDS_MIN = 2.0

@@ -109,7 +109,7 @@ BUGS = {
         {"        self._committed.pop(flight.slot": "        flight.slot = 0\n        self._committed.pop(flight.slot"},
     ),
     "restart-does-not-wait": Bug(
-        "rescue", "coordinator/launch/rescue.py", {"if not wanted or len(": "if True or len("}
+        "rescue", "coordinator/launch/rescue.py", {"or not wanted or len(": "or True or len("}
     ),
     "held-without-a-mirror": Bug("rescue", "coordinator/launch/snapshots.py", {"min(2, len(barrier.parts))": "1"}),
     "rollback-keeps-snapshots": Bug(

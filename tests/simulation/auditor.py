@@ -59,7 +59,7 @@ class Auditor:
         self.asked_to_drain: set[str] = set()
         self.doubts = Doubts(cluster, lambda: self.store, self.asked_to_drain)
         self.witnesses = Witnesses(cluster)
-        self.snapshots = SnapshotChecks(cluster, history, lambda: self.store)
+        self.snapshots = SnapshotChecks(cluster, history)
         self.blocks_read = 0.0
         """How many blocks the agents have asked the nodes for. One fragment's record is 1/k of a block."""
         self._cluster, self._history = cluster, history

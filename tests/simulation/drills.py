@@ -11,10 +11,10 @@ from dataclasses import dataclass, replace
 from random import Random
 
 from shardline.admin.client import until_committed
-from shardline.agent.launch import SNAPSHOT_KEPT_SECONDS
 from shardline.agent.save.state import StateOnHost
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
+from shardline.limits import SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import PutFragment
 from shardline.protocol.peer_api import BeginMirror
@@ -23,6 +23,7 @@ from simulation.cluster import TOKEN, Cluster
 from simulation.faults import among, next_message, rot_snapshot
 from simulation.history import History
 from simulation.loop import Process
+from simulation.outages import Outage, play_outage
 from simulation.programs import Action, Job, Model, Program
 from simulation.progress import CALL_SECONDS, Aftermath, Progress
 from simulation.snapshot_checks import launches_on
@@ -46,6 +47,7 @@ MOMENTS = [
 _PRELUDES = ["no mirrors", "no mirrors", "host cut off", "agent paused", "agent killed", "disks hung", "leader lost"]
 GIVE_UP_SECONDS = 15.0
 _HANG_SECONDS = 30.0
+_OUTAGE_SHARE = 0.4
 _ABANDON_SECONDS = 35.0
 """Beyond the job's `save_deadline`, for hosts to give up a snapshot that cannot be completed."""
 
@@ -279,8 +281,8 @@ class Drill:
         cluster.hosts = hosts
         await self._until("restart", CALL_SECONDS, lambda: job.is_over)
         if plot.loss == "host and partner" and not (plot.node_delay or plot.loses_domain):
-            # The time runs only while there is a leader. A restart that begins late needs some for itself.
-            since = max(lost_at, job.launch.started - 10, self._history.last_election, self._leader_resumed_at)
+            # The time runs only while there is a leader, and silence counts only once the restart waits.
+            since = max(lost_at, job.launch.started, self._history.last_election, self._leader_resumed_at)
             what, seconds = "giving up after the loss of a host and its partner", cluster.loop.now - since
             cluster.waits[what] = max(cluster.waits.get(what, 0), seconds)
             if seconds > GIVE_UP_SECONDS:
@@ -394,6 +396,8 @@ async def _drill(progress: Progress, plots: int) -> None:
     if cluster.random.random() < 0.2:
         await drill.run_undisturbed(mirror=cluster.random.random() < 0.7)
     await drill.run([Plot.draw(cluster.random) for _ in range(plots)])
+    if not cluster.violations and cluster.random.random() < _OUTAGE_SHARE:
+        await play_outage(cluster, progress._history, model._replace(run="outlasting"), Outage.draw(cluster.random))
 
 
 DRILLS_AFTER_A_STORM, DRILLS_ALONE = "snapshot drills", "snapshot drills with no storm"

@@ -5,11 +5,11 @@ docs/simulator.md lists the promises. The excuses rest on the faults that were r
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import StateOnHost
-from shardline.format.records import Attempt, Run, Store
+from shardline.format.records import Attempt, Run
 from shardline.protocol.coordinator_api import HostStatus, Relay
 from shardline.protocol.messages import Message
 from simulation.cluster import Cluster
@@ -21,6 +21,7 @@ _SAMPLE_SECONDS = 0.25
 _SILENCE_SECONDS, _PROMISED_SILENCE_SECONDS = 5.0, 10.0
 """The store gives a host up after the second. A fault as long as the first can make it silent for that long, since the
 host may have been between two calls, and must find the leader again."""
+_PATIENCE_SECONDS = 299.0
 _WHOLE = "held", "staged"
 
 
@@ -60,25 +61,28 @@ def _state_of(call: SaveCall) -> tuple[int, int] | None:
 
 
 class SnapshotChecks:
-    def __init__(self, cluster: Cluster, history: History, store: Callable[[], Store]) -> None:
+    def __init__(self, cluster: Cluster, history: History) -> None:
         self.checked = Counter[str]()
         """How much the checks had to look at. A check that never applies would otherwise pass unnoticed."""
         self.catalog_lost_at = -math.inf
-        self._cluster, self._history, self._store = cluster, history, store
+        self._cluster, self._history = cluster, history
         self._fenced: dict[Launch, float] = {}
         self._discarding = Counter[Launch]()
-        self._unreachable = defaultdict[str, list[float]](list)
-        self._storage_trouble = defaultdict[str, list[float]](list)
-        """For each host and each failure domain, the times of the samples that found a fault there."""
+        self._unreachable = defaultdict[str, list[tuple[float, set[str]]]](list)
+        """For each host, when a sample found a fault there, and which hosts the store did not serve then."""
+        self._cannot_commit: list[float] = []
+        self._kept_until: dict[tuple[str, int], float] = {}
+        """By run and step, until when an operator has kept it."""
         self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
-        self._restores_sampled = 0
-        cluster.taps += [self._check_memory, self._note_copies, self._sample_new_restores]
+        cluster.taps += [self._check_memory, self._note_copies]
         self._sample()
 
     def follow(self, before: Run, run: Run) -> None:
         """Take note of a change in the catalog."""
         now, launches = self._cluster.loop.now, {each.name: each for each in self._history.launches}
+        for kept, until in (before, now), (run, math.inf):
+            self._kept_until |= {(run.name, step): until for step in set(kept.kept_steps) - set(kept.periodic_steps)}
         for record in run.launches:
             if (launch := launches.get(record.token)) is None:
                 continue
@@ -184,45 +188,54 @@ class SnapshotChecks:
     def _is_excused(self, restore: Restore, version: Version, call: SaveCall, calls: list[SaveCall]) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
-        since = self._first_needed(old, restore) - _PROMISED_SILENCE_SECONDS
-        for host, times in self._unreachable.items():
-            if _SAMPLE_SECONDS * len(_between(times, since, restore.ended)) >= _SILENCE_SECONDS:
-                lost.add(host)
+        lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
         copies = min(len(old.hosts), 2 if call.status == "held" else 1)
-        said = [text for time, _, text in cluster.trace if restore.began <= time <= restore.ended]
-        has_tried = any("the store cannot commit it" in text for text in said)
-        is_refused = any("An operator has kept step" in text for text in said)
-        troubled = [each for each in self._storage_trouble.values() if _between(each, restore.began, restore.ended)]
+        holders = (self._copies[old.name, call.attempt, rank].keys() for rank in range(old.world_size))
+        most_lost = max(len(lost & each) for each in holders)
+        is_kept = self._kept_until.get((old.run, version.step), -math.inf) >= began
+        unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
         return (
-            cluster.excuses("every copy of a part lost or out of reach", len(lost & old.hosts) >= copies)
-            or cluster.excuses("arena taken by a save", _may_be_taken(version, calls, len(lost & old.hosts), copies))
-            or cluster.excuses("snapshot would replace a kept step", has_tried and is_refused)
-            or cluster.excuses("two domains failed during the rescue", has_tried and len(troubled) >= 2)
+            cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
+            or cluster.excuses("arena taken by a save", _may_be_taken(version, calls, most_lost, copies))
+            or cluster.excuses("snapshot would replace a kept step", is_kept)
+            or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
             or self._was_catalog_lost(old.started, restore.ended)
         )
 
-    def _first_needed(self, old: Launch, restore: Restore) -> float:
-        """Only a restore or an agent that must stop may give up a silent host. An earlier outage is no excuse."""
-        if any(agent.machine in old.hosts for agent in self._cluster.told_to_stop):
-            return old.failed
-        others = (each for each in self._history.restores if each.launch.run == old.run and each.launch is not old)
-        return min([restore.began, *(max(each.began, old.failed) for each in others if each.ended > old.failed)])
+    def _was_out_of_reach(self, host: str, old: Launch, restore: Restore) -> bool:
+        """Only a restore or an agent that must stop may give up a silent host, and only while it reaches the store."""
+        stopping = {agent.machine for agent in self._cluster.told_to_stop} & old.hosts
+        waits = [(old.failed - _PROMISED_SILENCE_SECONDS, restore.ended, {each}) for each in stopping]
+        for each in (each for each in self._history.restores if each.launch.run == old.run and each.launch is not old):
+            waits.append((each.began, min(each.ended, restore.ended), each.launch.hosts))
+        return any(
+            _SAMPLE_SECONDS * sum(since <= at <= until and not waiting & cut for at, cut in self._unreachable[host])
+            >= _SILENCE_SECONDS
+            for since, until, waiting in waits
+        )
 
     def _was_catalog_lost(self, since: float, until: float) -> bool:
         return self._cluster.excuses("catalog lost under a snapshot", since <= self.catalog_lost_at <= until)
 
     def _sample(self) -> None:
         cluster = self._cluster
-        for host in self._faulty_machines().intersection(cluster.hosts):
-            self._unreachable[host].append(cluster.loop.now)
+        if faulty := self._faulty_machines().intersection(cluster.hosts):
+            unserved = set(filter(self._is_unserved, cluster.hosts))
+            for host in faulty:
+                self._unreachable[host].append((cluster.loop.now, unserved))
         self._sample_storage()
         cluster.loop.call_later(_SAMPLE_SECONDS, self._sample, context=cluster.loop.outside.context)
 
-    def _sample_new_restores(self, *_: object) -> None:
-        """A restore can begin and end between two samples, so the first message after it began brings another."""
-        if self._restores_sampled < len(self._history.restores):
-            self._restores_sampled = len(self._history.restores)
-            self._sample_storage()
+    def _is_unserved(self, host: str) -> bool:
+        """Whether it is certain that no leader serves this host, since it reaches none, or none reaches a node."""
+        cluster, network = self._cluster, self._cluster.network
+
+        def are_linked(these: Iterable[str], those: Sequence[str]) -> bool:
+            return any(network.passes(one, other) and network.passes(other, one) for one in these for other in those)
+
+        leaders = list(filter(cluster.is_alive, cluster.coordinators))
+        servers = {machine for name, machine in cluster.nodes.items() if cluster.is_alive(name)}
+        return not (are_linked([host], leaders) and are_linked(servers, leaders))
 
     def _faulty_machines(self) -> set[str]:
         cluster, network = self._cluster, self._cluster.network
@@ -234,15 +247,12 @@ class SnapshotChecks:
         return faulty
 
     def _sample_storage(self) -> None:
-        cluster, network, faulty = self._cluster, self._cluster.network, self._faulty_machines()
-        store, ailments = self._store(), ("is_hung", "is_full", "is_read_only", "fails_syncs", "capacity")
-        faulty |= network.garbling | {machine for cut in network.cuts for side in cut for machine in side}
-        for name, machine in cluster.nodes.items():
-            drive, is_away = cluster.drives[name], name in (*store.draining, *store.drained, *cluster.foreign_drives)
-            is_sick = drive.sync_seconds > 1 or any(getattr(drive, each) for each in ailments)
-            is_garbled = not network.garbling.isdisjoint([*cluster.hosts, *cluster.coordinators])
-            if is_away or is_sick or is_garbled or machine in faulty or not cluster.is_alive(name):
-                self._storage_trouble[machine].append(cluster.loop.now)
+        """Note a moment at which most domains answer, but the disks of two or more take no writes."""
+        cluster, ailments = self._cluster, ("is_hung", "is_full", "is_read_only", "fails_syncs")
+        living = {name: machine for name, machine in cluster.nodes.items() if cluster.is_alive(name)}
+        sick = {living[name] for name in living if any(getattr(cluster.drives[name], each) for each in ailments)}
+        if len(sick) >= 2 and 2 * len(living) > len(cluster.nodes):
+            self._cannot_commit.append(cluster.loop.now)
 
     def _note_copies(self, sender: Process, _: str, message: Message) -> None:
         for launch in launches_on(self._cluster, sender.machine) if isinstance(message, HostStatus | Relay) else ():

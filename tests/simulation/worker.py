@@ -136,6 +136,8 @@ class Worker:
         try:
             resolve = partial(api.Resolve, number=number, step=step, rewind=rewind)
             pin = (await self._ask(resolve, api.Resolved)).pin
+            if pin.warning:
+                self._cluster.note(pin.warning)
             if found := pin.checkpoint:
                 filling = RestoreTarget(state, member.rank, member.world_size, found.world_size)
                 layout = pack_layout(filling.layout)

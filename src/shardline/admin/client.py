@@ -18,7 +18,7 @@ from shardline.admin.arguments import (
     check_timeout,
     refuse,
 )
-from shardline.errors import AuthenticationError, NotFoundError, NotSavedError, RefusedError, UnavailableError
+from shardline.errors import AuthenticationError, NotFoundError, RefusedError, UnavailableError
 from shardline.format.records import Checkpoint, SaveId, check_run_name
 from shardline.format.timeline import Timeline, unpack_timeline
 from shardline.limits import RETRY_SECONDS, TRANSFER_SECONDS
@@ -55,10 +55,10 @@ from shardline.protocol.operator_api import (
 from shardline.rpc.client import Client, LeaderClient, R
 from shardline.rpc.config import token_from_environment
 from shardline.rpc.manifests import list_tensors, look_at
+from shardline.runtime import clock
 
 T = TypeVar("T")
 
-_FLUSH_FAILURES_MAX = 3
 _LOOK_SECONDS = 1.0
 _STUCK_SECONDS = 5.0
 _FAILOVER_SECONDS = 5.0
@@ -126,9 +126,10 @@ class Admin:
     def await_rescue(self, run: str, step: int | None = None, seconds: float = 600) -> None:
         """Return once the store has committed what a job that has failed left in its hosts' memory, if anything."""
         request, deadline = AwaitRescue(check_run_name(run), check_step_if_named(step)), time.monotonic() + seconds
-        while not self._ask(request, Flushed).is_done:
+        while not (reply := self._ask(request, Flushed)).is_done:
             if time.monotonic() > deadline:
-                raise UnavailableError(f"The store is still committing the last step of run {run!r}. Try again.")
+                why = reply.reason or "Try again."
+                raise UnavailableError(f"The store is still committing the last step of run {run!r}. {why}")
 
     def timeline(self, run: str, step: int | None = None) -> Timeline:
         """Return the timeline of the save that committed a step."""
@@ -164,7 +165,7 @@ class Admin:
         self._change(Rewind(check_run_name(run), check_step(step), overwrite))
 
     def flush(self, run: str) -> Flushed:
-        """Commit the run's newest snapshot, and return when that is done."""
+        """Commit the run's newest snapshot or save, and return when that is done."""
         return self.converse(lambda leader: until_committed(leader, check_run_name(run)))
 
     def remove(self, run: str, steps: Iterable[int], *, dry_run: bool = False, lost: bool = False) -> list[Checkpoint]:
@@ -270,13 +271,16 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
 
 
 async def until_committed(leader: LeaderClient, run: str) -> Flushed:
-    reply = first = await leader.call(Flush(run), Flushed)
+    """Wait for as long as the commit makes progress, and otherwise for as long as `leader` waits for an answer."""
+    reply = await leader.call(Flush(run), Flushed)
+    progress_at = clock.now()
     while not reply.is_done:
-        if reply.failures - first.failures >= _FLUSH_FAILURES_MAX:
-            raise NotSavedError(f"The store keeps failing to commit the snapshot of run {run!r}. {reply.reason}")
+        if not reply.reason:
+            progress_at = clock.now()
+        elif clock.now() - progress_at > leader.patience:
+            raise UnavailableError(f"The newest snapshot or save of run {run!r} is not committed yet. {reply.reason}")
         await asyncio.sleep(RETRY_SECONDS)
         reply = await leader.call(Flush(run, reply.target), Flushed)
-        first = first if first.target else reply
     return reply
 
 

@@ -60,7 +60,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
             elif launch.view and launch.view.is_forgotten:
                 raise LaunchError(launch.view.fenced)
             elif launch.view and launch.view.awaits_upload:
-                call.still_waiting(None)
+                call.still_waiting(UnavailableError(launch.view.hindrance) if launch.view.hindrance else None)
     finally:
         worker.restore = None
     # The leader is about to fail any save that lacks a rank. Wait for that, or the worker would skip its next save.

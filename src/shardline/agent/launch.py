@@ -4,13 +4,14 @@ import asyncio
 from dataclasses import dataclass, field
 
 from shardline.agent.context import AgentContext
+from shardline.agent.reach import NodeReach
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
-from shardline.errors import InternalError, ShardlineError
+from shardline.errors import AuthenticationError, InternalError, ShardlineError, VersionError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import RETRY_SECONDS, SILENT_WORKER_SECONDS
+from shardline.limits import RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -18,6 +19,7 @@ from shardline.protocol.coordinator_api import (
     LaunchId,
     LaunchMember,
     LaunchView,
+    NodeSet,
     Watch,
     Watched,
 )
@@ -29,8 +31,6 @@ _LINGER_SECONDS = 0.25
 """How long the agent delays one worker's news, so that the others' can go in the same `HostStatus`."""
 _HOLD_SECONDS = 1.5
 _REFUSALS_KEPT = 4096
-SNAPSHOT_KEPT_SECONDS = 600.0
-"""The least that a dead job's snapshots wait for the store. A short `save_deadline` must not cost the job its step."""
 _ABANDON_SECONDS = 30.0
 _VIEWS_MISSED_MAX = 8
 """A view lists only recent outcomes. A host that has missed more views than this asks for its own again."""
@@ -73,6 +73,7 @@ class HostLaunch:
         self._agent_id = clock.new_id()
         self.saves = HostSaves(launch, context, self._admitted, self.report_status)
         self._background = TaskScope()
+        self._reach = NodeReach(context.client)
         self._partner = ""
         self._last_commit_at = clock.now()
         self._refusals_told = 0
@@ -82,6 +83,8 @@ class HostLaunch:
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
         self._is_reporting = False
         self._last_worker_left = clock.now()
+        self._seconds_counted = 0.0
+        """How much time has counted against the launch's snapshots since its last worker left this host."""
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -100,6 +103,7 @@ class HostLaunch:
         """Return once the workers have gone, their saves and snapshots are over, and the coordinator knows."""
         self._background.spawn(self._report_status_forever())
         self._background.spawn(self._keep_watching())
+        self._background.spawn(self._reach.run(self._nodes_in_doubt))
         self._background.spawn(self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
@@ -115,7 +119,7 @@ class HostLaunch:
 
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
-        self._last_worker_left = clock.now()
+        self._last_worker_left, self._seconds_counted = clock.now(), 0.0
         self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -221,10 +225,14 @@ class HostLaunch:
             silence = {member.rank: seconds for member, seconds in silences if member.epoch}
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence, answered_at)
+            watch.is_cut_off_from_nodes = self._reach.is_cut_off
+            if old and old.upload:
+                watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
+            asked_at, time_counts = clock.now(), False
             try:
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
-                answered_at = watched.answered_at
+                answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -232,8 +240,16 @@ class HostLaunch:
                     self.report_status(urgently=True)
             except Exception as error:
                 self._note_trouble(error)
+                time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
                 await asyncio.sleep(RETRY_SECONDS)
+            self._seconds_counted += min(clock.now() - asked_at, 2 * hold) if time_counts else 0
             self.changed.fire()
+
+    def _nodes_in_doubt(self) -> NodeSet | None:
+        if (view := self.view) is None:
+            return None
+        is_failing = view.commit_failure and any(part.attempt.is_snapshot for part in self.saves.parts())
+        return view.nodes if view.awaits_upload or is_failing else None
 
     def _hold_seconds(self) -> float:
         """Large jobs use longer polls, so that the coordinator's idle load stays the same."""
@@ -295,8 +311,10 @@ class HostLaunch:
         if self.present():
             return False
         parts, left = self.saves.parts(), self._last_worker_left
-        # A snapshot's commit begins only when the workers have gone, so its deadline runs from then.
+        # A snapshot's commit begins only when the workers have gone, and an outage of the store does not count.
         patience = max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
-        last_hope = max([left, *(left + patience if part.attempt.is_snapshot else part.deadline for part in parts)])
+        if any(part.attempt.is_snapshot for part in parts) and self._seconds_counted < patience:
+            return False
+        last_hope = max([left, *(part.deadline for part in parts if not part.attempt.is_snapshot)])
         is_settled = not parts and not self._has_news.is_set() and not self._is_reporting
         return is_settled or clock.now() > last_hope + _ABANDON_SECONDS

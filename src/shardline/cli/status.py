@@ -76,6 +76,9 @@ def _describe(status: Status) -> Iterator[RenderableType]:
         yield f"REFUSED: {each.name} at {each.address}: {each.reason}"
     if status.runs:
         yield _describe_runs(status.runs)
+    for run in status.runs:
+        if run.given_up:
+            yield f"Given up in {run.run}: {run.given_up}"
     for save in status.saves:
         yield f"Saving: step {save.step} of {save.run}, for {save.seconds:.1f} s."
         for host in save.slowest_hosts:

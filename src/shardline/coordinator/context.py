@@ -24,6 +24,7 @@ class RunMeasurements:
     snapshots: Counter[str] = field(default_factory=Counter)
     stall_seconds: float | None = None
     commit_seconds: float | None = None
+    given_up: str = ""
 
 
 class LeaderContext:

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
+from functools import partial
 from typing import TypeVar
 
 import numpy as np
 
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.launch.rescue import await_rescue, flush
+from shardline.coordinator.launch.rescue import Readers, flush
+from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.store import copy_of
@@ -59,20 +61,20 @@ class Handlers:
         self._pin_seconds = pin_seconds
         self._launch_states: dict[api.LaunchId, LaunchState] = {}
         self._crashes: dict[api.LaunchId, Failure] = {}
+        self._readers = Readers()
         self.overview = Overview(context, repair, self._launch_states, address)
 
     def resume_launches(self) -> None:
         for run in self._records.runs.values():
             for launch in run.launches:
                 if self._records.stuck.get(run.name) == launch.token:
-                    self._context.background.spawn(self._resume_once_settled(api.LaunchId(run.name, launch.token)))
-                elif _needs_watching(run, launch):
+                    self._context.background.spawn(self._settle(run.name))
+                if _needs_watching(run, launch):
                     self._launch_state(api.LaunchId(run.name, launch.token))
 
-    async def _resume_once_settled(self, launch: api.LaunchId) -> None:
+    async def _settle(self, run: str) -> None:
         with contextlib.suppress(UnavailableError):  # this coordinator no longer leads, and will soon stop
-            await self._records.settle_if_stuck(launch.run)
-            self._launch_state(launch)
+            await self._records.settle_if_stuck(run)
 
     async def serve(self, request: Request) -> Message:
         if isinstance(request, _OfLaunch):
@@ -132,11 +134,8 @@ class Handlers:
 
     async def _list(self, request: _Listing) -> Message:
         match request:
-            case operator_api.AwaitRescue(run) if run in self._records.stuck:
-                return operator_api.Flushed(True)
             case operator_api.AwaitRescue(run, step):
-                launches = [each.saves for name, each in self._launch_states.items() if name.run == run]
-                return await await_rescue(launches, step)
+                return await self._readers.await_rescue(run, step, partial(self._launches, run))
             case api.ListSteps(run):
                 return api.Steps([checkpoint.step for checkpoint in self._records.run(run).checkpoints])
             case api.GetTrace(run, kind):
@@ -165,8 +164,9 @@ class Handlers:
             case operator_api.Flush(run) if run in self._records.stuck:
                 raise UnavailableError(_STUCK)
             case operator_api.Flush(run):
-                launches = {name.token: each.saves for name, each in self._launch_states.items() if name.run == run}
-                return flush(request, self._records.run(run), launches, clock.now())
+                launches, now = self._launches(run), clock.now()
+                hears_a_host = any(each.saves.membership.hears_a_host(now) for each in self._launch_states.values())
+                return flush(request, self._records.run(run), launches, hears_a_host, now)
             case operator_api.Drain(node, is_draining):
                 if is_draining and (reason := self._registry.why_saves_are_refused()):
                     raise RefusedError(f"No node can be drained yet. {reason}")
@@ -200,15 +200,22 @@ class Handlers:
         save = launch_state.saves.live.get(attempt) if launch_state else None
         return save.barrier.trace_builder if save else None
 
+    def _launches(self, name: str) -> dict[str, Saves]:
+        """For those who wait for a run's snapshots. It takes up again the launches that have ended with one."""
+        run = self._records.run(name)
+        for record in run.launches:
+            if rules.has_left_unsaved(run, record) and api.LaunchId(name, record.token) not in self._crashes:
+                self._launch_state(api.LaunchId(name, record.token))
+        states = ((each.token, self._launch_states.get(api.LaunchId(name, each.token))) for each in run.launches)
+        return {token: state.saves for token, state in states if state}
+
     def _launch_state(self, launch: api.LaunchId) -> LaunchState:
         if crash := self._crashes.get(launch):
             raise crash.error()
         if launch not in self._launch_states:
             check_run_name(launch.run)
-            if self._records.stuck.get(launch.run) == launch.token:  # we would take its committed save for an open one
-                raise UnavailableError(_STUCK)
             self._launch_states[launch] = launch_state = LaunchState(
-                launch, self._launch_states, self._context, self._pin_seconds
+                launch, self._launch_states, partial(self._launches, launch.run), self._context, self._pin_seconds
             )
             self._context.background.spawn(self._run_launch_state(launch, launch_state))
         return self._launch_states[launch]
@@ -221,9 +228,10 @@ class Handlers:
             self._crashes[launch] = Failure.of(as_shardline_error(error, "coordinator"))
         finally:
             del self._launch_states[launch]
-        if launch in self._crashes:
+        if has_crashed := launch in self._crashes:
             await asyncio.sleep(_CRASHED_SECONDS)
             del self._crashes[launch]
+        if has_crashed or launch_state.only_listens:
             run = self._records.run(launch.run)
             if (record := rules.find_launch(run, launch.token)) and _needs_watching(run, record):
                 self._launch_state(launch)

@@ -32,9 +32,9 @@ from shardline.runtime.tasks import in_thread, wait_for_event
 
 log = logging.getLogger(__name__)
 
-JobRequest = api.PutFragment | api.GetRecords | api.Inspect
+JobRequest = api.PutFragment | api.GetRecords | api.Inspect | api.Ping
 _RecordCopyRequest = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies
-Request = JobRequest | _RecordCopyRequest | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode | api.Ping
+Request = JobRequest | _RecordCopyRequest | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0

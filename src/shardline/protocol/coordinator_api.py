@@ -192,6 +192,10 @@ class Watch(Message):
     """For each rank that is connected, how long ago the agent last heard from it."""
     last_answered_at: float = 0
     """It repeats `answered_at` of the last answer, so the leader knows how old this request can be."""
+    uploaded: tuple[Natural, Natural] = (0, 0)
+    """The serial of the upload that the host last heard of, and how many bytes of it the nodes have taken."""
+    is_cut_off_from_nodes: bool = False
+    """The host finds this out only while a rescue depends on it."""
 
 
 class Use(enum.IntEnum):
@@ -266,7 +270,7 @@ class LaunchView(msgspec.Struct):
     unasked: list[int]
     pins: list[Pin]
     awaits_upload: bool
-    """The launch's next restore is waiting for another launch's save, which is making progress."""
+    """The launch's next restore is waiting for another launch's save or snapshot."""
     snapshots: list[SnapshotStatus] = []
     """The snapshots that hosts must keep. When one is no longer needed, its outcome moves to `outcomes`."""
     mirroring: Attempt | None = None
@@ -280,6 +284,8 @@ class LaunchView(msgspec.Struct):
     """The catalog has no record of the launch, so it can pin nothing for a restore."""
     barred_sequence: int = 0
     """The newest snapshot would replace a kept step. An agent that must stop does not wait for it or for older ones."""
+    hindrance: str = ""
+    """What the restore in `awaits_upload` waits for, unless that is making progress."""
 
 
 class Watched(Message):
@@ -289,6 +295,8 @@ class Watched(Message):
     """The address to which this host must send its part of the snapshot named in `view.mirroring`."""
     answered_at: float = 0
     """By the leader's clock."""
+    time_counts: bool = False
+    """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further."""
 
 
 class GetUploadAssignment(Message):

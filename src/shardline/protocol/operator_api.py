@@ -104,6 +104,8 @@ class RunInfo(msgspec.Struct):
     """Of the last save or snapshot, on its slowest rank."""
     commit_seconds: float | None
     restore_seconds: float | None
+    given_up: str = ""
+    """The last warning that a restore has gone on without a snapshot, with its step and the reason."""
 
 
 class PinInfo(msgspec.Struct):
@@ -198,7 +200,7 @@ class Rewind(Message):
 
 
 class Flush(Message):
-    """Commit the run's newest snapshot. Answered by `Flushed`, and sent again until that says it is done."""
+    """Commit the run's newest snapshot or save. Answered by `Flushed`, and sent again until that says it is done."""
 
     run: str
     target: tuple[str, int] | None = None
@@ -217,9 +219,8 @@ class Flushed(Message):
     target: tuple[str, int] | None = None
     step: int | None = None
     """The run's latest step, once `is_done` is set."""
-    failures: int = 0
-    """How often this leader has failed to commit a snapshot of the launch, and why it last did."""
     reason: str = ""
+    """What the caller waits for, unless that is making progress."""
 
 
 class Drain(Message):

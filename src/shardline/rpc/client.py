@@ -172,7 +172,7 @@ class LeaderClient:
         self.client = client
         self._store = store
         self._addresses = parse_store(store)
-        self._patience = patience
+        self.patience = patience
         self._silence_seconds = silence_seconds
         self._guard = _OneStore(client, store, silence_seconds)
         self._host_id = clock.new_id()
@@ -181,7 +181,7 @@ class LeaderClient:
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
         """`held_seconds` is how long the request asks the leader to hold its answer back."""
-        deadline, silence = clock.now() + self._patience, self._silence_seconds + held_seconds
+        deadline, silence = clock.now() + self.patience, self._silence_seconds + held_seconds
         while True:
             troubles: list[ShardlineError] = []
             began = clock.now()

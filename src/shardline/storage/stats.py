@@ -44,6 +44,10 @@ class NodeStats:
             counts.requests += 1
             counts.seconds += counts.last - started
 
+    @property
+    def total_bytes(self) -> int:
+        return sum(each.bytes for each in self._nodes.values())
+
     def outrun(self, nodes: Iterable[str]) -> None:
         for node in nodes:
             self._nodes[node].outrun += 1

@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import logging
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
@@ -14,6 +15,8 @@ from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.pinned import Description, Pinned
+
+log = logging.getLogger("shardline")
 
 
 class _Described(NamedTuple):
@@ -70,6 +73,8 @@ class Chooser:
         check()
         resolve = partial(api.Resolve, number=number, step=None if step is None else int(step), rewind=bool(rewind))
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+        if pin.warning:
+            log.warning("%s", pin.warning)
         if pin.checkpoint is None and step is not None:
             raise NotFoundError(
                 f"Run {self._run!r} has no committed step {step}. Omit `step` to restore the latest, "

@@ -48,7 +48,7 @@ FOR_JOBS = {
         "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetListings",
         "Heartbeat", "Relay", "Progress", "AwaitRescue",
     },
-    "node": {"PutFragment", "GetRecords", "Inspect"},
+    "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
     "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror"},
 }  # fmt: skip
 NOBODY = 65534

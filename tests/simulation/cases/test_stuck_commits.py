@@ -63,17 +63,21 @@ def test_restores_get_the_last_settled_step_until_the_commit_has_its_witnesses(
     play(script, Shape(domains=3, hosts=2))
 
 
-@pytest.mark.parametrize("delay", [0, 0.06, 0.12, 0.18])
-def test_a_quick_restart_beside_a_dead_job_s_stuck_snapshot_breaks_no_promise(delay: float) -> None:
-    """The check missed the full disks if the whole restore fell between two of its samples."""
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_a_restart_goes_on_without_a_dead_job_s_snapshot_that_is_stuck_for_five_minutes(changes_leader: bool) -> None:
 
     async def script(cluster: Cluster, history: History) -> None:
         job = start(cluster, history, [Action("save"), Action("snapshot", after_seconds=2), FOR_GOOD])
         assert await outcomes(job, 2) == ["committed", "held"]
         job.kill()
         await fill_disks_in_the_next_commit(cluster)
-        await asyncio.sleep(35 + delay)
-        assert await restored_step(cluster, history) == 1
+        if changes_leader:
+            cluster.kill("coordinator0")
+            cluster.start("coordinator0")
+        restart = Job(cluster, history, MODEL, Program([Action("restore")], 2))
+        assert not await restart.changed.until(lambda: restart.is_over, 299)
+        assert await restart.changed.until(lambda: restart.is_over, 40) and not restart.errors
+        assert history.restores[-1].version and history.restores[-1].version.step == 1
 
     play(script, Shape(domains=3, hosts=2))
 

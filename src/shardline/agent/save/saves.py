@@ -77,6 +77,10 @@ class HostSaves:
         barred = view.barred_sequence if view and not view.upload else 0
         return any(not (barred and part.status and part.status.sequence <= barred) for part in self.parts())
 
+    def bytes_uploaded(self, upload: UploadGrant) -> int:
+        parts = (part for part in self.parts() if part.upload == upload)
+        return sum(part.span_recorder.stats.total_bytes - part.bytes_before_upload for part in parts)
+
     async def close(self) -> None:
         await self._background.close()
 
@@ -195,6 +199,7 @@ class HostSaves:
         if part.state is not StateOnHost.PACKED:
             part.move(StateOnHost.PACKED)
         part.move(StateOnHost.UPLOADING)
+        part.bytes_before_upload = part.span_recorder.stats.total_bytes
         part.upload, part.uploading = upload, self._background.spawn(run())
 
     def _follow_mirror(self, part: HostSaveState, view: LaunchView, partner: str) -> None:

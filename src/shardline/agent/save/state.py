@@ -63,6 +63,8 @@ class HostSaveState:
         self.layout: HostLayout | None = None
         self.upload: UploadGrant | None = None
         """The last one that this host has begun."""
+        self.bytes_before_upload = 0
+        """What the nodes had taken in earlier tries."""
         self.uploading: asyncio.Task[None] | None = None
         self.report: UploadResult | None = None
         self.failure: PartFailure | None = None

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from shardline.coordinator.records.rules import Intent
 from shardline.format.records import Launch, ResumePoint, RetentionChange
-from shardline.limits import SILENT_WORKER_SECONDS
+from shardline.limits import CONTROL_SECONDS, SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
 
@@ -18,6 +18,7 @@ class _Agent:
     address: str = ""
     heard_until: float = -math.inf
     """It is in the future while the leader holds the agent's call."""
+    is_cut_off_from_nodes: bool = False
 
 
 class Membership:
@@ -36,6 +37,8 @@ class Membership:
         self.closing: set[int] = set()
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self._agents: dict[int, _Agent] = {}
+        self._agent_of: dict[int, int] = {}
+        """By rank."""
         self._workers_heard: dict[int, float] = {}
         self._hold_seconds = 0.0
         self._last_look: float | None = None
@@ -78,6 +81,28 @@ class Membership:
             known.heard_until = until
         else:
             known.address, known.heard_until = address, max(known.heard_until, until)
+
+    def place(self, members: Iterable[LaunchMember], agent: int) -> None:
+        """Note that this agent speaks for those of these workers that have been added."""
+        self._agent_of.update({each.rank: agent for each in members if self.members.get(each.rank) is each})
+
+    def hear_of_nodes(self, watch: Watch) -> None:
+        self._agents[watch.agent].is_cut_off_from_nodes = watch.is_cut_off_from_nodes
+
+    def is_cut_off_from_nodes(self, now: float) -> bool:
+        return any(each.is_cut_off_from_nodes and self._is_in_touch(agent, now) for agent, each in self._agents.items())
+
+    def reaches_the_store(self, now: float) -> bool:
+        """Whether the launch is whole and has workers left, whose hosts all reach both the leader and the nodes."""
+        agents = {self._agent_of[rank] for rank in self.members.keys() - self.departed}
+        is_heard = self.digest is not None and bool(agents) and all(self._is_in_touch(each, now) for each in agents)
+        return is_heard and not self.is_cut_off_from_nodes(now)
+
+    def hears_a_host(self, now: float) -> bool:
+        return any(self._is_in_touch(each, now) for each in self._agents)
+
+    def _is_in_touch(self, agent: int, now: float) -> bool:
+        return self.silence(agent, now) < CONTROL_SECONDS
 
     def hear_workers(self, watch: Watch, hold_seconds: float) -> None:
         """The request may have waited for long, in the network or for a paused leader.

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
 
+from shardline.coordinator.launch import patience
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.format.manifest import Index
@@ -74,6 +75,8 @@ class LeaderSave:
     upload_deadline: float = math.inf
     """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
     upload_began: float = 0
+    bytes_uploaded: dict[int, int] = field(default_factory=dict)
+    """By agent, for this upload."""
     committing: asyncio.Task[SaveOutcome | None] | None = None
     """It returns the outcome if the commit has failed."""
     refusal: SaveOutcome | None = None
@@ -84,8 +87,6 @@ class LeaderSave:
     """The agents that hold a part of it, and have been told to stop."""
     holds_up_since: float = math.inf
     """Since when a stopping agent has been waiting for this save, while in contact with the leader."""
-    flushed_at: float = math.inf
-    """When an operator first asked for its commit, on a clock that leaves out the leader's stalls."""
     is_given_up: bool = False
     """It is of no use any more, most often because a restart has gone ahead without it."""
 
@@ -111,10 +112,20 @@ class LeaderSave:
         is_waiting_for_ranks = self.state is StateOnLeader.COLLECTING
         return self.upload_deadline if self.is_snapshot and not is_waiting_for_ranks else self.barrier.deadline
 
+    @property
+    def mark(self) -> int:
+        """How far the present try to commit it has got."""
+        if self.state is StateOnLeader.UPLOADING and self.plan:
+            size = sum(each.size for each in self.plan.assignments.values())
+            return patience.upload_mark(sum(self.bytes_uploaded.values()), size)
+        return {StateOnLeader.COMMITTING: patience.UPLOADED, StateOnLeader.RECORDING: patience.RECORDED}.get(
+            self.state, 0
+        )
+
     def move(self, state: StateOnLeader) -> None:
         self.state = transition(_NEXT, self.state, state)
         if state in (StateOnLeader.STAGED, StateOnLeader.ENDED):
-            self.upload = None
+            self.upload, self.bytes_uploaded = None, {}
             if self.committing:
                 self.committing.cancel()
                 self.committing = None

@@ -3,7 +3,7 @@
 import logging
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 import msgspec
@@ -14,12 +14,13 @@ from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.commit import commit
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.patience import Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.records import rules
 from shardline.errors import InvalidInputError, UnavailableError
-from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveOutcome
-from shardline.limits import LOST_HOST_SECONDS
+from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
+from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, RESCUE_PATIENCE_SECONDS, RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.plan.spot_checks import require_equal_copies
 from shardline.protocol.coordinator_api import (
@@ -33,6 +34,7 @@ from shardline.protocol.coordinator_api import (
     UploadAssignmentReply,
     UploadGrant,
     UploadResult,
+    Watch,
 )
 from shardline.protocol.messages import as_shardline_error
 from shardline.runtime import clock
@@ -57,7 +59,15 @@ class Saves:
         self.commit_failure: CommitFailure | None = None
         self.part_lost_at = -math.inf
         """When a host last said that its copy of a snapshot is overwritten or damaged."""
-        self._hosts_due = -math.inf
+        self.flushing = Streak()
+        self.time_counts = False
+        """Whether the hosts should count the time against the snapshots that they keep."""
+        self._patience, self._hearing = Patience(), Streak()
+        self._looked_at = self._awaited_at = -math.inf
+        self._was_readable = True
+        self._unsaved: Unsaved | None = None
+        self._hosts_due: float | None = None
+        """None unless the launch began under another leader. With snapshots, it is infinite until a host calls."""
         self._keeps_all_snapshots = False
         self._launch = launch
         self._context = context
@@ -76,9 +86,10 @@ class Saves:
 
     def resume(self) -> None:
         """Take over a launch that began under an earlier leader. Its hosts will report what the catalog lacks."""
-        now = clock.now()
-        if rules.may_have_staged_work(self._records.run(self._launch.run), self.record):
-            self._hosts_due = now + LOST_HOST_SECONDS
+        now, run, self._unsaved = clock.now(), self._records.run(self._launch.run), self.record.unsaved
+        may_return = self._unsaved and not self._unsaved.reason and rules.has_left_unsaved(run, self.record)
+        if may_return or rules.may_have_staged_work(run, self.record):
+            self._hosts_due = math.inf if self.record.takes_snapshots else now + LOST_HOST_SECONDS
         if opened := self.record.open:
             save = self._save(opened.attempt, now, opened.deadline_seconds)
             save.sequence, save.upload_deadline = opened.sequence, now + opened.deadline_seconds
@@ -90,6 +101,8 @@ class Saves:
         """Return the digests of the layouts that the host must send."""
         now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self.record)}
         self._planner.layouts.update(host_status.layouts)
+        if self.are_holders_unheard and any(member.epoch for member in host_status.members):
+            self._hosts_due = now + LOST_HOST_SECONDS - self.membership.stalled_seconds(now)
         if not self._is_accepted:  # a new leader continues the old leader's schedule of commits
             self.schedule.last_commit = min(self.schedule.last_commit, now - host_status.seconds_since_commit)
         for number, refusal in enumerate(map(SaveOutcome.abridged, host_status.refusals)):
@@ -114,9 +127,112 @@ class Saves:
 
     def awaits_hosts(self, now: float) -> bool:
         """Whether hosts that have yet to find this leader may hold a save or a snapshot of which it knows nothing."""
-        is_early = now < self._hosts_due + self.membership.stalled_seconds(now)
+        is_early = self._hosts_due is not None and now < self._hosts_due + self.membership.stalled_seconds(now)
         # Counting ranks would not do, since a process that reuses the launch's name may stand in for a silent one.
         return is_early and self.membership.digest != self.record.roster
+
+    def may_hide_work(self, now: float) -> bool:
+        """Like `awaits_hosts`, but it never gives up hosts that may have the rest of a snapshot, or a later one."""
+        is_unheard = self._hosts_due is not None and self.membership.digest != self.record.roster
+        is_fenced = rules.why_fenced(self._records.run(self._launch.run), self.record)
+        return is_unheard and not is_fenced and (self.awaits_hosts(now) or bool(self.uncommitted_snapshots()))
+
+    @property
+    def are_holders_unheard(self) -> bool:
+        """Whether its hosts may hold a snapshot, and none of them has called this leader."""
+        return self._hosts_due == math.inf
+
+    def hear_watch(self, watch: Watch, now: float) -> None:
+        self.membership.hear_of_nodes(watch)
+        if (save := self.opened()) and save.upload and save.upload.serial == watch.uploaded[0]:
+            save.bytes_uploaded[watch.agent] = watch.uploaded[1]
+        self.pass_time(now)
+
+    def pass_time(self, now: float, is_awaited: bool = False) -> None:
+        """Time counts only between signs of this launch's hosts, or of somebody who waits for it."""
+        if is_awaited:
+            self._awaited_at = now
+        if now - self._looked_at < RETRY_SECONDS / 2:
+            return
+        self._looked_at, is_awaited = now, now - self._awaited_at < CONTROL_SECONDS
+        is_readable, newest, opened = self.is_readable(), self.uncommitted_snapshots()[-1:], self.opened()
+        if is_readable and not self._was_readable and self.schedule.is_requested:
+            self.schedule.note_end_of_outage(now)
+        self._was_readable = is_readable
+        self._hearing.look(self.membership.hears_a_host(now), now)
+        # While some of the hosts are cut off and nobody waits, no try can get anywhere, and none has had its chance.
+        is_due = self.schedule.is_requested and (is_awaited or any(self._can_be_tried(each, now) for each in newest))
+        rescued = newest[0].sequence if newest and self.schedule.is_rescue else 0
+        subject = self.record.committed_sequence, self.schedule.is_requested, rescued
+        self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
+        self.time_counts = is_readable and not is_awaited and not (opened and self._patience.is_advancing)
+
+    def is_readable(self, step: int | None = None) -> bool:
+        """Whether a restore that gave up waiting would get an answer from the nodes, be it that its step is lost."""
+        run, registry = self._records.run(self._launch.run), self._context.registry
+        up, nodes = sum(node.up for node in registry.nodes.values()), len(registry.nodes)
+        if up < nodes and (checkpoint := rules.find_step(run, step) or rules.find_step(run, None)):
+            return self._context.tolerances.is_readable(SaveId(run.name, checkpoint.serial))
+        return 2 * up > nodes
+
+    @property
+    def is_stuck(self) -> bool:
+        return self._records.stuck.get(self._launch.run) == self._launch.token
+
+    @property
+    def is_uploading(self) -> bool:
+        return (opened := self.opened()) is not None and opened.mark > 0 and not self.is_stuck
+
+    @property
+    def trouble(self) -> str:
+        """Why the commit of the newest snapshot gets no further, if that is known."""
+        if self.is_stuck:
+            return "The run's last commit waits for enough storage nodes to take a copy of its record."
+        return self.commit_failure.outcome.reason if self.commit_failure and self._patience.is_failing else ""
+
+    def why_last_failed(self) -> str:
+        failures = [each for each in self.outcomes() if each.status == "failed"]
+        if lost := self.lost_snapshot():
+            return lost.reason
+        return failures[-1].reason if failures else ""
+
+    def why_hopeless(self, kind_of_waiter: str) -> str:
+        """Say why nobody should wait any longer for the newest snapshot, though its hosts may well answer."""
+        if self.commit_failure and self.barred_sequence():
+            return self.commit_failure.outcome.reason
+        if not (self._patience.has_run_out(kind_of_waiter) and self.is_readable()):
+            return ""
+        why = f"The store cannot commit it, and has got no further for {RESCUE_PATIENCE_SECONDS:g} s. {self.trouble}"
+        return why.strip()
+
+    def give_up(self, doomed: Iterable[LeaderSave], reason: str) -> None:
+        for snapshot in doomed:
+            snapshot.is_given_up = True
+            self._note_loss(snapshot, reason)
+
+    def give_up_hosts(self, reason: str, for_good: bool) -> Unsaved:
+        """Return what may be lost with hosts that this leader has never heard. `for_good` spares others the wait."""
+        lost = msgspec.structs.replace(self._what_silent_hosts_have(), reason=reason)
+        if for_good:
+            self._unsaved, self._hosts_due = lost, None
+        return lost
+
+    def lost_snapshot(self) -> Unsaved | None:
+        """The launch's newest snapshot, if that can never commit, and nothing later has taken its place."""
+        lost, record = self._unsaved, self.record
+        if lost is None or not lost.reason or rules.why_fenced(self._records.run(self._launch.run), record):
+            return None
+        later = max([record.committed_sequence, *(each.sequence for each in self.uncommitted_snapshots())])
+        return lost if lost.sequence > later else None
+
+    def unsaved(self) -> Unsaved | None:
+        """What a restart must still know of this launch once the leader has dropped the rest."""
+        if self.uncommitted_snapshots() or self.are_holders_unheard:
+            return self._what_silent_hosts_have()
+        return self.lost_snapshot()
+
+    def note_warning(self, warning: str) -> None:
+        self._figures.given_up = warning
 
     def in_flight(self) -> list[LeaderSave]:
         """The saves, and the snapshot that is open in the catalog, if there is one."""
@@ -213,7 +329,7 @@ class Saves:
             # the fence or restore has closed it in the catalog
             self._end(save, SaveOutcome(save.attempt, "failed", reason))
         elif outcome := save.why_not_to_wait(self.membership, clock.now()):
-            save.is_given_up = True
+            self.give_up([save], outcome.reason)
             return outcome
         elif save.state is StateOnLeader.COLLECTING:
             return await self._collect(save)
@@ -234,7 +350,8 @@ class Saves:
             return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
         if save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             require_equal_copies(spot for part in barrier.parts.values() for spot in part.spots)
-        if save.is_snapshot and not self._is_accepted:  # this fences older launches, and is needed only once
+        # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
+        if save.is_snapshot and not (self._is_accepted and self.record.takes_snapshots):
             token, intent = self._launch.token, self.membership.intent(barrier.resumed)
             if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
                 return None
@@ -256,7 +373,7 @@ class Saves:
             return None
         is_rescue = save.is_snapshot and self.schedule.is_rescue
         if save.is_snapshot and not self._is_open(save):
-            extra = snapshots.RESCUE_EXTRA_SECONDS if is_rescue else 0
+            extra = RESCUE_PATIENCE_SECONDS if is_rescue else 0  # no later save can replace a rescue
             save.upload_deadline = clock.now() + self.membership.save_deadline + extra
         token, intent = self._launch.token, self.membership.intent(save.barrier.resumed)
         attempt, seconds = save.attempt, save.deadline - clock.now()
@@ -284,7 +401,8 @@ class Saves:
         if outcome := save.refusal or (barrier.why_part_failed(save.upload) if save.is_snapshot else barrier.failure):
             return outcome
         # A save waits for a silent host until its deadline, unless it stands in the way of a restart or a rescue.
-        is_impatient = save.is_snapshot or save.is_given_up or self.schedule.is_requested
+        is_in_the_way = self.schedule.is_requested and self._hearing.is_long(now)
+        is_impatient = save.is_snapshot or save.is_given_up or is_in_the_way
         if is_impatient and (silent := barrier.silent_ranks(now, LOST_HOST_SECONDS, save.upload)):
             who = "A restore" if save.is_given_up else "The leader"
             reason = f"{who} did not wait for step {save.attempt.step}: the host of {name_ranks(silent)} is silent."
@@ -363,12 +481,15 @@ class Saves:
         self._note_failure(save, outcome)
         self._figures.saves["failed"] += 1
         self.schedule.note_failure(clock.now())
-        self.commit_failure = CommitFailure(clock.new_id(), outcome)
-        save.is_given_up |= outcome.is_invalid  # the same bytes would fail in the same way
+        self.commit_failure, self._patience.is_failing = CommitFailure(clock.new_id(), outcome), True
+        if outcome.is_invalid:  # the same bytes would fail in the same way
+            self.give_up([save], outcome.reason)
 
     def _end(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         """A snapshot that every rank has staged ends as "held" or "staged", whatever the reason for ending it."""
         if save.is_snapshot and save.state is not StateOnLeader.COLLECTING:
+            if damage := save.refusal or save.barrier.why_part_failed(None):
+                self._note_loss(save, damage.reason)
             outcome = SaveOutcome(save.attempt, save.outcome or "staged")
         elif outcome.status == "failed":
             self._note_failure(save, outcome)
@@ -376,6 +497,19 @@ class Saves:
         del self.live[save.attempt]
         self._remember(outcome, is_new=outcome.status in ("failed", "skipped"))
         self._announce(outcome)
+
+    def _can_be_tried(self, snapshot: LeaderSave, now: float) -> bool:
+        return snapshots.is_at_hand(snapshot, now) and not self.membership.is_cut_off_from_nodes(now)
+
+    def _note_loss(self, save: LeaderSave, reason: str) -> None:
+        is_newest = not (self._unsaved and self._unsaved.reason) or save.sequence >= self._unsaved.sequence
+        if save.is_snapshot and save.state is not StateOnLeader.COLLECTING and is_newest:
+            self._unsaved = Unsaved(save.attempt.step, save.sequence, reason or "A part of it has been lost.")
+
+    def _what_silent_hosts_have(self) -> Unsaved:
+        if uncommitted := self.uncommitted_snapshots():
+            return Unsaved(uncommitted[-1].attempt.step, uncommitted[-1].sequence)
+        return self._unsaved or Unsaved(None, self.record.committed_sequence + 1)
 
     def _note_failure(self, save: LeaderSave, outcome: SaveOutcome) -> None:
         attempt = save.attempt

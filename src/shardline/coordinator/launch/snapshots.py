@@ -17,8 +17,8 @@ _MIRROR_SECONDS = 60.0
 _HUNG_SECONDS_MIN, _HUNG_GAPS = 30.0, 4
 """A job counts as hung after no snapshot for that many seconds, and for that many times its longest recent gap."""
 _RETRY_SECONDS_MAX = 300.0
-RESCUE_EXTRA_SECONDS = 3 * LOST_HOST_SECONDS
-"""A rescue's upload, and a restart's wait for it, may outlast `save_deadline` by this. No later save can replace it."""
+_REQUESTED_RETRY_SECONDS_MAX = 30.0
+"""A commit that somebody needs is tried at least this often, so that it follows soon after the end of any trouble."""
 
 
 class Mirroring:
@@ -87,8 +87,6 @@ class Schedule:
         """When the launch's last commit began its upload. Before the first, when the launch began."""
         self.is_rescue = False
         """Whether the requested commit follows a failure. The step that it saves may have caused that failure."""
-        self.failures = 0
-        """How many of the launch's background commits have failed under this leader."""
         self._membership = membership
         self._requested = 0
         self._failures_in_a_row = 0
@@ -112,9 +110,12 @@ class Schedule:
 
     def note_failure(self, now: float) -> None:
         """Each try can write terabytes, so a store that keeps failing them is asked ever less often."""
-        self._retry_at = now + min(2.0 ** min(self._failures_in_a_row, 16), _RETRY_SECONDS_MAX)
+        longest = _REQUESTED_RETRY_SECONDS_MAX if self._requested else _RETRY_SECONDS_MAX
+        self._retry_at = now + min(2.0 ** min(self._failures_in_a_row, 16), longest)
         self._failures_in_a_row += 1
-        self.failures += 1
+
+    def note_end_of_outage(self, now: float) -> None:
+        self._retry_at, self._failures_in_a_row = min(self._retry_at, now), 0
 
     def request(self, sequence: int, is_rescue: bool, now: float) -> None:
         """Have this snapshot or a later one committed at once, even if earlier commits have failed."""
@@ -131,7 +132,7 @@ class Schedule:
             and opened.lost_ranks(now, FALLBACK_SECONDS)
         ):
             # A host went silent before its part was mirrored. Commit another snapshot without waiting for it to return.
-            others = [each for each in uncommitted if each is not opened and _is_at_hand(each, now)]
+            others = [each for each in uncommitted if each is not opened and is_at_hand(each, now)]
             return others[-1] if others else None
         if opened and (
             opened.sequence >= self._requested or opened.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING)
@@ -141,7 +142,7 @@ class Schedule:
             return None
         # A newer snapshot that was requested replaces a running upload, since there may be time for only one.
         newer = [each for each in uncommitted if opened is None or each.sequence > opened.sequence]
-        return next((each for each in reversed(newer) if _is_at_hand(each, now)), None)
+        return next((each for each in reversed(newer) if is_at_hand(each, now)), None)
 
     def _notice_trouble(self, uncommitted: Sequence[LeaderSave], now: float) -> None:
         if not uncommitted:
@@ -164,7 +165,7 @@ def needless(snapshots: Sequence[LeaderSave], committed_sequence: int, now: floa
     """
     useful = [each for each in snapshots if each.outcome and each.sequence > committed_sequence and each.is_sound]
     held = [each for each in useful if each.outcome == "held"]
-    at_hand = [each for each in useful if _is_at_hand(each, now)] if len(useful) > 2 else []
+    at_hand = [each for each in useful if is_at_hand(each, now)] if len(useful) > 2 else []
     kept = [*held[-1:], *at_hand[-1:], *useful[-1:]]
     return [each for each in snapshots if not each.is_sound or (each.outcome and each not in kept)]
 
@@ -187,5 +188,5 @@ def is_lost(snapshot: LeaderSave, now: float) -> bool:
     return bool(snapshot.lost_ranks(now))
 
 
-def _is_at_hand(snapshot: LeaderSave, now: float) -> bool:
+def is_at_hand(snapshot: LeaderSave, now: float) -> bool:
     return snapshot.barrier.is_complete and not snapshot.barrier.silent_ranks(now, FALLBACK_SECONDS)

@@ -2,8 +2,7 @@
 
 import asyncio
 import contextlib
-import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -12,12 +11,12 @@ import msgspec
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.owners import OwnerAssignment, linger_seconds
-from shardline.coordinator.launch.rescue import Rescue
+from shardline.coordinator.launch.rescue import Launches, Rescue
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
-from shardline.format.records import Launch
+from shardline.format.records import Launch, Run
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     Demand,
@@ -35,8 +34,6 @@ from shardline.protocol.coordinator_api import (
 from shardline.protocol.messages import Failure
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
-
-log = logging.getLogger(__name__)
 
 _TICK_SECONDS = 0.1
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
@@ -57,12 +54,15 @@ class LaunchState:
         self,
         launch: LaunchId,
         launch_states: Mapping[LaunchId, "LaunchState"],
+        launches: Launches,
         context: LeaderContext,
         pin_seconds: float,
     ) -> None:
         self._id = launch
         self._launch_states = launch_states
+        self._launches = launches
         self._records = context.records
+        self._registry = context.registry
         self._manifest_store = context.manifest_store
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
@@ -78,6 +78,8 @@ class LaunchState:
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
         self._partners: dict[int, str] = {}
+        self.only_listens = self.saves.is_stuck
+        """Whether the launch's commit was stuck before we came. We would take its committed save for an open one."""
         if self._launch:
             self.saves.resume()
         self._view = self._look(clock.new_id(), 0)
@@ -106,6 +108,7 @@ class LaunchState:
         mismatches = {
             member.nonce: self._membership.add(member, launch, host_status.host, now) for member in members if launch
         }
+        self._membership.place(members, host_status.agent)
         for member in host_status.members:
             if member.epoch or member.left:
                 continue
@@ -131,13 +134,15 @@ class LaunchState:
         self._membership.hear_agent(watch.agent, self._agents_heard + hold)
         if watch.session == self._view.session:  # otherwise its time is from another leader's clock
             self._membership.hear_workers(watch, hold)
+        self.saves.hear_watch(watch, self._agents_heard)
 
         def differs() -> bool:
             return (self._view.session, self._view.version) != (watch.session, watch.version)
 
         has_changed = await self._changed.until(differs, hold)
         self._membership.hear_agent(watch.agent, clock.now())
-        return Watched(self._view if has_changed else None, self._partners.get(watch.agent, ""), clock.now())
+        partner = self._partners.get(watch.agent, "")
+        return Watched(self._view if has_changed else None, partner, clock.now(), self.saves.time_counts)
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore.number)
@@ -159,6 +164,9 @@ class LaunchState:
 
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
+        if self.only_listens:
+            await self._registry.changed.until(lambda: not self.saves.is_stuck, None)
+            return
         is_end_recorded = False
         while not (self._is_idle() and is_end_recorded):
             await wait_for_event(self._has_news, _TICK_SECONDS)
@@ -184,11 +192,20 @@ class LaunchState:
         return len(self._membership.members) - len(self._membership.departed) if may_save else 0
 
     async def _set_ended(self, has_ended: bool) -> None:
-        """Without this in the catalog, a new leader would make each restart wait for the hosts of a job long gone."""
+        """Without this in the catalog, a new leader would make each restart wait for the hosts of a job long gone.
+
+        Hosts that are silent may only be cut off, so the record also says whether they have a snapshot to wait for.
+        """
         launch, token = self._launch, self._id.token
+        unsaved = self.saves.unsaved() if has_ended else None
         is_writer = launch is not None and not launch.read_only and not self._why_fenced()
-        if launch and is_writer and launch.has_ended != has_ended and launch.roster is not None:
-            await self._records.update(self._id.run, lambda run: rules.set_ended(run, token, has_ended))
+        if (
+            launch
+            and is_writer
+            and (launch.has_ended, launch.unsaved) != (has_ended, unsaved)
+            and launch.roster is not None
+        ):
+            await self._records.update(self._id.run, lambda run: rules.set_ended(run, token, has_ended, unsaved))
 
     async def _finish_joining(self) -> None:
         launch, roster = self._launch, self._membership.digest
@@ -207,7 +224,8 @@ class LaunchState:
             pin = partial(
                 rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
             )
-            await self._records.update(self._id.run, pin)
+            warning, self._rescue = " ".join(self._rescue.warnings[-2:]) if self._rescue else "", None
+            await self._records.update(self._id.run, partial(_pin_and_warn, pin, token, number, warning))
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
@@ -222,18 +240,8 @@ class LaunchState:
         launch, asked, now = self._launch, self._asked_restores[number], clock.now()
         if launch is None or number < launch.restores or asked.rewinds:
             return False
-        if self._id.run in self._records.stuck:
-            log.warning("A restore did not wait for the newest step of %r: the store cannot commit it.", self._id.run)
-            self._rescue = None
-            return False
-        if self._rescue is None:
-            others = [
-                each for name, each in self._launch_states.items() if name.run == self._id.run and each is not self
-            ]
-            self._rescue = Rescue([each.saves for each in others], asked.step, launch.read_only, now)
-        if self._rescue.is_over(now):
-            self._rescue = None
-        return self._rescue is not None
+        self._rescue = self._rescue or Rescue(self._launches, self._id.token, asked.step, launch.read_only, now)
+        return not self._rescue.is_over(self._membership.reaches_the_store(now), now)
 
     def _absent(self, launch: Launch) -> str:
         """Cache the answer, since in a large launch it takes longer to work out and more hosts ask for it."""
@@ -250,7 +258,7 @@ class LaunchState:
     def _is_idle(self) -> bool:
         launch = self._launch
         is_saving = any(not each.is_snapshot or each.committing for each in self.saves.live.values())
-        if is_saving or self._rescue or (launch and (launch.pins or launch.open)):
+        if is_saving or (launch and (launch.pins or launch.open)):
             return False
         have_all_left = launch is not None and len(self._membership.departed) == launch.world_size
         return (have_all_left and not self.saves.live) or clock.now() - self._agents_heard > _IDLE_SECONDS
@@ -274,7 +282,7 @@ class LaunchState:
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
-            awaits_upload=self._rescue is not None,
+            awaits_upload=self._rescue is not None or self.only_listens,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
             fallbacks=parts_for_partners(opened, self._membership, clock.now())
@@ -285,4 +293,11 @@ class LaunchState:
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
             barred_sequence=self.saves.barred_sequence(),
+            hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
         )
+
+
+def _pin_and_warn(pin: Callable[[Run], None], token: str, number: int, warning: str, run: Run) -> None:
+    pin(run)
+    if warning:
+        rules.warn_restore(run, token, number, warning)

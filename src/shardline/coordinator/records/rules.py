@@ -28,6 +28,7 @@ from shardline.format.records import (
     Run,
     SaveOutcome,
     Turn,
+    Unsaved,
 )
 from shardline.format.resuming import STALE_COMMITS, why_not_continuing
 
@@ -150,6 +151,7 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
             return False
     require_continuation(run, launch, attempt.step, intent)
     launch.is_accepted = True
+    launch.takes_snapshots |= attempt.is_snapshot
     _take_over(run, launch.job, launch.epoch)
     return True
 
@@ -290,9 +292,20 @@ def abort_save(run: Run, token: str, outcome: SaveOutcome) -> None:
         launch.failures = [*launch.failures, outcome][-_FAILURES_KEPT:]
 
 
-def set_ended(run: Run, token: str, has_ended: bool) -> None:
+def set_ended(run: Run, token: str, has_ended: bool, unsaved: Unsaved | None = None) -> None:
     if launch := find_launch(run, token):
-        launch.has_ended = has_ended
+        launch.has_ended, launch.unsaved = has_ended, unsaved
+
+
+def has_left_unsaved(run: Run, launch: Launch) -> bool:
+    """Whether it has ended with a snapshot that a restart must wait for, or warn of."""
+    return launch.unsaved is not None and not why_fenced(run, launch)
+
+
+def warn_restore(run: Run, token: str, number: int, warning: str) -> None:
+    if launch := find_launch(run, token):
+        warned = (msgspec.structs.replace(pin, warning=warning) if pin.number == number else pin for pin in launch.pins)
+        launch.pins = list(warned)
 
 
 def outcomes(launch: Launch) -> list[SaveOutcome]:

@@ -128,6 +128,7 @@ class Overview:
                     figures.stall_seconds,
                     figures.commit_seconds,
                     self._context.recent_traces.restore_seconds(name),
+                    figures.given_up,
                 )
             )
         return infos

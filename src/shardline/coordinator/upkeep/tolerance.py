@@ -63,6 +63,11 @@ class Tolerances:
                 ]
             await asyncio.sleep(RETRY_SECONDS)
 
+    def is_readable(self, save: SaveId) -> bool:
+        """Whether the nodes that are up now are known to have all of this checkpoint."""
+        count = self._counts.get(save)
+        return count is not None and count.tolerates >= 0 and count.versions[1] == self._registry.nodes_version()
+
     async def _count_all(self, saves: list[SaveId], deadline: float) -> dict[SaveId, int]:
         async def count(save: SaveId) -> None:
             while not self._can_count(save) and clock.now() < deadline + CONTROL_SECONDS:
