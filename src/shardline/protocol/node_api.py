@@ -1,5 +1,6 @@
 """What a storage node can be asked."""
 
+import hashlib
 from typing import Annotated, Literal
 
 import msgspec
@@ -10,6 +11,7 @@ from shardline.limits import EXTENT_BLOCKS
 from shardline.protocol.messages import Message
 
 Extent = Annotated[tuple[int, ...], msgspec.Meta(min_length=1, max_length=EXTENT_BLOCKS)]
+_KEY_ROUNDS = 512
 
 
 class Fragment(msgspec.Struct, frozen=True, array_like=True):
@@ -25,6 +27,17 @@ class PutFragment(Message):
     """
 
     fragment: Fragment
+    write_key: Natural = 0
+    """A job must show the key that the segment's id was made from, which only the segment's writer knows."""
+
+
+def segment_id_for(save: SaveId, write_key: int) -> int:
+    """Any job can learn the ids of a committed save, and a node may not know of the commit. So an id opens nothing.
+
+    An id has only 63 bits, so the hash is a slow one.
+    """
+    salt = f"shardline segment {save.serial} {save.run}".encode()
+    return int.from_bytes(hashlib.pbkdf2_hmac("sha256", write_key.to_bytes(8), salt, _KEY_ROUNDS, 8)) >> 1
 
 
 class GetRecords(Message):
@@ -46,6 +59,8 @@ class Inspect(Message):
 
 class Inspected(Message):
     is_intact: bool
+    is_gone: bool = False
+    """The node has no such file, as after a move. That is no damage."""
 
 
 class Rebuild(Message):
@@ -94,6 +109,8 @@ class DropDuplicates(Message):
     record_version: int
     term_id: int
     other_copy: str
+    relies_on: tuple[str, ...] = ()
+    """The names of the segment's other holders. The node refuses if its store record says that one is leaving."""
 
 
 class GetRecordCopies(Message):
@@ -165,6 +182,14 @@ class Origin(msgspec.Struct, frozen=True):
     """Where the store's catalog is, as far as the node knows."""
 
 
+class GetOrigin(Message):
+    """Answered by `OriginReply`, without a look at the disk."""
+
+
+class OriginReply(Message):
+    origin: Origin
+
+
 DiskFaultKind = Literal["slow", "full", "failing", "hung", "unreadable"]
 """With the first four, what is on the disk can still be read. A node with an unreadable disk counts as down."""
 
@@ -195,3 +220,5 @@ class NodeReport(Message):
     disk_fault: DiskFault | None = None
     unissued_bytes: int = 0
     """What lies in the folders of saves that none of the node's record copies has issued."""
+    coordinators: list[str] = []
+    """The addresses in the node's `--store`."""

@@ -63,6 +63,8 @@ class HostSaveState:
         self.layout: HostLayout | None = None
         self.upload: UploadGrant | None = None
         """The last one that this host has begun."""
+        self.bytes_before_upload = 0
+        """What the nodes had taken in earlier tries."""
         self.uploading: asyncio.Task[None] | None = None
         self.report: UploadResult | None = None
         self.failure: PartFailure | None = None
@@ -91,7 +93,7 @@ class HostSaveState:
 
     @property
     def is_overwritten(self) -> bool:
-        """A `save` is never skipped for a snapshot, so it takes a snapshot's arena if none is free."""
+        """A `save` that finds no free arena takes that of a snapshot which a newer one has replaced."""
         return any(each.arena and each.arena.generation != each.staged.generation for each in self.stagings.values())
 
     @property
