@@ -12,9 +12,10 @@ import msgspec
 from shardline.errors import AuthenticationError
 from shardline.format.parsing import parse
 from shardline.limits import MESSAGE_BYTES_MAX, TRANSFER_SECONDS
-from shardline.protocol.messages import Message
+from shardline.protocol.messages import Identity, Message
+from shardline.rpc.auth.handshake import require_identity
 from shardline.rpc.auth.tokens import is_job_token, job_token
-from shardline.rpc.config import parse_address
+from shardline.rpc.config import parse_address, split_named
 from shardline.rpc.connection import KEEPALIVE_SECONDS, Connection
 from shardline.rpc.transport import TRANSPORT
 from shardline.runtime.tasks import TaskScope
@@ -158,7 +159,7 @@ class Pipe(Connection):
             del self._network.pipes[self]
             self.post(None)
 
-    async def _read_into(self, into: memoryview) -> None:
+    async def _read_payload(self, into: memoryview) -> None:
         into[:] = memoryview(self._payload)[len(self._payload) - self.unread :][: len(into)]
 
     async def next_frame(self) -> tuple[bytes, bytes]:
@@ -219,27 +220,31 @@ class _Sockets:
     def __init__(self, network: Network, process: Process) -> None:
         self._network, self._process = network, process
 
-    async def connect(self, address: str, token: str, silence_seconds: float) -> Connection:
+    async def connect(self, address: str, token: str, silence_seconds: float, role: str) -> Connection:
+        name, address = split_named(address)
         pipe = Pipe(self._network, self._process, parse_address(address)[0], silence_seconds)
         pipe.address, pipe.has_keepalive = address, True
         try:
             pipe.post((token.encode(), b""))
-            is_known, _ = await pipe.next_frame()
+            is_known, identity = await pipe.next_frame()
             if not is_known:
                 raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
+            require_identity(msgspec.msgpack.decode(identity, type=Identity), Identity(role, name))
         except BaseException:
             pipe.close()
             raise
         return pipe
 
-    async def accept(self, listener: Any, token: str, attend: Callable[[Connection], Awaitable[None]]) -> NoReturn:
+    async def accept(
+        self, listener: Any, token: str, identity: Identity, attend: Callable[[Connection], Awaitable[None]]
+    ) -> NoReturn:
         network, process, tokens = self._network, self._process, (token, job_token(token))
         connections, context = TaskScope(), process.context.copy()
 
         async def serve_one(pipe: Pipe) -> None:
             try:
                 theirs = (await pipe.next_frame())[0].decode()
-                pipe.post((b"known" if theirs in tokens else b"", b""))
+                pipe.post((b"known" if theirs in tokens else b"", msgspec.msgpack.encode(identity)))
                 if theirs in tokens:
                     pipe.is_operator = not is_job_token(theirs)
                     await attend(pipe)

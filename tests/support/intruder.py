@@ -5,7 +5,6 @@ import contextlib
 import os
 import socket
 import struct
-import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, get_args
@@ -19,6 +18,7 @@ from shardline.coordinator import server as coordinator
 from shardline.node import server as node
 from shardline.protocol.messages import Message
 from shardline.rpc.auth.handshake import greet_server
+from shardline.rpc.auth.tags import Tagger
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 
@@ -62,20 +62,33 @@ def call(port: int, token: str, request: Message, reply_type: Any = Message, **o
     return asyncio.run(run())
 
 
+class Authenticated(socket.socket):
+    tagger: Tagger
+
+    def frame(self, body: bytes, size: int | None = None, payload_size: int = 0) -> bytes:
+        """Return the next frame of this connection, with the right tags."""
+        return frame(body, size, payload_size, self.tagger)
+
+
 @contextlib.contextmanager
-def authenticated(port: int, token: str) -> Iterator[socket.socket]:
-    async def greet(sock: socket.socket) -> None:
+def authenticated(port: int, token: str) -> Iterator[Authenticated]:
+    async def greet(sock: socket.socket) -> Tagger:
         with contextlib.closing(Connection(sock, PATIENCE)) as connection:
             await greet_server(connection, token, None, "the server")
+            return connection._sent
 
-    with socket.create_connection(("127.0.0.1", port)) as sock:
-        asyncio.run(greet(sock.dup()))
+    with Authenticated() as sock:
+        sock.connect(("127.0.0.1", port))
+        sock.tagger = asyncio.run(greet(sock.dup()))
         sock.settimeout(PATIENCE)
         yield sock
 
 
-def frame(body: bytes, size: int | None = None, payload_size: int = 0) -> bytes:
-    return struct.pack("<IIQ", len(body) if size is None else size, zlib.crc32(body), payload_size) + body
+def frame(body: bytes, size: int | None = None, payload_size: int = 0, tagger: Tagger | None = None) -> bytes:
+    """Without a `tagger`, the tags are those of the first frame on a connection that has had no handshake."""
+    tag = (tagger or Tagger(bytes(32))).tag
+    header = struct.pack("<IQ", len(body) if size is None else size, payload_size)
+    return header + tag(header) + body + tag(body)
 
 
 def everything_from(sock: socket.socket) -> bytes:

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import torch
 import torch.distributed as dist
 from harness import PATIENCE, Cluster
+from one_gloo_thread import use_one_gloo_thread
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor, distribute_tensor
 from torch.utils._pytree import tree_map_only
@@ -31,6 +32,7 @@ def on_ranks(cluster: Cluster, count: int, work: Callable[..., T], *arguments: o
 def _rank(rank: int, count: int, folder: Path, env: dict[str, str], work: Callable[..., T], arguments: Any) -> T:
     os.environ.update(env, GLOO_SOCKET_IFNAME="lo", MASTER_ADDR="127.0.0.1")
     torch.set_num_threads(1)
+    use_one_gloo_thread()
     dist.init_process_group("gloo", f"file://{folder}/group", timedelta(seconds=PATIENCE), count, rank)
     try:
         result = work(*arguments)

@@ -18,7 +18,8 @@ class MegatronJob:
         self._cleanup = contextlib.ExitStack()
         folder = self._cleanup.enter_context(tempfile.TemporaryDirectory())
         self._cleanup.callback(self.kill)
-        paths = os.pathsep.join(filter(None, [str(Path(__file__).parents[1]), os.environ.get("PYTHONPATH")]))
+        tests = Path(__file__).parents[1]
+        paths = os.pathsep.join(filter(None, [str(tests), str(tests / "support"), os.environ.get("PYTHONPATH")]))
         env = os.environ | {"PYTHONPATH": paths, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
         self._processes, self._pipes = [], []
         for rank in range(world_size):

@@ -16,6 +16,7 @@ import torch
 import torch.distributed as dist
 from megatron.core import dist_checkpointing
 from megatron.core.dist_checkpointing.dict_utils import nested_values
+from one_gloo_thread import use_one_gloo_thread
 
 from shardline import PerRank, Save
 from shardline.megatron import Checkpointer
@@ -127,6 +128,7 @@ class Rank:
 
 
 def main(pipe: Connection, folder: str, rank: int, world_size: int) -> None:
+    use_one_gloo_thread()
     dist.init_process_group("gloo", f"file://{folder}/group", timedelta(seconds=100), world_size, rank)
     this = Rank()
     while True:

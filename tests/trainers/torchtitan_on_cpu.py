@@ -15,6 +15,7 @@ from unittest.mock import MagicMock
 import torch
 import torch._dynamo
 import torch._inductor.compile_fx
+from one_gloo_thread import use_one_gloo_thread
 from torch.distributed.fsdp import FSDPModule
 from torch.distributed.pipelining import schedules
 
@@ -80,6 +81,7 @@ for owner, name, replacement in [
     (torchtitan.trainer, "time", types.SimpleNamespace(**vars(torchtitan.trainer.time) | {"sleep": lambda _: None})),
 ]:
     setattr(owner, name, replacement)
+use_one_gloo_thread()
 
 
 class CountingLoader(BaseDataLoader):

@@ -16,6 +16,7 @@ from shardline.protocol.coordinator_api import Find, Found, Placement, Placement
 from shardline.protocol.node_api import Fragment, Inspect, Inspected
 from shardline.protocol.operator_api import GetStatus, LocateAll, Status
 from shardline.rpc.client import Client, LeaderClient
+from shardline.rpc.config import named, split_named
 from shardline.runtime.tasks import run_all
 from shardline.storage.redundancy import tolerated_losses
 
@@ -47,7 +48,9 @@ async def verify(
             raise NotFoundError(f"Step {step} of run {run!r} has just been retired.")
         save, findings = SaveId(run, checkpoint.serial), Verification(run, checkpoint.step)
         placements = (await leader.call(LocateAll(save), Placements)).placements
-        domains = {node.address: node.domain for node in (await leader.call(GetStatus(), Status)).nodes}
+        domains = {
+            named(node.name, node.address): node.domain for node in (await leader.call(GetStatus(), Status)).nodes
+        }
         total = sum(each.segment.fragment_size * len(each.holders) for each in placements)
 
         async def check(placement: Placement) -> None:
@@ -64,17 +67,17 @@ async def _check_segment(
     segment = placement.segment
 
     async def is_intact(index: int, node: str) -> bool:
-        if node in findings.silent:
+        if split_named(node)[1] in findings.silent:
             return False
         try:
             request = Inspect(Fragment(save, segment, index))
             reply = await client.call(node, request, Inspected, silence_seconds=TRANSFER_SECONDS)
         except UnavailableError:
-            findings.silent.add(node)
+            findings.silent.add(split_named(node)[1])
             return False
         findings.bytes_read += segment.fragment_size
         if not reply.is_intact:
-            findings.damaged[node] += 1
+            findings.damaged[split_named(node)[1]] += 1
         return reply.is_intact
 
     outcomes = await asyncio.gather(*(is_intact(*holder) for holder in placement.holders))

@@ -22,6 +22,7 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, RestoreId
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, PutMirror, Warm
+from shardline.rpc.config import named
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_address import service_address
 from shardline.rpc.host_channel import LISTENER_VARIABLE, Arena, SharedMemory, agent_address, unix_socket
@@ -60,7 +61,8 @@ class Agent:
         self._store, self._token = store, token
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
-        peer_address = "{}:{}".format(*peer_listener.getsockname()) if peer_listener else ""
+        self._name = f"agent-{clock.new_id():x}"
+        peer_address = named(self._name, "{}:{}".format(*peer_listener.getsockname())) if peer_listener else ""
         self._context = AgentContext(store, token, peer_address, is_warm, host)
         self._batches = calls.Batches(self._context)
         self._launches: dict[LaunchId, HostLaunch] = {}
@@ -86,7 +88,11 @@ class Agent:
             self._background.spawn(accept_forever(listener, self._serve))
             self._background.spawn(self._take_host() if stays else self._yield_to_service())
         if self._peer_listener:
-            self._background.spawn(serve(self._peer_listener, self._token, Request, self._serve_peer, for_jobs=Request))
+            self._background.spawn(
+                serve(
+                    self._peer_listener, self._token, Request, self._serve_peer, Request, role="agent", name=self._name
+                )
+            )
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._stopping.until(self._may_stop, 1):
                 break

@@ -2,6 +2,7 @@
 
 from base64 import b64decode
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
@@ -35,6 +36,7 @@ class EtcdCatalog:
         self._token = token
         self._connect = connect
         self._preferred = 0  # only a hint, so threads may race on it
+        self._has_gates = self._has_asked_all = False
 
     def get(self, key: str) -> Entry | None:
         return self._range({"key": _encode_key(key)}).get(key)
@@ -70,9 +72,10 @@ class EtcdCatalog:
         while True:
             chosen, sent = self._preferred, False
             try:
-                with self._connect(self._endpoints[chosen], self._token) as gateway:
+                with self._connect(self._endpoints[chosen], self._token, needs_gate=self._has_gates) as gateway:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
                     require_safe_version(gateway.get("/version")["etcdserver"])
+                    self._require_no_impostor(gateway, chosen)
                     sent = True
                     return gateway.call(method, request)
             except UnavailableError:
@@ -80,6 +83,20 @@ class EtcdCatalog:
                 if (sent and not repeatable) or clock.now() > deadline:
                     raise
             clock.sleep(RETRY_PAUSE_SECONDS)
+
+    def _require_no_impostor(self, gateway: Gateway, chosen: int) -> None:
+        """If one member has a gate then all have, and what answers without one is a stranger on a member's port."""
+        if gateway.has_gate:
+            self._has_gates = True
+        elif not self._has_asked_all:
+            for endpoint in self._endpoints[:chosen] + self._endpoints[chosen + 1 :]:
+                with self._connect(endpoint, self._token) as other:
+                    with suppress(UnavailableError, InvalidInputError):
+                        other.get("/version")
+                    self._has_gates |= other.has_gate
+            self._has_asked_all = True
+        if self._has_gates and not gateway.has_gate:
+            raise UnavailableError(f"What answers at {self._endpoints[chosen]} is not a member that Shardline runs.")
 
 
 def _comparisons(key: str, expected: int | Entry) -> list[dict[str, Any]]:

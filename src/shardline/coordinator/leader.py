@@ -26,6 +26,7 @@ from shardline.protocol import operator_api
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import DropRecordCopies, GetRecordCopies, RecordCopies
 from shardline.rpc.client import Client
+from shardline.rpc.config import named
 from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
@@ -244,13 +245,13 @@ class Leader:
             if terms and node in plan.heard:
                 await self._leadership.confirm()  # otherwise the terms may be those of our successor
                 with contextlib.suppress(ShardlineError):  # the next `recover` tries again
-                    await self._client.call(node.address, DropRecordCopies(sorted(terms)), Done)
+                    await self._client.call(named(node.name, node.address), DropRecordCopies(sorted(terms)), Done)
 
     async def _collect_record_copies(self) -> list[recovery.RecordHolder]:
         """Get the nodes' record copies. Refused nodes are asked too, since a foreign one may have a real one's name."""
 
         async def ask(name: str, address: str) -> recovery.RecordHolder:
-            reply = await self._client.call(address, GetRecordCopies(), RecordCopies)
+            reply = await self._client.call(named(name, address), GetRecordCopies(), RecordCopies)
             return recovery.RecordHolder(
                 name, address, {record_copy.key: record_copy for record_copy in reply.record_copies}
             )

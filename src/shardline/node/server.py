@@ -80,7 +80,7 @@ class Node:
         self._address = address
         coordinators = parse_store(store)
         announcements = (self._send_heartbeats(coordinator, coordinators, address) for coordinator in coordinators)
-        serving = serve(listener, self._token, Request, self._handle, JobRequest)
+        serving = serve(listener, self._token, Request, self._handle, JobRequest, role="node", name=self._name)
         await asyncio.gather(serving, self._sweep(), self._scrub(), self._monitor.run(), self._probe(), *announcements)
 
     def metrics(self) -> Iterator[Metric]:

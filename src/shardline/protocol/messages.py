@@ -20,6 +20,14 @@ class Done(Message):
     pass
 
 
+class Identity(Message):
+    """What a server says of itself as the handshake ends. The client answers `Done` if that is whom it meant."""
+
+    role: str = ""
+    name: str = ""
+    """A node's name, or an agent's random id. Coordinators have none, since a client takes any of them."""
+
+
 class Queued(Message):
     """A keepalive before the reply. The server is alive, and the request is waiting for something else."""
 

@@ -20,12 +20,13 @@ from shardline.errors import (
     VersionError,
 )
 from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY_SECONDS_MAX, RETRY_SECONDS
+from shardline.protocol import coordinator_api, node_api, operator_api, peer_api
 from shardline.protocol.coordinator_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
 from shardline.rpc.auth.handshake import greet_server
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import job_token
-from shardline.rpc.config import family_of, parse_address, parse_store
+from shardline.rpc.config import family_of, parse_address, parse_store, split_named
 from shardline.rpc.connection import Connection, limit_tcp_pauses
 from shardline.rpc.server import IDLE_SECONDS
 from shardline.rpc.transport import TRANSPORT
@@ -43,6 +44,13 @@ _HOP_SECONDS = 0.5
 """Extra time for a relayed call, so that the standby can report a silent leader before the client times out."""
 _COMPARE_SECONDS = 0.5
 """How long a client waits for the other coordinators to say which store they serve, once one has."""
+_ROLES = {
+    coordinator_api.__name__: "coordinator",
+    operator_api.__name__: "coordinator",
+    node_api.__name__: "node",
+    peer_api.__name__: "agent",
+}
+"""Who serves a request, by the module that defines it."""
 
 
 class Client:
@@ -63,12 +71,13 @@ class Client:
         silence_seconds: float = CONTROL_SECONDS,
         on_heard: Callable[[Message], None] = lambda _: None,
     ) -> R:
-        """Raise the server's error, or `UnavailableError`.
+        """Raise the server's error, or `UnavailableError`. The address of a node or an agent should be `named`.
 
         `payload` is sent when the server asks for it. If the server then expects more, `next_payload` gives the next
         part, or an empty one to end the stream. The reply's payload must fill `into` exactly.
         """
-        async with self._connection(address, silence_seconds) as connection:
+        role = _ROLES.get(type(request).__module__, "")
+        async with self._connection(address, silence_seconds, role) as connection:
             await connection.send(request)
             while True:
                 reply: R | Failure | Queued | Proceed | Received = await connection.receive(_reply_decoder(reply_type))
@@ -87,9 +96,9 @@ class Client:
         return reply
 
     @contextlib.asynccontextmanager
-    async def _connection(self, address: str, silence_seconds: float) -> AsyncIterator[Connection]:
+    async def _connection(self, address: str, silence_seconds: float, role: str) -> AsyncIterator[Connection]:
         try:
-            connection = self._reuse(address) or await self._connect(address, silence_seconds)
+            connection = self._reuse(address) or await self._connect(address, silence_seconds, role)
             connection.silence_seconds = silence_seconds
             try:
                 connection.set_keepalive(True)
@@ -103,7 +112,9 @@ class Client:
         except OSError as error:
             if isinstance(error, ConnectionError):  # after a reboot each idle connection would fail one more call
                 self.hang_up(address)
-            raise UnavailableError(f"{address}: {error.strerror or str(error) or 'no answer'}") from error
+            raise UnavailableError(
+                f"{split_named(address)[1]}: {error.strerror or str(error) or 'no answer'}"
+            ) from error
         idle = self._idle.setdefault(address, [])
         if connection.unread or len(idle) >= _IDLE_CONNECTIONS_MAX:
             connection.close()
@@ -142,10 +153,10 @@ class Client:
             connection.close()
         return None
 
-    async def _connect(self, address: str, silence_seconds: float) -> Connection:
+    async def _connect(self, address: str, silence_seconds: float, role: str) -> Connection:
         if transport := TRANSPORT.get():
-            return await transport.connect(address, self._token, silence_seconds)
-        host, port = parse_address(address)
+            return await transport.connect(address, self._token, silence_seconds, role)
+        host, port = parse_address(split_named(address)[1])
         sock = socket.socket(family_of(host))
         with contextlib.ExitStack() as on_failure:
             on_failure.enter_context(sock).setblocking(False)
@@ -154,7 +165,7 @@ class Client:
             async with asyncio.timeout(silence_seconds):
                 await asyncio.get_running_loop().sock_connect(sock, (host, port))
             connection = on_failure.enter_context(contextlib.closing(Connection(sock, silence_seconds)))
-            await greet_server(connection, self._token, self._tls, address)
+            await greet_server(connection, self._token, self._tls, address, role)
             on_failure.pop_all()
         return connection
 

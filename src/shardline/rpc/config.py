@@ -18,6 +18,17 @@ def parse_address(address: str) -> tuple[str, int]:
     return match[1], int(match[2])
 
 
+def named(name: str, address: str) -> str:
+    """Return an address at which a client accepts only the node or the agent with this name."""
+    return f"{name}@{address}"
+
+
+def split_named(address: str) -> tuple[str, str]:
+    """Return the name, which is empty if the address has none, and the host:port."""
+    name, _, rest = address.rpartition("@")
+    return name, rest
+
+
 def family_of(host: str) -> socket.AddressFamily:
     return socket.AF_INET6 if ":" in host else socket.AF_INET
 

@@ -1,4 +1,4 @@
-"""Frames over TCP: a header, a msgpack message, and an optional payload of raw bytes.
+"""Frames over TCP: a header, a msgpack message, and an optional payload of raw bytes. A tag follows each of them.
 
 The event loop does all the waiting. Threads move large payloads, straight between socket and buffer, but
 only while the socket keeps up: a stalled peer never holds one.
@@ -12,7 +12,6 @@ import socket
 import struct
 import termios
 import time
-import zlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -23,13 +22,15 @@ from shardline.format.parsing import parse
 from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
 from shardline.native.openssl import Context
 from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
+from shardline.rpc.auth.tags import TAG_BYTES, Tagger
 from shardline.rpc.streams import PlainStream, TlsStream
 from shardline.rpc.window import ReceiveWindow
-from shardline.runtime.tasks import in_thread
+from shardline.runtime.tasks import in_thread, maybe_in_thread
 
 M = TypeVar("M")
 
-_HEADER = struct.Struct("<IIQ")  # the message's size and CRC-32, the payload's size
+_HEADER = struct.Struct("<IQ")  # the sizes of the message and of the payload
+_NO_KEY = bytes(32)
 _LAST_DATA = struct.Struct("44xI4xI")  # in tcp_info: the milliseconds since data was sent, and since it was received
 _READ_AHEAD_BYTES = 16 * KIB
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
@@ -63,11 +64,16 @@ class Connection:
         self._ahead = bytearray()
         self._reading: asyncio.Future[None] | None = None
         self._is_listening = False
+        self.use_keys(_NO_KEY, _NO_KEY)
         self.silence_seconds = silence_seconds
         self.unread = 0
         """What is left of the last frame's payload."""
         self.is_operator = False
         """On a server: whether the client has proved the operator's token."""
+
+    def use_keys(self, sending: bytes, receiving: bytes) -> None:
+        """The handshake calls this before the first frame."""
+        self._sent, self._received = Tagger(sending), Tagger(receiving)
 
     async def start_tls(self, context: Context, is_server: bool) -> bytes:
         """Return the peer's certificate."""
@@ -82,26 +88,30 @@ class Connection:
                 await self._until_ready(select.POLLOUT if stream.session.wants_to_write else select.POLLIN)
 
     async def send(self, message: Message, *payload: memoryview) -> None:
-        body = msgspec.msgpack.encode(message)
-        await self.write(memoryview(_HEADER.pack(len(body), zlib.crc32(body), sum(map(len, payload))) + body), *payload)
+        body, payload_size, tag = msgspec.msgpack.encode(message), sum(map(len, payload)), self._sent.tag
+        header = _HEADER.pack(len(body), payload_size)
+        parts = [memoryview(b"".join([header, tag(header), body, tag(body)]))]
+        if payload_size:
+            parts += [*payload, memoryview(await maybe_in_thread(payload_size, tag, *payload))]
+        await self.write(*parts)
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:
-        size, checksum, self.unread = _HEADER.unpack(await self.read(_HEADER.size))
+        size, self.unread = _HEADER.unpack(await self._read_tagged(_HEADER.size))
         if size > most_bytes:
             raise ConnectionError(f"a message of {size} bytes is too large")
-        body = await self.read(size)
-        if zlib.crc32(body) != checksum:
-            raise ConnectionError("a message was damaged on its way")
+        body = await self._read_tagged(size)
         try:
             return parse(decoder, body)
         except InvalidInputError as error:
             raise ConnectionError(str(error)) from error
 
     async def receive_payload(self, into: memoryview) -> None:
-        if len(into) > self.unread:
+        """Take the whole payload. If this raises, `into` may hold bytes that a stranger has chosen."""
+        if len(into) != self.unread:
             raise ConnectionError(f"a payload has {self.unread} bytes where {len(into)} are due")
-        await self._read_into(into)
-        self.unread -= len(into)
+        if self.unread:
+            await self._read_payload(into)
+            self.unread = 0
 
     async def fetch_payload(self, into: memoryview) -> None:
         """Ask the client for its request's payload."""
@@ -125,10 +135,6 @@ class Connection:
             if undelivered <= _UNACKNOWLEDGED_BYTES:
                 return
             await asyncio.sleep(pause := min(2 * pause, 0.05))
-
-    async def discard_payload(self) -> None:
-        while self.unread:
-            await self.receive_payload(memoryview(bytearray(min(self.unread, BULK_BYTES))))
 
     async def write(self, *parts: memoryview) -> None:
         def move(done: int, patient: bool) -> int:
@@ -176,6 +182,17 @@ class Connection:
     def close(self) -> None:
         self._stop_listening()
         self._stream.socket.close()
+
+    async def _read_tagged(self, size: int) -> bytearray:
+        data = await self.read(size + TAG_BYTES)
+        tag = data[size:]
+        del data[size:]
+        self._received.check(tag, data)
+        return data
+
+    async def _read_payload(self, into: memoryview) -> None:
+        await self._read_into(into)
+        await maybe_in_thread(len(into), self._received.check, await self.read(TAG_BYTES), into)
 
     async def _read_into(self, into: memoryview) -> None:
         window = ReceiveWindow(self._stream.socket)

@@ -13,7 +13,7 @@ import msgspec
 
 from shardline.errors import AuthenticationError, ShardlineError, UnavailableError
 from shardline.limits import JOB_REQUEST_BYTES_MAX, MESSAGE_BYTES_MAX, QUEUED_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
-from shardline.protocol.messages import Failure, Message, Queued, as_shardline_error
+from shardline.protocol.messages import Failure, Identity, Message, Queued, as_shardline_error
 from shardline.rpc.auth.handshake import greet_client
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.config import family_of, parse_address
@@ -86,15 +86,26 @@ def admit() -> None:
         deadline.reschedule(None)
 
 
-async def serve(listener: socket.socket, token: str, requests: Any, handle: Handler, for_jobs: Any = ()) -> NoReturn:
+async def serve(
+    listener: socket.socket,
+    token: str,
+    requests: Any,
+    handle: Handler,
+    for_jobs: Any = (),
+    *,
+    role: str = "",
+    name: str = "",
+) -> NoReturn:
     """`requests` is the union of the messages that `handle` takes. The job token allows only those in `for_jobs`."""
-    decoder, tls = msgspec.msgpack.Decoder(requests), tls_from_environment()
+    decoder, tls, identity = msgspec.msgpack.Decoder(requests), tls_from_environment(), Identity(role, name)
 
     async def attend(connection: Connection) -> None:
         most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else JOB_REQUEST_BYTES_MAX
         while True:
             connection.silence_seconds = IDLE_SECONDS
             request = await connection.receive(decoder, most_bytes)
+            if connection.unread:
+                raise ConnectionError("a client has sent a payload that was not asked for")
             connection.silence_seconds = TRANSFER_SECONDS
             try:
                 if not connection.is_operator and not isinstance(request, for_jobs):
@@ -105,17 +116,16 @@ async def serve(listener: socket.socket, token: str, requests: Any, handle: Hand
                     raise
                 reply = Failure.of(as_shardline_error(error, "server"))
             if reply is not None:
-                await connection.discard_payload()
                 await connection.send(reply)
 
     async def serve_one(sock: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
-            await greet_client(connection, token, tls)
+            await greet_client(connection, token, tls, identity)
             admit()
             await attend(connection)
 
     if transport := TRANSPORT.get():
-        await transport.accept(listener, token, attend)
+        await transport.accept(listener, token, identity, attend)
     await accept_forever(listener, serve_one)
 
 

@@ -9,6 +9,7 @@ import numpy as np
 
 from shardline.errors import ShardlineError
 from shardline.format.timeline import NODES_MAX, STATS
+from shardline.rpc.config import split_named
 from shardline.runtime import clock
 
 
@@ -32,7 +33,7 @@ class NodeStats:
     @contextlib.contextmanager
     def request(self, node: str, size: int) -> Iterator[None]:
         """Time a request, even if it is cancelled. Otherwise a node that never answers would look fast."""
-        counts, started = self._nodes[node], clock.now()
+        counts, started = self._nodes[split_named(node)[1]], clock.now()
         try:
             yield
             counts.bytes += size
@@ -46,7 +47,7 @@ class NodeStats:
 
     def outrun(self, nodes: Iterable[str]) -> None:
         for node in nodes:
-            self._nodes[node].outrun += 1
+            self._nodes[split_named(node)[1]].outrun += 1
 
     def pack(self) -> tuple[str, bytes]:
         """As `HostTrace.nodes` and `HostTrace.node_stats`."""

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from commands import shardline
 from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
-from intruder import authenticated, frame
+from intruder import authenticated
 from msgspec.msgpack import encode
 
 from shardline import CatalogLostError, UnavailableError
@@ -152,7 +152,7 @@ def test_a_busy_leader_carries_out_a_recovery_though_the_command_has_given_up_wa
     assert_stopped(cluster)
     port = cluster.local.process("coordinator-0").port
     with authenticated(port, cluster.token) as sock, cluster.frozen("coordinator-0"):
-        sock.sendall(frame(encode(Recover(force=False))))
+        sock.sendall(sock.frame(encode(Recover(force=False))))
         sock.shutdown(socket.SHUT_WR)
         time.sleep(1)
     eventually(lambda: "Recovered the catalog" in cluster.log("coordinator-0"), 30)

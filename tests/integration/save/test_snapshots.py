@@ -140,21 +140,21 @@ def test_the_workers_tell_a_new_agent_of_their_snapshots(cluster: Cluster) -> No
 
 
 def test_a_launch_s_own_restore_discards_its_snapshots(healthy: Cluster) -> None:
-    with healthy.launch("rolled-back", 2) as job:
+    with healthy.launch("own-restore", 2) as job:
         job.commit(1)
         assert snapshot(job, 2, 3) == {"held"}
         assert job.restore_tensor(tensor_of(1))[0] == 1
-    assert healthy.steps("rolled-back") == [1]
+    assert healthy.steps("own-restore") == [1]
 
 
 def test_after_a_restore_that_raised_close_commits_the_last_snapshot_or_says_that_it_is_gone(healthy: Cluster) -> None:
-    with healthy.launch("mistyped", 1) as job:
+    with healthy.launch("mistyped-step", 1) as job:
         job.commit(1)
         assert snapshot(job, 2) == {"held"}
         with pytest.raises(NotFoundError):
             job.restore_tensor(tensor_of(1), 99)
         assert (described := job.ranks[0].describe()) and described.step == 1
-    healthy.assert_restores("mistyped", 2)
+    healthy.assert_restores("mistyped-step", 2)
 
     with pytest.raises(NotSavedError, match="restore that raised has discarded"), healthy.launch("misfit", 1) as job:
         job.commit(1)

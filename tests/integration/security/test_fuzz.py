@@ -229,7 +229,7 @@ def test_a_crawling_stranger_runs_out_of_time_but_a_client_may_stay(monkeypatch:
                 for _ in range(50):  # too few for a whole answer, and never silent for long
                     straggler.sendall(b"x")
                     threading.Event().wait(0.5)
-            client.sendall(frame(encode(Done())))
+            client.sendall(client.frame(encode(Done())))
             assert b"Done" in client.recv(100)
 
     with_server(talk)
@@ -250,7 +250,7 @@ def test_the_oldest_strangers_make_room(monkeypatch: pytest.MonkeyPatch) -> None
             with pytest.raises(BlockingIOError):
                 strangers[6].recv(1)
             call(port, "token", Done(), Done)
-            client.sendall(frame(encode(Done())))
+            client.sendall(client.frame(encode(Done())))
             assert b"Done" in client.recv(100)
 
     with_server(talk)
@@ -293,7 +293,8 @@ def test_junk_huge_lengths_and_idle_connections(cluster: Cluster) -> None:
     with under_attack(cluster) as ports, contextlib.ExitStack() as held:
         for port in ports.values():
             for _ in range(10):
-                held.enter_context(authenticated(port, token)).sendall(frame(b"", 32 * MIB))
+                claimant = held.enter_context(authenticated(port, token))
+                claimant.sendall(claimant.frame(b"", 32 * MIB))
 
         @settings(max_examples=150)
         @given(st.sampled_from(list(ports.values())), st.booleans(), st.binary(max_size=200))
@@ -366,7 +367,7 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
 
         def send(role: str, body: bytes) -> None:
             with authenticated(ports[role], token) as sock:
-                sock.sendall(frame(body) + frame(encode(Payload()), payload_size=1 << 63))
+                sock.sendall(sock.frame(body) + sock.frame(encode(Payload()), payload_size=1 << 63))
                 if role == "coordinator":  # when it is busy, it drops the request of a client that has hung up
                     with contextlib.suppress(ConnectionError):
                         sock.recv(1)
@@ -434,6 +435,6 @@ def test_path_tricks(healthy: Cluster, name: str) -> None:
     for_nodes = [("node", example_of(kind)) for kind in (PutFragment, GetRecords, Inspect)]
     for role, request in [*for_nodes, ("coordinator", hostile_tell("example", b""))]:
         with authenticated(server_of(healthy, role)[1], healthy.token) as sock:
-            sock.sendall(frame(encode(request).replace(encode("example"), encode(name))))
+            sock.sendall(sock.frame(encode(request).replace(encode("example"), encode(name))))
             reply = everything_from(sock)
         assert not reply or b"cannot name a run" in reply

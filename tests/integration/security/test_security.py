@@ -84,7 +84,7 @@ def test_nothing_is_served_without_the_right_token(healthy: Cluster, run: str, r
 @every_request
 def test_a_job_may_ask_only_what_is_listed(healthy: Cluster, run: str, role: str, kind: Any) -> None:
     with authenticated(server_of(healthy, role)[1], job_token(healthy.token)) as sock:
-        sock.sendall(frame(msgspec.msgpack.encode(example_of(kind))))
+        sock.sendall(sock.frame(msgspec.msgpack.encode(example_of(kind))))
         reply = sock.recv(1 << 16)
     assert reply
     assert (b"operator's token" not in reply) == (kind.__name__ in FOR_JOBS[role])
@@ -101,7 +101,7 @@ def test_a_proof_cannot_be_replayed(healthy: Cluster) -> None:
     with socket.create_connection(address) as first, socket.create_connection(address) as second:
         theirs, ours = first.recv(GREETING_BYTES, socket.MSG_WAITALL), handshake._greeting(False)
         for sock in (first, second):
-            sock.sendall(ours + handshake._proof(healthy.token, b"client", theirs + ours))
+            sock.sendall(ours + handshake._derive(healthy.token, b"client", theirs + ours))
         assert any(everything_from(first))
         assert everything_from(second)[GREETING_BYTES:] == bytes(PROOF_BYTES)
 

@@ -36,6 +36,7 @@ from shardline.native.openssl import Context
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.auth.handshake import greet_server
+from shardline.rpc.auth.tags import Tagger
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_address
@@ -293,7 +294,7 @@ def test_a_buffer_is_freed_without_the_cycle_collector(folders: dict[str, str], 
 
     async def run() -> None:
         async with accepted(folders) as (ours, theirs):
-            sender = threading.Timer(0.1, theirs.sendall, [bytes(size)])
+            sender = threading.Timer(0.1, theirs.sendall, [bytes(size) + Tagger(bytes(32)).tag(bytes(size))])
             sender.start() if mishap == "a wait" else theirs.close()
             buffer, ours.unread = np.empty(size, np.uint8), size
             reference = weakref.ref(buffer)

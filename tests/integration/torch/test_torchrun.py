@@ -18,6 +18,7 @@ from shardline.local.ports import Ports
 
 ROOT = Path(__file__).parents[3]
 RECORDED = ROOT / "tests" / "support" / "recorded_training.py"
+ONE_GLOO_THREAD = ROOT / "tests" / "support" / "one_gloo_thread.py"
 
 
 @contextlib.contextmanager
@@ -26,7 +27,7 @@ def torchrun(cluster: Cluster, ranks: int, *words: object, rendezvous: str = "--
     env = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1", "STORE": cluster.store}
     if "--max-restarts" in rendezvous:  # or gloo can read the dead workers' addresses, in `init_process_group`
         env["TORCH_DISABLE_SHARE_RDZV_TCP_STORE"] = "1"
-    command = [sys.executable, "-m", "torch.distributed.run", *options, *map(str, words)]
+    command = [sys.executable, "-m", "torch.distributed.run", *options, *map(str, [ONE_GLOO_THREAD, *words])]
     with subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True) as launcher:
         try:
             yield launcher

@@ -13,6 +13,7 @@ from shardline.protocol.coordinator_api import Heartbeat
 from shardline.protocol.messages import Done
 from shardline.protocol.node_api import Ping
 from shardline.rpc.client import Client
+from shardline.rpc.config import named
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
@@ -61,9 +62,9 @@ class Connectivity:
         """Ping a node for as long as it calls us. Its calls do not show that this coordinator can call it."""
         while clock.now() - self._announced_at[name, address] < SILENT_NODE_SECONDS:
             with contextlib.suppress(ShardlineError):
-                await self._client.call(address, Ping(), Done)
+                await self._client.call(named(name, address), Ping(), Done)
                 self._answered_at[name, address] = clock.now()
             await asyncio.sleep(_PING_SECONDS)
         del self._announced_at[name, address]
         self._answered_at.pop((name, address), None)
-        self._client.hang_up(address)
+        self._client.hang_up(named(name, address))

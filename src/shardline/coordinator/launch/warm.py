@@ -13,6 +13,7 @@ from shardline.errors import ShardlineError
 from shardline.format.records import SaveId
 from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.client import Client
+from shardline.rpc.config import split_named
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope, run_all
 
@@ -28,7 +29,8 @@ class _Poll:
         self.stops = np.cumsum([count for _, count in keepers])
         self.willing: set[str] = set()
         self.last_news = clock.now()
-        asks = (self._ask(client, save, address) for address in self.addresses if address)
+        # A manifest of an earlier release has addresses without names, and none of its agents can still answer.
+        asks = (self._ask(client, save, address) for address in self.addresses if split_named(address)[0])
         self.asking = background.spawn(run_all(asks, min(len(keepers), _ASKED_AT_ONCE)))
 
     async def _ask(self, client: Client, save: SaveId, address: str) -> None:

@@ -18,6 +18,7 @@ from shardline.format.segments import RECORDS_BYTES_MAX
 from shardline.limits import LATE_NODE_SECONDS, NODE_POLL_SECONDS, RESERVED_BYTES, SEGMENT_SECTIONS_MAX
 from shardline.protocol.coordinator_api import Use
 from shardline.protocol.node_api import Cursor, DiskFault, NodeReport
+from shardline.rpc.config import named
 from shardline.runtime import clock
 
 _ANSWERS_REMEMBERED = 4
@@ -235,6 +236,11 @@ class NodeState:
             return 1
         steps = math.ceil(_ROOM_STEPS * (self.node_report.free_bytes - RESERVED_BYTES) / wanted)
         return min(max(steps, 0) / _ROOM_STEPS, 1)
+
+    @property
+    def named_address(self) -> str:
+        """Where to call the node, so that no other server can be passed off for it."""
+        return named(self.name, self.address)
 
     def is_up_as(self, address: str, process_id: int) -> bool:
         return (

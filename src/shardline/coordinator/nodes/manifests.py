@@ -83,7 +83,7 @@ class ManifestStore:
     async def store(self, save: SaveId, manifest: Manifest) -> tuple[Segment, ...]:
         data = memoryview(pack_manifest(manifest))
         writer = SegmentWriter(self._client, self._buffers, save, self.nodes)
-        writer.avoid(node.address for node in self._registry.up() if node.own_health.has_gone_quiet)
+        writer.avoid(node.named_address for node in self._registry.up() if node.own_health.has_gone_quiet)
         parts = [data[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
         stored = tuple([(await writer.write(spans_of(part), number)).segment for number, part in enumerate(parts)])
         self.forget_dead()  # saves that fail after this point never become checkpoints
@@ -134,7 +134,8 @@ class ManifestStore:
                 )
                 opened.is_complete, opened.versions = is_complete, versions
                 opened.good_until = began + _LOCATING_RATIO * (clock.now() - began)
-        return [Placement(segments[each], opened.holders[each], "", opened.is_complete) for each in numbers]
+        pairs = zip(numbers, registry.name_holders(opened.holders[each] for each in numbers), strict=True)
+        return [Placement(segments[number], holders, "", opened.is_complete) for number, holders in pairs]
 
     async def _read(self, save: SaveId, checkpoint: Checkpoint, size: int) -> bytearray:
         """Read the first `size` bytes of the manifest from the nodes."""

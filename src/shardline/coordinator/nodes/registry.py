@@ -195,12 +195,12 @@ class NodeRegistry:
         offered = [node for node in self.staying() if health[node].saves != Use.NO]
         sizes = {node: max(node.node_report.total_bytes, 1) for node in offered if node.node_report}
         largest, rows = max(sizes.values(), default=1), dict[str, NodeRow]()
-        # Those that are offered come first, since a node that is down may have left its address to another.
         for node in (*offered, *(node for node in self.in_service() if health[node].disk_trouble)):
             # A disk that is nearly full gets less. Once a few were full, stripes would narrow and need still more room.
             weight = max(1, round(100 * node.room(self.headroom) * sizes.get(node, 0) / largest))
-            rows.setdefault(node.address, NodeRow(node.domain, weight, health[node].saves, health[node].disk_trouble))
-        return NodeSet(rows, total, tuple(node.address for node in offered if node.room(self.headroom) < 1))
+            row = NodeRow(node.domain, weight, health[node].saves, health[node].disk_trouble)
+            rows.setdefault(node.named_address, row)
+        return NodeSet(rows, total, tuple(node.named_address for node in offered if node.room(self.headroom) < 1))
 
     def why_saves_are_refused(self) -> str:
         """Return a reason if all nodes are in one domain. Nodes that are down count, since a save waits for them."""
@@ -270,7 +270,21 @@ class NodeRegistry:
         await self.learn(save)
         is_complete = self.is_complete(save)
         copies = await consult(self.nodes.values(), save, segments, partial(FragmentMap.copies, slow=self.read_last()))
-        return [Placement(segment, each, "", is_complete) for segment, each in zip(segments, copies, strict=True)]
+        pairs = zip(segments, self.name_holders(copies), strict=True)
+        return [Placement(segment, each, "", is_complete) for segment, each in pairs]
+
+    def named(self, address: str) -> str:
+        """Return the address with the name of the node that has it, for a call to that node."""
+        return self._named_addresses().get(address, address)
+
+    def name_holders(self, holders: Iterable[Iterable[tuple[int, str]]]) -> list[list[tuple[int, str]]]:
+        """Name the address in each pair of index and address."""
+        names = self._named_addresses()
+        return [[(index, names.get(address, address)) for index, address in each] for each in holders]
+
+    def _named_addresses(self) -> dict[str, str]:
+        """A node that is down may have left its address to another, so those that are up come last, and win."""
+        return {node.address: node.named_address for node in sorted(self.nodes.values(), key=lambda each: each.up)}
 
     def set_holding(self, node: NodeState, save: SaveId, holding: bytes | None) -> None:
         if holding == node.holdings.get(save):
@@ -314,8 +328,6 @@ class NodeRegistry:
                 asked = clock.now()
                 node_report = await self._call_for_report(node, request)
                 node.answer_seconds.append(clock.now() - asked)
-                if node_report.name != node.name:
-                    raise UnavailableError(f"{node_report.name} answers at its address")
                 await self._vet(node, node_report)
             except (AuthenticationError, VersionError) as error:
                 reason = f"{error} Start the node as the others are started."
@@ -342,12 +354,12 @@ class NodeRegistry:
         """
         heartbeats = node.heartbeats
         try:
-            return await self._client.call(node.address, request, NodeReport)
+            return await self._client.call(node.named_address, request, NodeReport)
         except UnavailableError as error:
             if not isinstance(error.__cause__, TimeoutError) or node.heartbeats < heartbeats + 2:
                 raise
         log.info("%s missed a poll, but has sent heartbeats meanwhile", node.name)
-        return await self._client.call(node.address, request, NodeReport)
+        return await self._client.call(node.named_address, request, NodeReport)
 
     async def _vet(self, node: NodeState, node_report: NodeReport) -> None:
         admission, origin = self.admission, node_report.origin
@@ -358,9 +370,11 @@ class NodeRegistry:
             if admission.may_start_over(node.name, node.address, origin):
                 with contextlib.suppress(DiskError):  # it stays refused, and the next poll tries again
                     if admission.can_spare(
-                        (await self._client.call(node.address, GetRecordCopies(), RecordCopies)).record_copies
+                        (await self._client.call(node.named_address, GetRecordCopies(), RecordCopies)).record_copies
                     ):
-                        await self._client.call(node.address, DropRecordCopies(admission.unknown_terms(origin)), Done)
+                        await self._client.call(
+                            node.named_address, DropRecordCopies(admission.unknown_terms(origin)), Done
+                        )
             raise
         admission.accept(node.name, node.address)
 
@@ -431,7 +445,7 @@ class NodeRegistry:
             run_keys = [key for key in self.record_copies if key != STORE_KEY] if STORE_KEY in versions else []
             request = PutRecordCopies(lacking, run_keys)
             try:
-                await self._client.call(node.address, request, Done, silence_seconds=TRANSFER_SECONDS)
+                await self._client.call(node.named_address, request, Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 if node.takes_record_copies:
                     log.warning("%s did not take a record copy: %s", node.name, error)

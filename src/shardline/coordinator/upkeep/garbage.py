@@ -155,7 +155,8 @@ class GarbageCollector:
                     return
                 self._copied.add(save)
                 self._clean.pop(save, None)
-                await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
+                (request.holders,) = self._registry.name_holders([request.holders])
+                await self._client.call(self._registry.named(address), request, Done, silence_seconds=TRANSFER_SECONDS)
 
     def _is_calm(self) -> bool:
         if (version := self._registry.nodes_version()) != self._nodes_version:
@@ -177,7 +178,9 @@ class GarbageCollector:
             for node, ids in orphans.items():
                 if node.is_writable:
                     with contextlib.suppress(ShardlineError):  # the next round tries again
-                        await self._client.call(node.address, DropOrphans(save, *self._record_copy_of(save), ids), Done)
+                        await self._client.call(
+                            node.named_address, DropOrphans(save, *self._record_copy_of(save), ids), Done
+                        )
                         log.info("%s has deleted %d orphaned segments of run %r", node.name, len(ids), save.run)
         return True
 
@@ -197,9 +200,9 @@ class GarbageCollector:
         for fragment, address, other_copy in duplicates:
             is_calm = is_calm and not self._registry.is_store_busy and self._is_calm()
             if is_calm or address in urgent:
-                request = DropDuplicates(fragment, *self._record_copy_of(save), other_copy)
+                request = DropDuplicates(fragment, *self._record_copy_of(save), self._registry.named(other_copy))
                 self._given_up.setdefault(save, set()).add((address, fragment.segment.id))
-                await self._client.call(address, request, Done, silence_seconds=TRANSFER_SECONDS)
+                await self._client.call(self._registry.named(address), request, Done, silence_seconds=TRANSFER_SECONDS)
         return is_postponed or bool(duplicates) or len(informed) < len(nodes)
 
     def _record_copy_of(self, save: SaveId) -> tuple[int, int]:

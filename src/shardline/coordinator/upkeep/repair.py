@@ -286,10 +286,11 @@ class Repair:
             save, key = job.fragment.save, (job.fragment.segment.id, node)
             if self._registry.is_dead(save):
                 continue
-            request = Rebuild(job.fragment, self._least_read_first(job), is_urgent=job.margin <= 0)
+            (holders,) = self._registry.name_holders([self._least_read_first(job)])
+            request = Rebuild(job.fragment, holders, is_urgent=job.margin <= 0)
             self._held_until[key] = math.inf
             try:
-                await self._client.call(node, request, Done, silence_seconds=TRANSFER_SECONDS)
+                await self._client.call(self._registry.named(node), request, Done, silence_seconds=TRANSFER_SECONDS)
             except ShardlineError as error:
                 self._held_until[key] = clock.now() + _RETRY_SECONDS
                 if not self._registry.is_dead(save):  # a save that was retired meanwhile is no fault of the node

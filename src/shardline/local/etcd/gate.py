@@ -1,4 +1,4 @@
-"""Holds a member's client port, and lets through only those who prove the operator's token.
+"""Holds a member's client port, and lets through only the requests that prove the operator's token.
 
 etcd's own users and roles would not do: they leave anyone free to raise an alarm that stops all writes. So etcd
 serves its clients on a private Unix socket, and no byte from a stranger ever reaches it.
@@ -23,12 +23,15 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import quote
 
-from shardline.catalog.gateway import CHALLENGE_HEADER, PROOF_HEADER, prove, split_url
+from shardline.catalog.gateway import CHALLENGE_HEADER, NEEDS_LEADER_HEADER, PROOF_HEADER, Proofs, digest_of, split_url
 from shardline.errors import UnavailableError
 from shardline.local.etcd.origin import is_intact, mark_intact
 from shardline.rpc.auth.tls import etcd_context, etcd_tls_folder
 from shardline.rpc.config import family_of, parse_address
+from shardline.runtime.tasks import cancel_all
 
 ETCD_SOCKET = "client:0"
 """The name of etcd's socket, in its working directory. etcd accepts only names of the form host:port."""
@@ -45,12 +48,18 @@ CHUNK_BYTES = 1 << 16
 ACCEPTS_AT_ONCE = 8
 """This is small, so that a flood of connections cannot push a coordinator out before it has proved its token."""
 
-_PROBE = re.compile(rb"(GET /(?:health|version|metrics)(?:\?[\w=&]*)?|POST /v3/maintenance/status) ")
+_PROBE = re.compile(rb"(GET /(?:health|version|metrics|intact)(?:\?[\w=&]*)?|POST /v3/maintenance/status) ")
 _REFUSED = b"401 Unauthorized", "This takes the operator's token, the one that the member has in SHARDLINE_TOKEN."
 _NOT_RUNNING = b"503 Service Unavailable", "etcd is not running yet. The member's log says what it waits for."
 
 
-def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
+class _Request(NamedTuple):
+    verb_and_path: bytes
+    body: bytes = b"{}"
+    needs_leader: bool = False
+
+
+def start_gate(name: str, client_url: str, token: str, data_dir: Path) -> Path:
     """Fork a gate, and return the folder in which etcd must run. When either process ends, so does the other."""
     host, port = parse_address(split_url(client_url)[1])
     tls = etcd_context(certificates, ssl.PROTOCOL_TLS_SERVER) if (certificates := etcd_tls_folder()) else None
@@ -70,7 +79,7 @@ def start_gate(client_url: str, token: str, data_dir: Path) -> Path:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             _signal_when_closed(theirs.fileno(), signal.SIGCONT)  # a paused gate would hold the port for ever
             os.chdir(folder)
-            asyncio.run(_Gate(token, tls, data_dir).serve(listener, lifeline=theirs))
+            asyncio.run(_Gate(name, token, tls, data_dir).serve(listener, lifeline=theirs))
         except Exception:
             traceback.print_exc()
         finally:
@@ -104,7 +113,8 @@ def _signal_when_closed(lifeline: int, number: signal.Signals) -> None:
 
 
 class _Gate:
-    def __init__(self, token: str, tls: ssl.SSLContext | None, data_dir: Path) -> None:
+    def __init__(self, name: str, token: str, tls: ssl.SSLContext | None, data_dir: Path) -> None:
+        self._name = quote(name)
         self._token = token
         self._tls = tls
         self._data_dir = data_dir
@@ -136,9 +146,9 @@ class _Gate:
     async def _attend(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         try:
             async with self._as_stranger(writer.get_extra_info("peername")[0]) as patience:
-                head = await self._admit(reader, writer, patience)
-            if head:
-                await self._etcd.splice(head, reader, writer)
+                admitted = await self._admit(reader, writer, patience)
+            if admitted:
+                await self._serve_operator(*admitted, reader, writer)
             writer.close()
         except (OSError, EOFError, ValueError, asyncio.LimitOverrunError, asyncio.CancelledError):
             writer.transport.abort()
@@ -161,31 +171,71 @@ class _Gate:
 
     async def _admit(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, patience: asyncio.Timeout
-    ) -> bytes | None:
-        """Answer probes until a request comes with the proof, and return its head."""
+    ) -> tuple[Proofs, _Request] | None:
+        """Answer probes until a request comes with its proof."""
         if self._tls:
             await writer.start_tls(self._tls)
         challenge = secrets.token_hex(16)  # so that an overheard proof is of no use on another connection
-        proof = prove(self._token, challenge).encode()
         writer.transport.set_write_buffer_limits(1)  # a client that reads no replies must time out, not fill memory
         while patience in self._unauthenticated:
             patience.reschedule(asyncio.get_running_loop().time() + STRANGER_SECONDS)
-            head = await reader.readuntil(b"\r\n\r\n")
-            request_line, headers = _parse(head)
-            if hmac.compare_digest(headers.get(PROOF_HEADER.lower().encode(), b""), proof):
-                return head
+            request_line, headers = _parse(await reader.readuntil(b"\r\n\r\n"))
+            if header := headers.get(PROOF_HEADER.lower().encode()):
+                proofs = Proofs(self._token, challenge, header.partition(b" ")[0].decode())
+                if request := await _read_proved(proofs, request_line, headers, reader):
+                    return proofs, request
             await reader.readexactly(min(int(headers.get(b"content-length", 0)), CHUNK_BYTES))
             probe = _PROBE.match(request_line)
-            if request_line.startswith(f"GET {INTACT_PATH} ".encode()):
-                status, body = b"200 OK\r\nConnection: close", json.dumps(is_intact(self._data_dir)).encode()
-            else:
-                status, body = await self._etcd.ask(probe[1]) if probe else _error(*_REFUSED)
-            ours = f"Content-Length: {len(body)}\r\n{CHALLENGE_HEADER}: {challenge}\r\n\r\n"
-            writer.write(b"HTTP/1.1 " + status + b"\r\n" + ours.encode() + body)
-            await writer.drain()
+            status, body = await self._answer(_Request(probe[1])) if probe else _error(*_REFUSED)
+            await _reply(writer, status, f"{CHALLENGE_HEADER}: {challenge}", body)
             if not probe or request_line.endswith(b"1.0") or headers.get(b"connection") == b"close":
                 break
         return None
+
+    async def _serve_operator(
+        self, proofs: Proofs, request: _Request | None, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """Pass requests on for as long as each has its proof. A stranger may have carried the first one here."""
+        while request:
+            answering = asyncio.create_task(self._answer(request))
+            next_head = asyncio.create_task(reader.readuntil(b"\r\n\r\n"))
+            try:
+                await asyncio.wait([answering, next_head], return_when=asyncio.FIRST_COMPLETED)
+                if not answering.done():  # the client has hung up, and etcd should drop its request
+                    return
+                status, body = answering.result()
+                proof = proofs.of_reply(self._name, int(status[:3]), body)
+                await _reply(writer, status, f"{PROOF_HEADER}: {proof} {self._name}", body)
+                async with asyncio.timeout(STRANGER_SECONDS):
+                    request = await _read_proved(proofs, *_parse(await next_head), reader)
+            finally:
+                await cancel_all([answering, next_head])
+
+    async def _answer(self, request: _Request) -> tuple[bytes, bytes]:
+        if request.verb_and_path == f"GET {INTACT_PATH}".encode():
+            return b"200 OK", json.dumps(is_intact(self._data_dir)).encode()
+        return await self._etcd.ask(*request)
+
+
+async def _read_proved(
+    proofs: Proofs, request_line: bytes, headers: dict[bytes, bytes], reader: asyncio.StreamReader
+) -> _Request | None:
+    """Return the request if its proof is right. Of its head, etcd gets only what the proof covers."""
+    verb_and_path, size = request_line.rpartition(b" ")[0], int(headers.get(b"content-length", 0))
+    needs_leader = NEEDS_LEADER_HEADER.lower().encode() in headers
+    digest, _, proof = headers.get(PROOF_HEADER.lower().encode(), b"").partition(b" ")[2].partition(b" ")
+    if not hmac.compare_digest(
+        proof, proofs.of_request(verb_and_path.decode(), needs_leader, size, digest.decode()).encode()
+    ):
+        return None
+    if digest_of(body := await reader.readexactly(size)) != digest.decode():
+        raise ValueError("a request was changed on its way")
+    return _Request(verb_and_path, body, needs_leader)
+
+
+async def _reply(writer: asyncio.StreamWriter, status: bytes, header: str, body: bytes) -> None:
+    writer.write(b"HTTP/1.1 " + status + f"\r\nContent-Length: {len(body)}\r\n{header}\r\n\r\n".encode() + body)
+    await writer.drain()
 
 
 class _Etcd:
@@ -193,21 +243,17 @@ class _Etcd:
         self._socket = os.open(".", os.O_PATH)
         """etcd's socket as we last found it. This reaches it even after somebody has emptied /tmp."""
 
-    async def ask(self, probe: bytes) -> tuple[bytes, bytes]:
+    async def ask(self, verb_and_path: bytes, body: bytes = b"{}", needs_leader: bool = False) -> tuple[bytes, bytes]:
         """Return the status with etcd's own headers, and the body."""
         try:
             reader, writer = await self._connect()
         except OSError:
             return _error(*_NOT_RUNNING)
         with closing(writer):
-            writer.write(probe + b" HTTP/1.0\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{}")
+            headers = f"Content-Length: {len(body)}\r\n" + f"{NEEDS_LEADER_HEADER}: true\r\n" * needs_leader
+            writer.write(verb_and_path + f" HTTP/1.0\r\nHost: localhost\r\n{headers}\r\n".encode() + body)
             head, body = (await reader.read()).split(b"\r\n\r\n", 1)
         return re.sub(rb"^\S+ |\r\nContent-Length: \d+", b"", head), body
-
-    async def splice(self, head: bytes, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        from_etcd, to_etcd = await self._connect()
-        to_etcd.write(head)
-        await asyncio.gather(_copy(reader, to_etcd), _copy(from_etcd, writer))
 
     async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         with suppress(FileNotFoundError):
@@ -226,10 +272,3 @@ def _parse(head: bytes) -> tuple[bytes, dict[bytes, bytes]]:
 
 def _error(status: bytes, message: str) -> tuple[bytes, bytes]:
     return status, json.dumps({"message": message}).encode()
-
-
-async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    with closing(writer), suppress(OSError):
-        while chunk := await reader.read(CHUNK_BYTES):
-            writer.write(chunk)
-            await writer.drain()

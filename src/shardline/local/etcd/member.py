@@ -101,9 +101,9 @@ def find_etcd(configured: Path | None = None) -> Path:
     return Path(found).absolute()
 
 
-def is_serving(client_url: str, token: str) -> bool:
+def is_serving(client_url: str, token: str, name: str = "") -> bool:
     """Whether the member answers a linearizable read, which takes a vote of its own and a quorum."""
-    with suppress(UnavailableError), Gateway(client_url, token) as gateway:
+    with suppress(UnavailableError), Gateway(client_url, token, member=name) as gateway:
         gateway.call("kv/range", {"key": _PROBE_KEY})
         return True
     return False
@@ -119,7 +119,7 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Etc
     require_ours(data_dir)
     await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
     unmark_if_copied(data_dir)
-    workdir = start_gate(me.client_url, token, data_dir)
+    workdir = start_gate(me.name, me.client_url, token, data_dir)
     keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     data_dir.chmod(0o700)  # etcd insists
@@ -179,7 +179,10 @@ def _await_turn(
                 return verdict, everyone
             if verdict is StartDecision.REJOIN:
                 for other in others:
-                    with suppress(UnavailableError), Gateway(other.client_url, keys.token) as gateway:
+                    with (
+                        suppress(UnavailableError),
+                        Gateway(other.client_url, keys.token, member=other.name) as gateway,
+                    ):
                         _resign(gateway, me)
                         _discard(data_dir)
                         beacon.state = _read_state(data_dir)
@@ -195,7 +198,7 @@ def _read_state(data_dir: Path) -> WaitingMember:
 def _was_replaced(data_dir: Path, me: EtcdMember, others: Sequence[EtcdMember], token: str) -> bool:
     """Whether the member has since rejoined from another disk under a new ID, which makes this disk outdated."""
     for other in others:
-        with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
+        with suppress(UnavailableError), Gateway(other.client_url, token, member=other.name) as gateway:
             entries = gateway.call("cluster/member/list", {}, needs_leader=False)["members"]
             return read_member_id(data_dir) not in [
                 int(each["ID"]) for each in entries if me.peer_url in each["peerURLs"]
@@ -226,13 +229,13 @@ def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
 
 
 def _says_intact(member: EtcdMember, token: str) -> bool:
-    with suppress(UnavailableError), Gateway(member.client_url, token) as gateway:
+    with suppress(UnavailableError), Gateway(member.client_url, token, member=member.name) as gateway:
         return bool(gateway.get(INTACT_PATH))
     return False
 
 
 def _status(member: EtcdMember, token: str) -> Any | None:
-    with suppress(UnavailableError), Gateway(member.client_url, token, STATUS_SECONDS) as gateway:
+    with suppress(UnavailableError), Gateway(member.client_url, token, STATUS_SECONDS, member=member.name) as gateway:
         return gateway.call("maintenance/status", {})
     return None
 
@@ -260,7 +263,7 @@ def _add_as_learner(gateway: Gateway, me: EtcdMember, others: Sequence[EtcdMembe
     reply = gateway.call("cluster/member/add", {"peerURLs": [me.peer_url], "isLearner": True})
     # etcd will ask any one of them for its new ID. A linearizable read makes each apply the change first.
     for other in others:
-        is_serving(other.client_url, token)
+        is_serving(other.client_url, token, other.name)
     return {entry["peerURLs"][0] for entry in reply["members"]}
 
 
@@ -274,7 +277,7 @@ def _earn_vote(
         return False
     mark_intact(scratch)
     for other in others:
-        with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
+        with suppress(UnavailableError), Gateway(other.client_url, token, member=other.name) as gateway:
             gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
             (scratch / "member").rename(data_dir / "member")
             scratch.rmdir()
@@ -295,7 +298,7 @@ def _catch_up(
         # etcd answers clients only once it has applied the log up to its own arrival.
         while not (status := _status(me, token)):
             # Without a quorum we must step aside, or the others would count on a vote that we do not have.
-            has_quorum = any(is_serving(other.client_url, token) for other in others)
+            has_quorum = any(is_serving(other.client_url, token, other.name) for other in others)
             if not has_quorum or learner.poll() is not None or time.monotonic() > deadline:
                 return None
             # If the learner's own joining reached it in a snapshot, etcd overlooks that for 7 s. A restart is quicker.

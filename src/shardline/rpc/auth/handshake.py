@@ -2,25 +2,37 @@
 
 The server's greeting says whether it uses TLS, so that the client can explain a mismatch. If it does, the handshake
 starts again inside TLS. The client's greeting says which of the two tokens it holds.
+
+A stranger who listens on a port that the store calls can pass both proofs on to a real server. That gains it nothing.
+It lacks the keys that both ends derive from the token and the greetings, so it can add or change no frame. The server's
+first frame says who it is, so the client sends no request to another server than the one that it meant.
 """
 
 import hmac
 import os
 import struct
 
+import msgspec
+
 from shardline.errors import AuthenticationError, VersionError
+from shardline.limits import KIB
 from shardline.native.openssl import CertificateRefusedError
 from shardline.protocol import PROTOCOL_VERSION
+from shardline.protocol.messages import Done, Identity
 from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
 from shardline.rpc.auth.tokens import is_job_token, job_token
+from shardline.rpc.config import split_named
 from shardline.rpc.connection import Connection
 
 _MAGIC = b"shardline"
 _GREETING = struct.Struct(f"<{len(_MAGIC)}sH?15s")  # magic, version, what the sender says of itself, nonce
 _PROOF_BYTES = 32
+_IDENTITY_DECODER, _DONE_DECODER = msgspec.msgpack.Decoder(Identity), msgspec.msgpack.Decoder(Done)
 
 
-async def greet_server(connection: Connection, token: str, tls: Tls | None, address: str) -> None:
+async def greet_server(connection: Connection, token: str, tls: Tls | None, address: str, role: str = "") -> None:
+    """The server must have this role, and the name that is in the address, if any."""
+    wanted, address = Identity(role, split_named(address)[0]), split_named(address)[1]
     theirs, ours, certificate = bytes(await connection.read(_GREETING.size)), _greeting(is_job_token(token)), b""
     magic, version, uses_tls, _ = _GREETING.unpack(theirs)
     if magic != _MAGIC:
@@ -38,12 +50,21 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
         except CertificateRefusedError as error:
             raise AuthenticationError(f"TLS with {address} failed over a certificate: {error}") from error
     said = theirs + ours + certificate
-    await connection.write(memoryview(ours + _proof(token, b"client", said)))
-    if not hmac.compare_digest(await connection.read(_PROOF_BYTES), _proof(token, b"server", said)):
+    await connection.write(memoryview(ours + _derive(token, b"client", said)))
+    if not hmac.compare_digest(await connection.read(_PROOF_BYTES), _derive(token, b"server", said)):
         raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
+    connection.use_keys(_derive(token, b"to server", said), _derive(token, b"to client", said))
+    require_identity(await connection.receive(_IDENTITY_DECODER, 4 * KIB), wanted)
+    await connection.send(Done())
 
 
-async def greet_client(connection: Connection, token: str, tls: Tls | None) -> None:
+def require_identity(found: Identity, wanted: Identity) -> None:
+    """Every server of a store has a role. One without is part of a test or a benchmark, and stands in for any."""
+    if found.role and (wanted.role not in ("", found.role) or wanted.name not in ("", found.name)):
+        raise ConnectionRefusedError(f"{found.name or f'a {found.role}'} answers at its address")
+
+
+async def greet_client(connection: Connection, token: str, tls: Tls | None, identity: Identity) -> None:
     ours = _greeting(tls is not None)
     await connection.write(memoryview(ours))
     if tls:
@@ -54,11 +75,14 @@ async def greet_client(connection: Connection, token: str, tls: Tls | None) -> N
     _, _, is_job, _ = _GREETING.unpack(theirs)
     # With our certificate in it, a proof is no use to a man in the middle who has another from the same authority.
     token, said = job_token(token) if is_job else token, ours + theirs + (tls.certificate if tls else b"")
-    is_known = hmac.compare_digest(proof, _proof(token, b"client", said))
+    is_known = hmac.compare_digest(proof, _derive(token, b"client", said))
     # A client with a wrong proof gets nothing derived from the token, so it cannot test guesses offline.
-    await connection.write(memoryview(_proof(token, b"server", said) if is_known else bytes(_PROOF_BYTES)))
+    await connection.write(memoryview(_derive(token, b"server", said) if is_known else bytes(_PROOF_BYTES)))
     if not is_known:
         raise ConnectionRefusedError("wrong token")
+    connection.use_keys(_derive(token, b"to client", said), _derive(token, b"to server", said))
+    await connection.send(identity)
+    await connection.receive(_DONE_DECODER, KIB)  # until this comes, the proof may be one that a stranger has borrowed
     connection.is_operator = not is_job_token(token)
 
 
@@ -66,5 +90,6 @@ def _greeting(flag: bool) -> bytes:
     return _GREETING.pack(_MAGIC, PROTOCOL_VERSION, flag, os.urandom(15))
 
 
-def _proof(token: str, role: bytes, said: bytes) -> bytes:
-    return hmac.digest(token.encode(), role + said, "sha256")
+def _derive(token: str, purpose: bytes, said: bytes) -> bytes:
+    """Return a proof or a key. No purpose begins with another, so a proof tells nothing about a key."""
+    return hmac.digest(token.encode(), purpose + said, "sha256")
