@@ -199,7 +199,6 @@ class SnapshotChecks:
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
         return (
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
-            or cluster.excuses("arena taken by a save", _may_be_taken(version, calls, most_lost, copies))
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
             or self._was_catalog_lost(old.started, restore.ended)
