@@ -16,6 +16,7 @@ from shardline.protocol.coordinator_api import Find, Found, Placement, Placement
 from shardline.protocol.node_api import Fragment, Inspect, Inspected
 from shardline.protocol.operator_api import GetStatus, LocateAll, Status
 from shardline.rpc.client import LeaderClient
+from shardline.rpc.config import named, split_named
 from shardline.runtime.tasks import run_all
 from shardline.storage.redundancy import tolerance_of
 
@@ -69,8 +70,7 @@ class _Verifier:
         for look in range(_LOOKS):
             placements = (await self._leader.call(LocateAll(self._save), Placements)).placements
             nodes = (await self._leader.call(GetStatus(), Status)).nodes
-            # A node that is down may have left its address to another.
-            self._domains = {node.address: node.domain for node in sorted(nodes, key=lambda node: node.up)}
+            self._domains = {named(node.name, node.address): node.domain for node in nodes}
             if not look:
                 self._total = sum(each.segment.fragment_size * len(each.holders) for each in placements)
                 self._unsettled = {each.segment: {} for each in placements}
@@ -84,18 +84,18 @@ class _Verifier:
         segment, findings, copies = placement.segment, self._findings, self._unsettled[placement.segment]
 
         async def has_gone(index: int, node: str) -> bool:
-            if node in findings.silent or (index, node) in copies:
+            if (address := split_named(node)[1]) in findings.silent or (index, node) in copies:
                 return False
             try:
                 request = Inspect(Fragment(self._save, segment, index))
                 reply = await self._leader.client.call(node, request, Inspected, silence_seconds=TRANSFER_SECONDS)
             except UnavailableError:
-                findings.silent.add(node)
+                findings.silent.add(address)
                 return False
             if not reply.is_gone:
                 copies[index, node] = reply.is_intact
                 findings.bytes_read += segment.fragment_size
-                findings.damaged.update([] if reply.is_intact else [node])
+                findings.damaged.update([] if reply.is_intact else [address])
             return reply.is_gone
 
         if not any(await asyncio.gather(*starmap(has_gone, placement.holders))) or is_last:

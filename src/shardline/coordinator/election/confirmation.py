@@ -88,7 +88,7 @@ class RollCall:
             while node in self._unanswered:
                 number, origins = self._begun, self._origins
                 with contextlib.suppress(ShardlineError):
-                    origins[node] = (await self._client.call(node.address, GetOrigin(), OriginReply)).origin
+                    origins[node] = (await self._client.call(node.named_address, GetOrigin(), OriginReply)).origin
                 if number == self._begun:
                     break
         finally:

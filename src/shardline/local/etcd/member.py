@@ -101,9 +101,9 @@ def find_etcd(configured: Path | None = None) -> Path:
     return Path(found).absolute()
 
 
-def is_serving(client_url: str, token: str) -> bool:
+def is_serving(client_url: str, token: str, name: str = "") -> bool:
     """Whether the member answers a linearizable read, which takes a vote of its own and a quorum."""
-    with suppress(UnavailableError), Gateway(client_url, token) as gateway:
+    with suppress(UnavailableError), Gateway(client_url, token, member=name) as gateway:
         gateway.call("kv/range", {"key": _PROBE_KEY})
         return True
     return False
@@ -118,7 +118,7 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Etc
 
     require_ours(data_dir)
     await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
-    workdir = start_gate(me.client_url, token)
+    workdir = start_gate(me.name, me.client_url, token)
     keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
     data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     data_dir.chmod(0o700)  # etcd insists
@@ -177,7 +177,10 @@ def _await_turn(
                 return verdict, everyone
             if verdict is StartDecision.REJOIN:
                 for other in others:
-                    with suppress(UnavailableError), Gateway(other.client_url, keys.token) as gateway:
+                    with (
+                        suppress(UnavailableError),
+                        Gateway(other.client_url, keys.token, member=other.name) as gateway,
+                    ):
                         _resign(gateway, me)
                         _discard(data_dir)
                         beacon.state = WaitingMember(read_position(data_dir))
@@ -215,7 +218,7 @@ def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
 
 
 def _status(member: EtcdMember, token: str) -> Any | None:
-    with suppress(UnavailableError), Gateway(member.client_url, token, STATUS_SECONDS) as gateway:
+    with suppress(UnavailableError), Gateway(member.client_url, token, STATUS_SECONDS, member=member.name) as gateway:
         return gateway.call("maintenance/status", {})
     return None
 
@@ -243,7 +246,7 @@ def _add_as_learner(gateway: Gateway, me: EtcdMember, others: Sequence[EtcdMembe
     reply = gateway.call("cluster/member/add", {"peerURLs": [me.peer_url], "isLearner": True})
     # etcd will ask any one of them for its new ID. A linearizable read makes each apply the change first.
     for other in others:
-        is_serving(other.client_url, token)
+        is_serving(other.client_url, token, other.name)
     return {entry["peerURLs"][0] for entry in reply["members"]}
 
 
@@ -256,7 +259,7 @@ def _earn_vote(
     if not status:
         return False
     for other in others:
-        with suppress(UnavailableError), Gateway(other.client_url, token) as gateway:
+        with suppress(UnavailableError), Gateway(other.client_url, token, member=other.name) as gateway:
             gateway.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
             (scratch / "member").rename(data_dir / "member")
             scratch.rmdir()
@@ -277,7 +280,7 @@ def _catch_up(
         # etcd answers clients only once it has applied the log up to its own arrival.
         while not (status := _status(me, token)):
             # Without a quorum we must step aside, or the others would count on a vote that we do not have.
-            has_quorum = any(is_serving(other.client_url, token) for other in others)
+            has_quorum = any(is_serving(other.client_url, token, other.name) for other in others)
             if not has_quorum or learner.poll() is not None or time.monotonic() > deadline:
                 return None
             # If the learner's own joining reached it in a snapshot, etcd overlooks that for 7 s. A restart is quicker.
