@@ -16,6 +16,7 @@ kept step. On the port of an agent that had exited, the same trick read a checkp
   A coordinator that has seen one member with a gate believes no etcd without one, and asks all members once before it believes the first.
 
 **The tests** are in `tests/integration/security/test_in_the_middle.py`. The tests that make frames by hand now give them tags (`tests/support/intruder.py`), and their assertions are unchanged.
+Nine of the new tests fail on 9c4015d. The two scripts now end with an error in their own stranger, which cannot parse the new frames. With that error caught, both pass.
 
 **What it costs.** The protocol is now version 10, so servers, agents and etcd members must be upgraded together. A frame is 28 bytes longer, and 44 with a payload. A connection takes one more small message each way, and no more round trips.
 Both ends pass once more over each payload, at about 20 GB/s on one core. Manifests of earlier releases name their agents by address alone, so their restores are cold. The gate no longer carries streams, which nothing used.

@@ -156,11 +156,13 @@ class Admin:
         step = check_step_if_named(step)
         return self.converse(lambda leader: verification.verify(leader, check_run_name(run), step, progress))
 
+    # `undo` is off for the reasons that cli/keep.py gives.
     def keep(self, run: str, step: int, *, undo: bool = False) -> None:
         """Exempt a committed step from retention, or with `undo`, leave it to retention again."""
         check_flags(undo=undo)
         self._change(Keep(check_run_name(run), check_step(step), not undo))
 
+    # `overwrite` is off for the reasons that cli/rewind.py gives.
     def rewind(self, run: str, step: int, *, overwrite: bool = False) -> None:
         """Make a step the latest. This fences the job, and deletes nothing."""
         check_flags(overwrite=overwrite)
@@ -170,6 +172,7 @@ class Admin:
         """Commit the run's newest snapshot or save, and return when that is done."""
         return self.converse(lambda leader: until_committed(leader, check_run_name(run)))
 
+    # `dry_run` and `lost` are off for the reasons that cli/rm.py gives.
     def remove(self, run: str, steps: Iterable[int], *, dry_run: bool = False, lost: bool = False) -> list[Checkpoint]:
         """Remove all of these checkpoints or none, and return their records.
 
@@ -187,6 +190,7 @@ class Admin:
 
         return self.converse(remove)
 
+    # `dry_run` is off for the reasons that cli/rm.py gives.
     def remove_run(self, run: str, *, dry_run: bool = False) -> list[Checkpoint]:
         """Remove all checkpoints of a run that nobody writes or reads, the kept ones too, and return their records."""
         check_run_name(run)
@@ -201,6 +205,7 @@ class Admin:
 
         return self.converse(remove)
 
+    # `undo` is off for the reasons that cli/drain.py gives.
     def drain(
         self, node: str, *, undo: bool = False, wait: bool = True, progress: Callable[[int], object] = _ignore
     ) -> None:
@@ -212,6 +217,7 @@ class Admin:
         if wait and not undo:
             self.converse(lambda leader: _until_drained(leader, node, progress))
 
+    # `undo` is off for the reasons that cli/maintenance.py gives.
     def maintenance(self, domain: str, *, seconds: float | None = None, undo: bool = False) -> None:
         """Announce that a failure domain will be away for this long. Only what has no margin left is then rebuilt."""
         if not isinstance(domain, str):
@@ -221,6 +227,7 @@ class Admin:
             refuse("seconds", "left out with `undo`", seconds)
         self._ask(AnnounceMaintenance(domain, None if undo else check_timeout(seconds, "seconds")), Done)
 
+    # The switches are off for the reasons that cli/recover.py gives.
     def recover(
         self,
         *,

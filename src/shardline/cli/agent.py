@@ -23,6 +23,9 @@ def agent(
     idle_seconds: Annotated[
         float, typer.Option(envvar="SHARDLINE_AGENT_IDLE_SECONDS", help="Exit after this long with no workers.")
     ] = 300,
+    # This keeps snapshots when a scheduler kills all of a job's processes. It is off because an agent that workers
+    # start should exit when they have gone. Turn it on in a service. Its gain was not measured. See
+    # journal/service-agent.md.
     stay: Annotated[
         bool,
         typer.Option("--stay", help="For a service: never exit, and take over from an agent that workers started."),

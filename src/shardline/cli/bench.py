@@ -33,12 +33,19 @@ def bench(
     readers: Annotated[str, Option(help=READERS_HELP)] = "12,24",
     saves: Annotated[int, Option(min=1, help="Saves to take, each of new bytes.")] = 3,
     workers_per_host: Annotated[int, Option(min=1, help="Workers that share an agent.")] = 8,
+    # This fits thousands of ranks on few machines. It is off because a host's ranks then share a GIL, which inflates
+    # the stall. Turn it on for the full count of workers. Its gain was not measured. See journal/benchmark-workload.md.
     threads: Annotated[bool, Option("--threads", help="A process for each host, not each rank.")] = False,
+    # This measures a restore from the hosts' memory. It is off so that restores measure the nodes. Turn it on to see a
+    # restart after a crash. With one host in six lost, that was 4.2 times as fast as capped nodes allow.
+    # See journal/overlap-and-warm-restores.md.
     warm: Annotated[float, Option(min=0, max=1, help=WARM_HELP)] = 0,
     trainer: Annotated[Trainer, Option(help=TRAINER_HELP)] = Trainer.IDLE,
     # Not the shared option: a SHARDLINE_STORE left in the shell must not aim a benchmark at a store in use.
     store: Annotated[str | None, Option(help="Use this store, and start none of our own.")] = None,
     nodes: Annotated[int, Option(min=2, help="Own store: storage nodes.")] = 6,
+    # This puts etcd's writes into the times. It is off because SQLite needs no further program. Turn it on to measure a
+    # store with a standby. It gains no speed. See journal/failover.md.
     etcd: Annotated[int, Option(min=0, help="Own store: etcd members, or 0 for SQLite.")] = 0,
     parent: Annotated[Path | None, Option("--dir", help="Own store: where its temporary folder goes.")] = None,
     machines: Annotated[int, Option(min=1, help="Machines that run this same command.")] = 1,

@@ -19,6 +19,8 @@ def coordinator(
     listen: Listen = "127.0.0.1:7000",
     advertise: Advertise = None,
     nodes: Annotated[int, typer.Option(min=2, help="How many storage nodes it should have, in all domains.")] = 2,
+    # With etcd a standby can take over: a save committed 2.2 s after the leader was killed. It is off because SQLite
+    # needs no further servers. Turn it on if the store must outlast a coordinator's machine. See journal/failover.md.
     etcd: Annotated[str | None, typer.Option(help="etcd's client URLs, with commas. Needed for a standby.")] = None,
     pin_seconds: Annotated[float, typer.Option(min=1, help="How long a silent reader keeps its checkpoint.")] = 600,
     metrics: Metrics = None,

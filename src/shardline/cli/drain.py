@@ -12,6 +12,8 @@ from shardline.cli.output import say
 def drain(
     node: Annotated[str, typer.Argument(help="Its name in `shardline status`. It may be down.")],
     store: Store,
+    # This keeps a node after all. It is off because it reverses the verb. Turn it on for a drain that was a mistake, or
+    # cannot end. Its gain was not measured. See journal/operators-verbs.md.
     undo: Annotated[bool, typer.Option("--undo", help="Put a node that is still draining back in service.")] = False,
     json: Json = False,
     timeout: Timeout = 30,

@@ -28,7 +28,11 @@ def import_(
     exclude: Annotated[
         list[str] | None, typer.Option(metavar="GLOB", help="Leave out the source's names that match. Repeatable.")
     ] = None,
+    # This lets a DCP folder be read. It is off because such a folder holds pickles. Turn it on if you know who wrote
+    # the folder. Its gain was not measured, and it has no journal entry.
     trust_pickle: Annotated[bool, typer.Option("--trust-pickle", help="Needed for a DCP folder.")] = False,
+    # This imports below a run's latest step. It is off because restarts would then resume from the import. Turn it on
+    # if they should. Its gain was not measured. See journal/jobs-and-runs.md.
     overwrite: Annotated[bool, typer.Option("--overwrite", help="Needed if the run has a higher step.")] = False,
     json: Json = False,
     timeout: Timeout = 30,

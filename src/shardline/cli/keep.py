@@ -13,6 +13,8 @@ def keep(
     run: Run,
     step: Annotated[int, typer.Argument(**STEP_BOUNDS)],
     store: Store,
+    # This frees a kept step's room. It is off because it reverses the verb. Turn it on once the step is not needed. Its
+    # gain was not measured. See journal/operators-verbs.md.
     undo: Annotated[bool, typer.Option("--undo", help="Leave it to retention again.")] = False,
     json: Json = False,
     timeout: Timeout = 10,

@@ -17,6 +17,8 @@ def maintenance(
     domain: Annotated[str, typer.Argument(help="A failure domain in `shardline status`.")],
     store: Store,
     duration: Annotated[str, typer.Option("--for", help="Such as 90s, 30m or 2h, and at most 8h.")] = "",
+    # This lets repair begin at once. It is off because it reverses the verb. Turn it on if the domain is back early, or
+    # will not be back. Its gain was not measured. See journal/repair-beside-jobs.md.
     undo: Annotated[bool, typer.Option("--undo", help="End the maintenance now.")] = False,
     json: Json = False,
     timeout: Timeout = 30,

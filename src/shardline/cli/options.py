@@ -13,6 +13,8 @@ _UNITS = {"": 1, "KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 2**10, "MiB": 2**
 
 Store = Annotated[str, typer.Option(envvar="SHARDLINE_STORE", help="The coordinators: shardline://host:port,...")]
 Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the store.")]
+# JSON can be parsed. It is off because people read tables more easily. Turn it on in a script. Its gain was not
+# measured, and it has no journal entry.
 Json = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 Run = Annotated[str, typer.Argument(help="The run's name.", callback=check_run_name)]
 Match = Annotated[list[str] | None, typer.Option(help="Only names like this, such as 'model.*'. Repeats.")]

@@ -15,11 +15,19 @@ from shardline.protocol.operator_api import Recovered
 
 def recover(
     store: Store,
+    # This ends a recovery that waits for nodes. It is off because those may be the only ones that know of a commit.
+    # Turn it on once they are gone for good. Its gain was not measured. See journal/whom-a-recovery-believes.md.
     force: Annotated[
         bool, typer.Option("--force", help="Go on without the nodes that do not answer. Their commits may be missed.")
     ] = False,
+    # This lets a recovery that would delete checkpoints go ahead. It is off so that nothing goes unasked. Turn it on
+    # once you have read the list. Its gain was not measured. See journal/whom-a-recovery-believes.md.
     yes: Annotated[bool, typer.Option("--yes", help="Agree to delete the checkpoints that recovery lists.")] = False,
+    # This shows the plan and changes nothing. It is off because the verb is there to act. Turn it on when in doubt. Its
+    # gain was not measured, and it has no journal entry.
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would happen, and change nothing.")] = False,
+    # This gives the nodes a new catalog. It is off because that catalog may be a copy beside a store that still runs.
+    # Turn it on after a deliberate move. Its gain was not measured. See journal/a-catalog-that-may-be-a-copy.md.
     move_catalog: Annotated[
         bool, typer.Option("--move-catalog", help="Recover into another catalog than the one that the nodes name.")
     ] = False,

@@ -17,6 +17,8 @@ def report(
     run: Run,
     store: Store,
     step: Step = None,
+    # These two choose another timeline than a committed save's, which is the one that is kept. Turn one on to explain a
+    # slow restore or a failed save. Their gain was not measured. See journal/timelines.md.
     restore: Annotated[bool, typer.Option("--restore", help="Draw the run's last restore.")] = False,
     failed: Annotated[bool, typer.Option("--failed", help="Draw the run's last failed save.")] = False,
     out: Annotated[Path | None, typer.Option(dir_okay=False, help="By default, such as RUN-save-100.html.")] = None,

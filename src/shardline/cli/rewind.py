@@ -13,6 +13,8 @@ def rewind(
     run: Run,
     step: Annotated[int, typer.Argument(**STEP_BOUNDS)],
     store: Store,
+    # This allows a second rewind to one step. It is off because a script that repeats the command would discard all the
+    # work since. Turn it on if you mean to. Its gain was not measured. See journal/continuing-a-run.md.
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Needed to go back to one step a second time.")
     ] = False,

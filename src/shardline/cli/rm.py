@@ -15,9 +15,15 @@ def rm(
     run: Run,
     store: Store,
     steps: Annotated[list[int] | None, typer.Argument(**STEP_BOUNDS)] = None,
+    # These three free the room of a whole run, or get a run past a step that is lost. They are off because they remove
+    # what nothing else may: the latest step, and kept ones. Turn on `--all` for a run that is over, `--lost` once its
+    # nodes are gone for good, and `--yes` when you have read the list. Their gain was not measured. See
+    # journal/removing-runs.md.
     all_: Annotated[bool, typer.Option("--all", help="Remove the whole run, with its kept steps.")] = False,
     lost: Annotated[bool, typer.Option("--lost", help="Give up steps that are lost, even the latest.")] = False,
     yes: Annotated[bool, typer.Option("--yes", help="Agree to --all or --lost.")] = False,
+    # This shows the plan and changes nothing. It is off because the verb is there to act. Turn it on when in doubt. Its
+    # gain was not measured, and it has no journal entry.
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Make every check, and remove nothing.")] = False,
     json: Json = False,
     timeout: Timeout = 10,

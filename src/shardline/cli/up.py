@@ -21,6 +21,8 @@ def up(
     domains: Annotated[
         int | None, typer.Option(min=1, help="Failure domains to deal the nodes into. By default, each is its own.")
     ] = None,
+    # With etcd a standby can take over: a save committed 2.2 s after the leader was killed. It is off because SQLite
+    # needs no further servers. On one machine, turn it on only to try a failover. See journal/failover.md.
     etcd: Annotated[int, typer.Option(min=0, help="etcd members. With none, the catalog is SQLite.")] = 0,
 ) -> None:
     """Run a whole store on this machine, until a signal stops it."""

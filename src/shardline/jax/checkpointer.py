@@ -40,6 +40,7 @@ class Checkpointer(shardline.Checkpointer):
             options["launch"] = _new_launch()
         super().__init__(store, run, rank=jax.process_index(), world_size=jax.process_count(), **options)
 
+    # `rewind` is off for the reasons that `shardline.Checkpointer.restore` gives.
     def restore(  # type: ignore[override]
         self, like: Tree, step: int | None = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
     ) -> tuple[int | None, Tree]:
@@ -79,6 +80,7 @@ class Checkpointer(shardline.Checkpointer):
     if TYPE_CHECKING:  # The base class takes only a mapping.
 
         def prepare(self, state: Any) -> None: ...
+        # `overlap` is off for the reasons that `shardline.Checkpointer.save` gives. See also journal/jax.md.
         def save(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
         def snapshot(self, step: int, state: Any, *, overlap: bool = False) -> Save: ...
 

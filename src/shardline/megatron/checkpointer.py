@@ -69,6 +69,7 @@ class Checkpointer(shardline.torch.Checkpointer):
             flat[_COMMON] = (common | {key: optimizer.state_dict() for key, optimizer in optimizers.items()},)
         return super().adapt(flat, overlap)
 
+    # `rewind` and `cast` are off for the reasons that `shardline.Checkpointer.restore` and `RestoreOptions` give.
     def load(
         self, state: Mapping[str, Any], step: int | None = None, *, rewind: bool = False, cast: bool = False
     ) -> dict[str, Any] | None:

@@ -36,9 +36,16 @@ class CheckpointManager(stock.CheckpointManager):
         store: str = ""
         """The coordinators, as shardline://host:port,... The default is $SHARDLINE_STORE."""
 
+        # With snapshots a failure costs a step or two, and not all the steps since the last save. They are off because
+        # each host then needs memory for six times its share. Turn them on if it has that, and its agent is a service.
+        # The gain was measured only without torchtitan, where 16.8 times fewer seconds a day were lost than with DCP
+        # every 20 minutes. See journal/lost-time.md and journal/snapshots.md.
         snapshot_interval: int = 0
         """Take a snapshot every so many steps between saves. 0 takes none."""
 
+        # This lets a job resume although its loader cannot be resharded. It is off because the job then trains on data
+        # that it has seen. Turn it on if that is better than not resuming. Its gain was not measured. See
+        # journal/torchtitan.md.
         restart_data_on_resize: bool = False
         """If the data-parallel size has changed, read the data from its beginning again instead of stopping."""
 

@@ -120,14 +120,25 @@ class Checkpointer:
         world_size: int,
         launch: str,
         host: str | None = None,
+        # This lets a launch read beside a running job, which it can never fence. It is off because a trainer must save.
+        # Turn it on in an evaluator. Its gain was not measured. See journal/jobs-and-runs.md.
         read_only: bool = False,
+        # This lets a job begin a run again. It is off because a job that forgot to restore would then replace the run's
+        # checkpoints. Turn it on for the one start that means to. Its gain was not measured. See
+        # journal/continuing-a-run.md.
         overwrite: bool = False,
         keep_last: int | None = None,
+        # These three keep older steps to go back to. They are off in a new run because each such step takes a
+        # checkpoint's room. Turn them on for milestones, or if damage to a model may show late. Their gain was not
+        # measured. See journal/operators-verbs.md for `keep_every`; the other two have no journal entry.
         keep_every: int | None = None,
         keep_hourly: int | None = None,
         keep_daily: int | None = None,
         commit_every: float = 1200,
         mirror: bool = True,
+        # This saves one rank's copy of tensors whose copies differ. It is off because such copies usually mean a wrong
+        # sharding, which would lose data. Name only tensors for which any copy will do. Its gain was not measured. See
+        # journal/comparing-copies.md.
         may_differ: Iterable[str] = (),
         stall_limit: float = 30,
         save_deadline: float = 600,
@@ -193,6 +204,10 @@ class Checkpointer:
         self._require_open()
         self._prepare(self.adapt(state, False))
 
+    # `overlap` hides the copy behind the next pass: a save then blocked for 4 to 6 ms, against 70 to 100 ms. It is off
+    # because the program must then leave its arrays alone until `wait_staged` returns. Turn it on if the loop can wait
+    # there before its optimizer steps. Under PyTorch it gains little for many small tensors: 56 to 67 ms, against 60 to
+    # 77. See journal/overlap-and-warm-restores.md and journal/guarding-overlapped-saves.md.
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
         """Copy the state to shared memory and return, while the agent uploads it. All ranks call this.
 
@@ -208,6 +223,7 @@ class Checkpointer:
         """
         return self._save(step, state, overlap, is_snapshot=False)
 
+    # `overlap` is off for the reasons that `save` gives.
     def snapshot(self, step: int, state: State, *, overlap: bool = False) -> Save:
         """Copy the state as `save` does, but leave it in the hosts' memory. This is cheap enough for every step.
 
@@ -257,6 +273,9 @@ class Checkpointer:
             return description
         return self._chooser.describe(step, partial(self._before_choosing, step, False))
 
+    # `rewind` makes a rollback outlast a crash. It is off because it aborts the run's saves and fences older launches.
+    # Turn it on to go back for good, as after a spike in the loss. Its gain was not measured. See
+    # journal/jobs-and-runs.md.
     def restore(
         self, state: State, step: int | None = None, *, rewind: bool = False, **options: Unpack[RestoreOptions]
     ) -> int | None:
@@ -339,6 +358,7 @@ class Checkpointer:
         return state
 
     @contextlib.contextmanager
+    # `rewind` is off for the reasons that `restore` gives.
     def pin(self, step: int | None = None, *, rewind: bool = False) -> Iterator[Pinned | None]:
         """Choose a checkpoint as `restore` does, and keep it readable for the `with` block. All ranks call this.
 

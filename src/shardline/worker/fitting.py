@@ -19,6 +19,10 @@ Rename = Mapping[str, str] | Callable[[str], str]
 class RestoreOptions(TypedDict, total=False):
     """How a restore treats a state that differs from the checkpoint. By default it converts and skips nothing."""
 
+    # These five let a job resume after its model has changed, or with `unexpected` tell it what it leaves out. The four
+    # that skip, convert, rename or cut are off because they would hide a wrong state, and `unexpected` is off because a
+    # rank may want only a part. Turn one on for the restart that follows such a change, or `unexpected` where each rank
+    # should take every name. Their gain was not measured. See journal/changed-states.md.
     missing: Literal["raise", "skip"]
     """What to do about names that the state has and the checkpoint lacks. A skipped entry keeps its value."""
     unexpected: Literal["ignore", "report", "raise"]

@@ -17,6 +17,9 @@ from shardline.rpc.host_address import describe_nearest_service, service_address
 from shardline.rpc.host_channel import LISTENER_VARIABLE, agent_address, unix_socket
 from shardline.worker.logs import log
 
+# With this, workers never start an agent that would die with their job. It is off because a host without the service
+# could then not save. Turn it on wherever the agent is a service. Its gain was not measured. See
+# journal/service-agent.md.
 REQUIRE_SERVICE_VARIABLE = "SHARDLINE_REQUIRE_SERVICE"
 _YES, _NO = ("1", "true", "yes", "on"), ("", "0", "false", "no", "off")
 _SERVICE_SECONDS = 30.0
