@@ -52,7 +52,7 @@ def verdict(copies: list[Copy], per_host: int) -> list[str] | str:
         for host, share in zip(hosts, plan.assignments.values(), strict=True):
             found = host.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in host.ranks])
             rows = np.union1d(np.flatnonzero(share.hashes), np.flatnonzero(host.is_bundled))
-            found[rows] = host.fingerprints([copies[rank].arena for rank in host.ranks], rows, step=1)
+            host.add_fingerprints(found, [copies[rank].arena for rank in host.ranks], rows, step=1)
             reports.append(host.report(found))
         return plan.copy_check.compare(*zip(*reports, strict=True))
     except InvalidInputError as error:
@@ -66,7 +66,7 @@ def verdict_box_by_box(copies: list[Copy]) -> list[str] | str:
         host = HostLayout([rank], [copy.layout])
         found = host.samples([copy.make(time.monotonic() + 600) or b""])
         whole = np.flatnonzero(unpack_layout(copy.layout).boxes.replicas[host._order] == 1)
-        found[whole] = host.fingerprints([copy.arena], whole, step=1)
+        host.add_fingerprints(found, [copy.arena], whole, step=1)
         samples.append(found[np.argsort(host._order)].tobytes())
     try:
         return plan_save(unpack_layout(each.layout) for each in copies).copy_check.compare(samples, [{}] * len(copies))

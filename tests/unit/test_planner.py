@@ -52,8 +52,8 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
         arenas = [copies[rank].arena for rank in ranks]
         found = packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
         uploads, hashes = (np.pad(each, (0, len(packing) - len(each))) for each in (share.uploads, share.hashes))
-        hashed = np.flatnonzero(hashes | packing.is_bundled)
-        found[hashed] = packing.fingerprints(arenas, hashed, step=1)
+        for rows in packing.batches(hashes):
+            packing.add_fingerprints(found, arenas, rows, step=1)
         reports.append(packing.report(found))
         for number, spans in enumerate(packing.segments(arenas, uploads), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())

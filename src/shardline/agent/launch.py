@@ -160,7 +160,7 @@ class HostLaunch:
         if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
             del self.saves.refusals[: excess + _REFUSALS_KEPT // 2]
             self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
-        self.saves.pack(is_leader_silent := self.trouble is not None)
+        await self.saves.pack(is_leader_silent := self.trouble is not None)
         self.act()
         host_status, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False

@@ -8,7 +8,7 @@ import numpy as np
 from shardline.errors import DataLossError, InvalidInputError
 from shardline.plan.boxes import Ints, Mask, Table
 from shardline.plan.fingerprints import differ
-from shardline.plan.layout import Holdings, Layout
+from shardline.plan.layout import Holdings, Layout, cut_rows
 from shardline.plan.ranks import name_ranks
 from shardline.plan.rows import Deviations, PlannedRows
 
@@ -29,7 +29,7 @@ class ReplicaPairs(Table):
 class CopyCheck:
     """Knows which copies of a plan must agree. It serves every save of that plan."""
 
-    def __init__(self, layout: Layout, rows: Ints, new_box: Mask, planned: PlannedRows) -> None:
+    def __init__(self, layout: Layout, rows: Ints, new_box: Mask, uploads: Mask, planned: PlannedRows) -> None:
         """In `rows`, identical boxes are adjacent, and `new_box` marks the first of each, which is the original."""
         boxes, copies = layout.boxes, rows[~new_box]
         originals = np.arange(len(boxes))
@@ -37,12 +37,19 @@ class CopyCheck:
         self.pairs = _pair(boxes, copies[boxes.may_differ[copies] == 0], originals)
         self._bundled = {each: _pair(boxes, np.r_[rows], originals) for each, rows in planned.bundle_rows.items()}
         self._tensors, self._planned = layout.tensors, planned
+        cut, edges = cut_rows(boxes), np.cumsum([0, *map(np.count_nonzero, planned.is_planned)])
+        self._balances: list[int] = np.diff(np.searchsorted(cut, edges)).tolist()
+        """How many balances follow each host's fingerprints. Only those of the holders that upload are added up."""
+        self._is_writer, self._writers = uploads[cut], _pair(boxes, cut[uploads[cut]], originals)
+        self._box_of_writer = np.unique(self._writers.originals, return_inverse=True)[1]
 
     def compare(self, samples: Sequence[bytes], deviations: Sequence[Deviations]) -> list[str]:
         """Take each host's fingerprints, and raise if a tensor's copies differ. Return warnings about plain values."""
-        if [8 * len(each) for each in self._planned.is_planned] != list(map(len, samples)):
+        rows = list(map(len, self._planned.is_planned))
+        if [8 * sum(each) for each in zip(rows, self._balances, strict=True)] != list(map(len, samples)):
             raise DataLossError("A host did not sample every box of its layout.")
-        by_host = [np.frombuffer(each, np.uint64) for each in samples]
+        split = (np.split(np.frombuffer(each, np.uint64), [count]) for each, count in zip(samples, rows, strict=True))
+        by_host, balances = zip(*split, strict=True)
         found = np.concatenate([each[rows] for each, rows in zip(by_host, self._planned.is_planned, strict=True)])
         # Each finding has pairs, a mask of those that differ, and for a bundle the ranks that hold this version.
         findings = [(self.pairs, differ(found[self.pairs.rows], found[self.pairs.originals]), list[int]())]
@@ -53,6 +60,12 @@ class CopyCheck:
         is_differing = np.zeros(len(self._tensors), np.bool_)
         for pairs, differs, _ in findings:
             is_differing[pairs.tensor[differs]] = True
+        # A sum cannot tell which writer is at fault, so it speaks only of tensors in which nothing else was found.
+        sums = np.zeros(len(self._writers), np.uint64)
+        np.add.at(sums, self._box_of_writer, np.concatenate(balances)[self._is_writer])
+        is_blend = (sums[self._box_of_writer] != 0) & ~is_differing[self._writers.tensor]
+        findings.append((self._writers, is_blend, []))
+        is_differing[self._writers.tensor[is_blend]] = True
         tensors, numbers = self._tensors, np.flatnonzero(is_differing).tolist()
 
         def describe(number: int) -> str:

@@ -56,17 +56,36 @@ def owned_parts(layout: Layout) -> Holdings:
     if not len(rows):
         return boxes
     shared = boxes[rows]
-    axis, parts = cuts(shared)
-    length = (shared.hi - shared.lo)[np.arange(len(rows)), axis]
+    parts = parts_of(shared, part_numbers(layout.tensors, shared))
+    lo, hi = boxes.lo.copy(), boxes.hi.copy()
+    lo[rows], hi[rows] = parts.lo, parts.hi
+    return replace(boxes, lo=lo, hi=hi)
+
+
+def part_numbers(tensors: list[Tensor], boxes: Holdings) -> Ints:
+    """Which part of its box each holder writes. A holder whose number is beyond the last part writes nothing."""
     # Starting at a replica picked by name spreads the shards that are too small for all to share.
-    names = np.array([zlib.crc32(tensor.name.encode()) for tensor in layout.tensors], np.int64)
-    first = (names[shared.tensor] * 0x61C88647 >> 20) + shared.lo.sum(axis=1) * 0x9E37 // 0x10000
-    first[shared.may_differ > 0] = 0  # so that all such boxes come from the same replica
-    part = np.minimum((shared.replica - first) % shared.replicas, parts)
+    names = np.array([zlib.crc32(tensor.name.encode()) for tensor in tensors], np.int64)
+    first = (names[boxes.tensor] * 0x61C88647 >> 20) + boxes.lo.sum(axis=1) * 0x9E37 // 0x10000
+    first[boxes.may_differ > 0] = 0  # so that all such boxes come from the same replica
+    numbers: Ints = (boxes.replica - first) % boxes.replicas
+    return numbers
+
+
+def parts_of(boxes: Holdings, numbers: Ints) -> Holdings:
+    """Shrink each box to its part of that number."""
+    (axis, parts), rows = cuts(boxes), np.arange(len(boxes))
+    length, part = (boxes.hi - boxes.lo)[rows, axis], np.minimum(numbers, parts)
     lo, hi = boxes.lo.copy(), boxes.hi.copy()
     hi[rows, axis] = lo[rows, axis] + length * np.minimum(part + 1, parts) // parts
     lo[rows, axis] += length * part // parts
     return replace(boxes, lo=lo, hi=hi)
+
+
+def cut_rows(boxes: Holdings) -> Ints:
+    """The rows of the boxes that are written in several parts."""
+    rows = np.flatnonzero(boxes.replicas > 1)
+    return rows[cuts(boxes[rows])[1] > 1] if len(rows) else rows
 
 
 def cuts(boxes: Holdings) -> tuple[Ints, Ints]:

@@ -71,7 +71,7 @@ def plan_save(hosts: Iterable[Layout], joins: bool = False) -> SavePlan:
     sizes = sizes_of(owned)
     uploads = np.zeros(len(owned), np.bool_)
     uploads[chosen] = sizes[chosen] > 0
-    copy_check = CopyCheck(layout, rows, new_box, planned)
+    copy_check = CopyCheck(layout, rows, new_box, uploads, planned)
     hashes = np.zeros(len(owned), np.bool_)
     hashes[copy_check.pairs.rows] = hashes[copy_check.pairs.originals] = True
     if (hashes & planned.are_joined()).any():

@@ -14,7 +14,6 @@ from shardline.format.records import Attempt, Checkpoint, Natural, Pin, ResumePo
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
-from shardline.plan.spot_checks import Spot
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import Origin
 
@@ -77,6 +76,8 @@ class UploadResult(msgspec.Struct):
     """`samples` has each bundle as its first rank holds it. These are the copies that differ, by bundle and rank."""
 
 
+Fingerprints = tuple[bytes, dict[int, dict[Rank, bytes]]]
+"""The `samples` and `deviations` of a part."""
 SnapshotOutcome = Literal["held", "staged"]
 
 
@@ -123,8 +124,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """The agent has been told to stop, and waits for this save or snapshot to be committed."""
     stall_seconds: float = 0
     """The longest that the call has held up any of the ranks."""
-    spots: list[Spot] = []
-    """Fingerprints of some of a snapshot's boxes. They are sent until the host hears that the snapshot is whole."""
+    fingerprints: Fingerprints | None = None
+    """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
 
 
 class SlowHost(msgspec.Struct):

@@ -17,7 +17,8 @@ from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 from prometheus_client.parser import text_string_to_metric_families
 from proxy import PUT, before_nodes, holding
 
-from integration.save.test_snapshots import begin, beyond_a_spot_check, crashing, snapshot
+from integration.save.test_snapshots import begin, crashing, snapshot
+from shardline import Admin
 from shardline.local.ports import Ports
 from shardline.worker.staging import Copy
 
@@ -121,13 +122,17 @@ def test_snapshots_are_counted_apart_from_saves_and_their_failed_commits_with_th
         expected = {"snapshots_total run held": 3, "snapshots_total run skipped": 1, "saves_total run skipped": 0}
         eventually(lambda: expected.items() <= scrape(coordinator.metrics_port).items())
 
-    with crashing(cluster.launch("differing", 2, mirror=False, commit_every=0.01)) as job:
-        assert (
-            outcome_of([ckpt.snapshot(1, {"w": beyond_a_spot_check(ckpt.rank)}) for ckpt in job.ranks]).status
-            == "staged"
-        )
-        expected = {"snapshots_total differing unmirrored": 1, "saves_total differing failed": 1}
-        eventually(lambda: expected.items() <= scrape(coordinator.metrics_port).items())
+    with crashing(cluster.launch("kept", 2, mirror=False, commit_every=0.01)) as job:
+        job.commit(1)
+        Admin(cluster.store, cluster.token, PATIENCE).keep("kept", 1)
+        assert snapshot(job, 1) == {"staged"}
+
+        def counts_each_failed_commit() -> bool:
+            failures = cluster.log(coordinator.name).count("Run 'kept' aborted step 1")
+            expected = {"snapshots_total kept unmirrored": 1, "saves_total kept failed": failures}
+            return failures > 0 and expected.items() <= scrape(coordinator.metrics_port).items()
+
+        eventually(counts_each_failed_commit)
 
 
 def test_an_agent_serves_metrics_and_logs_json(cluster: Cluster, tmp_path: Path) -> None:

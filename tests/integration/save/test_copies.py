@@ -59,7 +59,7 @@ def workers_see_a_difference(first: State, second: State) -> Callable[[int], boo
 
     def at(step: int) -> bool:
         made = [stager.plan(state, step).make(math.inf) for stager, state in zip(stagers, (first, second), strict=True)]
-        return bool(differ(*(np.frombuffer(each or b"", np.uint64) for each in made)).any())
+        return bool(differ(*(np.frombuffer(each or b"", np.uint64, len(first)) for each in made)).any())
 
     return at
 
@@ -104,15 +104,14 @@ def test_every_byte_of_a_small_replica_counts() -> None:
         assert workers_see_a_difference({"w": replica(same, 0)}, {"w": replica(other, 1)})(1)
 
 
-def test_a_lasting_difference_is_found_by_a_later_save(healthy: Cluster) -> None:
+@pytest.mark.parametrize("where", [4000, (5, 7), (-5, 7)], ids=["row", "first item", "last item"])
+@pytest.mark.parametrize("home", [np.asarray, on_device], ids=["host", "device"])
+def test_a_difference_that_no_sample_finds_fails_the_save(healthy: Cluster, where: Any, home: Any) -> None:
     same = tensor_of(1, LARGE)
-    states: list[State] = [{"w": replica(same, 0)}, {"w": replica(changed(same, 4000), 1)}]
-    steps = range(0, 10_000, 100)
-    seen = dict(zip(steps, map(workers_see_a_difference(*states), steps), strict=True))
-    assert set(seen.values()) == {False, True}
-    for is_seen, step in {is_seen: step for step, is_seen in seen.items()}.items():
-        with healthy.launch(secrets.token_hex(8), 2) as job:
-            assert job.save(step, states.__getitem__).status == ("failed" if is_seen else "committed")
+    states: list[State] = [{"w": replica(home(same), 0)}, {"w": replica(home(changed(same, where)), 1)}]
+    sees = workers_see_a_difference(*states)
+    with healthy.launch(secrets.token_hex(8), 2) as job:
+        assert_fails_for(job.save(next(step for step in range(1000) if not sees(step)), states.__getitem__), "w")
 
 
 def test_equal_copies_pass_whatever_their_strides_and_their_holders_budgets(healthy: Cluster) -> None:

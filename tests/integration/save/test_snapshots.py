@@ -183,8 +183,8 @@ def test_when_snapshots_need_every_arena_a_save_is_skipped_and_commit_waits(clus
     cluster.assert_restores("run", 5, named=True)
 
 
-def beyond_a_spot_check(rank: int) -> Any:
-    """Copies that are too large to be hashed whole for a snapshot, and that differ in one item. A commit finds it."""
+def beyond_a_sample(rank: int) -> Any:
+    """Copies that are too large for a worker to hash whole, and that differ in one item."""
     (array := np.zeros(BUDGET_BYTES + 8, np.int8))[12345] = rank
     return array
 
@@ -207,21 +207,40 @@ def test_a_snapshot_whose_copies_differ_fails_and_displaces_no_sound_one(
     healthy.assert_restores(run, 1)
 
 
-def test_in_a_state_of_many_tensors_copies_that_differ_are_found_in_turn_and_then_always(healthy: Cluster) -> None:
+@pytest.mark.parametrize(("hosts", "replicas"), [(1, 1), (2, 1), (1, 2), (2, 2)])
+def test_a_snapshot_whose_large_copies_differ_in_one_item_is_not_held(
+    healthy: Cluster, hosts: int, replicas: int
+) -> None:
+    def take(step: int, differs: bool) -> Outcome:
+        def state_of(rank: int) -> Any:
+            copied = Shard(array := beyond_a_sample(rank * differs), array.shape, (0,), rank % replicas, replicas)
+            return {"w": split(tensor_of(step), rank, 2), "copied": copied}
+
+        return outcome_of([ckpt.snapshot(step, state_of(ckpt.rank)) for ckpt in job.ranks])
+
+    with crashing(healthy.launch(run := f"one-item-{hosts}-{replicas}", 2, hosts)) as job:
+        assert take(1, differs=False).status == "held"
+        outcome = take(2, differs=True)
+        assert outcome.status == "failed" and "'copied' differs between ranks 0, 1" in outcome.reason
+    healthy.assert_restores(run, 1)
+
+
+def test_in_a_state_of_many_tensors_copies_that_differ_fail_every_snapshot(healthy: Cluster) -> None:
     same, statuses = {f"t{number}": np.zeros(1) for number in range(5000)}, []
     with crashing(healthy.launch("many", 2)) as job:
         for step in range(1, 13):
             states = [same | {"t7": np.full(1, float(rank))} for rank in range(2)]
             statuses.append(outcome_of([ckpt.snapshot(step, states[ckpt.rank]) for ckpt in job.ranks]).status)
-    assert statuses[3:] == ["failed"] * 9
+    assert statuses == ["failed"] * 12
 
 
 def test_snapshots_whose_copies_differ_stop_the_job_and_close_says_so(healthy: Cluster) -> None:
     def take(ckpt: Checkpointer, step: int) -> Save:
-        return ckpt.snapshot(step, {"same everywhere": beyond_a_spot_check(ckpt.rank)})
+        return ckpt.snapshot(step, {"same everywhere": beyond_a_sample(ckpt.rank)})
 
     job = healthy.launch("differing", 2)
-    assert outcome_of([take(ckpt, 1) for ckpt in job.ranks]).status == "held"
+    for save in [take(ckpt, 1) for ckpt in job.ranks]:
+        save.wait(PATIENCE)
     for ckpt in job.ranks:
         with pytest.raises(NotSavedError, match="same everywhere"):
             ckpt.close()

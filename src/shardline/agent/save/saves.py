@@ -11,7 +11,7 @@ from shardline.agent.save import mirror
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.memory import require_room_for_snapshots
 from shardline.agent.save.state import HostSaveState, Staging, StateOnHost
-from shardline.agent.save.upload import Uploader
+from shardline.agent.save.upload import Uploader, fingerprints
 from shardline.errors import DataLossError, ShardlineError, StagingError
 from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
@@ -65,8 +65,6 @@ class HostSaves:
         self._background = TaskScope()
         self._layout: HostLayout | None = None
         self._share_with_room = 0
-        self._suspect_turn: int | None = None
-        """The turn of a snapshot that has failed. Its tensors stay under check, so that later snapshots fail too."""
 
     def parts(self) -> list[HostSaveState]:
         return [*self.own.values(), *self.mirrors.parts]
@@ -99,7 +97,14 @@ class HostSaves:
         self.refusals.append(outcome)
         self._report_status(True)
 
-    def pack(self, is_leader_silent: bool) -> None:
+    async def pack(self, is_leader_silent: bool) -> None:
+        """Get the parts ready for `describe`. The leader hears of a snapshot's layout only with its fingerprints."""
+        self._pack(is_leader_silent)
+        while part := next((each for each in self.own.values() if each.lacks_fingerprints), None):
+            await self._take_fingerprints(part)
+            self._pack(is_leader_silent)
+
+    def _pack(self, is_leader_silent: bool) -> None:
         """A new snapshot is packed only while the leader answers, so that it can still fail at its deadline."""
         for part in list(self.own.values()):
             if is_leader_silent and part.attempt.is_snapshot and not part.may_be_whole:
@@ -108,7 +113,6 @@ class HostSaves:
                 try:
                     self._layout = part.pack(self._layout)
                     self._require_room(part)
-                    self._take_spots(part)
                 except StagingError as error:
                     self._give_up(part, str(error), is_invalid=not self._context.others_hold_memory(self._launch))
                 except Exception as error:
@@ -213,14 +217,16 @@ class HostSaves:
             part.stop_mirroring()
             part.partner, part.mirroring = partner, self._background.spawn(run())
 
-    def _take_spots(self, part: HostSaveState) -> None:
+    async def _take_fingerprints(self, part: HostSaveState) -> None:
         assert part.layout is not None
-        world_size = max((each.world_size for each in self._members()), default=1)
-        if part.attempt.is_snapshot and not part.status and world_size > 1:
-            samples = [each.staged.samples for each in part.stagings.values()]
-            turns = [part.sequence] if self._suspect_turn is None else [part.sequence, self._suspect_turn]
-            spots = part.layout.spots(list(part.arenas.values()), samples, part.attempt.step, turns, world_size)
-            part.spots = [] if part.is_overwritten else spots
+        stagings, world_size = part.stagings, max((each.world_size for each in self._members()), default=1)
+        try:
+            found = await fingerprints(part, part.layout.may_have_copies(world_size))
+        except Exception as error:
+            self._give_up(part, f"The state of {name_ranks(stagings)} was not hashed. {_explain(error)}")
+        else:
+            if part.stagings is stagings:  # otherwise one more worker has come, and it is packed again
+                part.fingerprints = found
 
     def _require_room(self, part: HostSaveState) -> None:
         """Check for memory at the first snapshot and when the state grows, before more arenas and mirrors take it."""
@@ -269,10 +275,6 @@ class HostSaves:
         if part.status and (part.status.outcome or outcome.status in ("failed", "skipped")):
             # A snapshot that was whole may have a mirror, from which it could still commit. So it has not "failed".
             outcome = SaveOutcome(attempt, part.status.outcome or "staged")
-        if outcome.is_invalid and part.spots and self._suspect_turn is None:
-            self._suspect_turn = part.sequence
-        if outcome.status in ("held", "staged") and part.sequence > (self._suspect_turn or 0) + ARENAS:
-            self._suspect_turn = None  # it was checked with the suspects, so the program has mended them
         del self.own[attempt]
         part.move(StateOnHost.DONE)
         if report and outcome.status == "failed":

@@ -9,9 +9,15 @@ from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.format.records import Attempt
 from shardline.format.timeline import HostTrace
-from shardline.plan.spot_checks import Spot
 from shardline.protocol.agent_api import Staged, Whole
-from shardline.protocol.coordinator_api import HostSave, PartFailure, SnapshotStatus, UploadGrant, UploadResult
+from shardline.protocol.coordinator_api import (
+    Fingerprints,
+    HostSave,
+    PartFailure,
+    SnapshotStatus,
+    UploadGrant,
+    UploadResult,
+)
 from shardline.rpc.host_channel import Arena
 from shardline.runtime import clock
 from shardline.states import transition
@@ -70,7 +76,7 @@ class HostSaveState:
         self.may_have_reported = False
         """Until an agent reports the upload, the save cannot commit, so this host may fail it without the leader."""
         self.status: SnapshotStatus | None = None
-        self.spots: list[Spot] = []
+        self.fingerprints: Fingerprints | None = None
         self.checksums: dict[Piece, int] = {}
         """The checksums of the mirror's pieces. The host that staged the bytes makes them."""
         self.partner = ""
@@ -103,6 +109,12 @@ class HostSaveState:
     def is_unusable(self) -> bool:
         return self.failure is not None and self.failure.serial is None
 
+    @property
+    def lacks_fingerprints(self) -> bool:
+        """Whether it is a snapshot that no leader is known to have compared, and that has yet to be hashed."""
+        is_packed = self.attempt.is_snapshot and self.state is not StateOnHost.STAGING
+        return is_packed and not (self.fingerprints or self.status or self.is_unusable)
+
     def move(self, state: StateOnHost) -> None:
         """Leaving a state ends the work that belongs to it."""
         self.state = transition(_NEXT, self.state, state)
@@ -111,7 +123,7 @@ class HostSaveState:
             if self.uploading:
                 self.uploading.cancel()
         if state in (StateOnHost.STAGING, StateOnHost.DONE):
-            self.layout, self.upload = None, None
+            self.layout, self.upload, self.fingerprints = None, None, None
             self.stop_mirroring()
 
     def stop_mirroring(self) -> None:
@@ -170,5 +182,5 @@ class HostSaveState:
             has_mirror_failed=self.has_mirror_failed,
             is_urgent=is_urgent,
             stall_seconds=max(each.stall_seconds for each in everyone),
-            spots=[] if self.status else self.spots,
+            fingerprints=None if self.status else self.fingerprints,
         )

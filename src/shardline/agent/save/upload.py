@@ -4,10 +4,8 @@ import asyncio
 from collections.abc import Callable
 
 import numpy as np
-from numpy.typing import NDArray
 
 from shardline.agent.context import AgentContext
-from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.state import HostSaveState
 from shardline.agent.save.warm_cache import StagedSegment
 from shardline.errors import CatalogLostError, UnavailableError
@@ -15,6 +13,7 @@ from shardline.format.records import SaveId
 from shardline.limits import RETRY_SECONDS, SEGMENTS_AT_ONCE
 from shardline.plan.boxes import Ints, Mask
 from shardline.protocol.coordinator_api import (
+    Fingerprints,
     GetUploadAssignment,
     LaunchId,
     NodeSet,
@@ -22,7 +21,6 @@ from shardline.protocol.coordinator_api import (
     UploadGrant,
     UploadResult,
 )
-from shardline.rpc.host_channel import Arena
 from shardline.runtime.tasks import maybe_in_thread, run_all
 from shardline.storage.writer import SegmentWriter
 
@@ -35,7 +33,7 @@ class Uploader:
         self._assignments: dict[tuple[bytes, bytes], UploadAssignmentReply] = {}
 
     async def upload(self, upload: UploadGrant, part: HostSaveState) -> UploadResult:
-        layout, stagings, arenas = part.layout, list(part.stagings.values()), list(part.arenas.values())
+        layout, arenas = part.layout, list(part.arenas.values())
         assert layout is not None
         assignment = await self._assignment(GetUploadAssignment(self._launch, upload.plan_digest, layout.digest))
         (span_recorder := part.span_recorder).begin("uploading")
@@ -46,10 +44,7 @@ class Uploader:
         )
         written = await writer.write_all(segments, assignment.first_segment, SEGMENTS_AT_ONCE)
         stored = {each.segment: StagedSegment(each.spans, each.checksums) for each in written}
-        found = layout.samples([staging.staged.samples for staging in stagings])
-        hashes = _unpack_bits(assignment.hashes, len(layout)) | layout.is_bundled
-        await _add_fingerprints(found, layout, arenas, hashes, upload.attempt.step)
-        samples, deviations = layout.report(found)
+        samples, deviations = await fingerprints(part, _unpack_bits(assignment.hashes, len(layout)))
         span_recorder.size = sum(segment.size for segment in stored)
         span_recorder.finish()
         if warm_address := self._context.warm_address:
@@ -68,15 +63,17 @@ class Uploader:
         return self._assignments[key]
 
 
-async def _add_fingerprints(
-    found: NDArray[np.uint64], layout: HostLayout, arenas: list[Arena], hashes: Mask, step: int
-) -> None:
-    """Add to `found` the fingerprints of the boxes that have copies, but are not declared as replicas."""
+async def fingerprints(part: HostSaveState, has_copies: Mask) -> Fingerprints:
+    """Return what the leader compares: the workers' fingerprints, completed with those of the staged bytes."""
+    layout, arenas = part.layout, list(part.arenas.values())
+    assert layout is not None
+    found = layout.samples([staging.staged.samples for staging in part.stagings.values()])
 
     async def add(rows: Ints) -> None:
-        found[rows] = await maybe_in_thread(layout.size_of(rows), layout.fingerprints, arenas, rows, step)
+        await maybe_in_thread(layout.size_of(rows), layout.add_fingerprints, found, arenas, rows, part.attempt.step)
 
-    await run_all(map(add, layout.batches(hashes)), len(arenas))
+    await run_all(map(add, layout.batches(has_copies)), len(arenas))
+    return layout.report(found)
 
 
 def _unpack_bits(bits: bytes, count: int) -> Mask:

@@ -13,8 +13,7 @@ from shardline.coordinator.status.traces import TraceBuilder
 from shardline.format.records import Attempt, ResumePoint, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_absent, name_ranks
-from shardline.plan.spot_checks import Spot
-from shardline.protocol.coordinator_api import HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
+from shardline.protocol.coordinator_api import Fingerprints, HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
 
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
@@ -36,7 +35,7 @@ class Part:
     holders: set[PartHolder] = field(default_factory=set)
     reports: dict[PartHolder, UploadResult] = field(default_factory=dict)
     """Each holder's last. A partner keeps repeating that of an earlier upload, which must not hide the owner's."""
-    spots: list[Spot] = field(default_factory=list)
+    fingerprints: Fingerprints | None = None
 
     def report_of(self, upload: UploadGrant | None) -> UploadResult | None:
         return next((each for each in self.reports.values() if each.upload == upload), None)
@@ -82,7 +81,7 @@ class SaveBarrier:
             self.failures[holder] = save.failure
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
-            part.spots = save.spots
+            part.fingerprints = save.fingerprints
             if save.report:
                 part.reports[holder] = save.report
 

@@ -13,7 +13,7 @@ from shardline.format.records import Checkpoint, Launch, Run, SaveId
 from shardline.format.segments import Segment
 from shardline.format.timeline import pack_timeline
 from shardline.limits import SECTION_BYTES
-from shardline.protocol.coordinator_api import UploadResult
+from shardline.protocol.coordinator_api import Fingerprints, UploadResult
 from shardline.runtime import clock
 from shardline.runtime.tasks import maybe_in_thread
 
@@ -32,8 +32,9 @@ async def commit(
     """This is a task of its own, so that the hosts still hear of a fence or a held snapshot while it waits."""
     assert save.plan and save.upload
     plan, stored_as = save.plan, SaveId(run, save.upload.serial)
-    sampled = sum(len(report.samples) for report in reports)
-    warnings = await maybe_in_thread(sampled, _check_reports, plan, reports, save.barrier.has_latecomers)
+    _require_assigned(plan, reports)
+    found = [(report.samples, report.deviations) for report in reports]
+    warnings = await compare_copies(plan, found, save.barrier.has_latecomers)
 
     # The hosts' data is durable, so the manifest may now point to it.
     segments = [segment for report in reports for segment in report.segments]
@@ -60,17 +61,24 @@ async def commit(
     save.move(StateOnLeader.COMMITTED)
 
 
-def _check_reports(plan: CachedPlan, reports: list[UploadResult], has_latecomers: bool) -> tuple[str, ...]:
-    """Raise unless each host has uploaded its assignment and the ranks' copies agree. Return the warnings."""
-    sizes = [share.size for share in plan.assignments.values()]
-    has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])
-    if has_gaps or sizes != [sum(segment.size for segment in report.segments) for report in reports]:
-        raise DataLossError("A host uploaded something other than its assignment.")
-    warnings = tuple(plan.copy_check.compare([each.samples for each in reports], [each.deviations for each in reports]))
+async def compare_copies(plan: CachedPlan, found: list[Fingerprints], has_latecomers: bool) -> tuple[str, ...]:
+    """Raise unless the ranks' copies agree, and return the warnings.
+
+    A snapshot must pass this before it is whole, so that none is held which its commit would refuse.
+    """
+    samples, deviations = zip(*found, strict=True)
+    warnings = tuple(await maybe_in_thread(sum(map(len, samples)), plan.copy_check.compare, samples, deviations))
     if warnings and has_latecomers:
         # A rank that missed the previous attempt may be making it only now, and so have staged older state.
         raise NotSavedError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")
     return warnings
+
+
+def _require_assigned(plan: CachedPlan, reports: list[UploadResult]) -> None:
+    sizes = [share.size for share in plan.assignments.values()]
+    has_gaps = any(segment.size % SECTION_BYTES for report in reports for segment in report.segments[:-1])
+    if has_gaps or sizes != [sum(segment.size for segment in report.segments) for report in reports]:
+        raise DataLossError("A host uploaded something other than its assignment.")
 
 
 def _learn_from_timeline(context: LeaderContext, barrier: SaveBarrier) -> bytes:

@@ -12,7 +12,7 @@ import numpy as np
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import SaveBarrier
-from shardline.coordinator.launch.commit import commit
+from shardline.coordinator.launch.commit import commit, compare_copies
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
@@ -21,7 +21,6 @@ from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_ranks
-from shardline.plan.spot_checks import require_equal_copies
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     GetUploadAssignment,
@@ -229,11 +228,14 @@ class Saves:
         barrier, now = save.barrier, clock.now()
         if outcome := save.refusal or barrier.failure:
             return outcome
-        if not await self._planner.plan(save, self.live.values()):
+        if not (plan := await self._planner.plan(save, self.live.values())):
             others = [each.barrier for each in self.live.values()]
             return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
-        if save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
-            require_equal_copies(spot for part in barrier.parts.values() for spot in part.spots)
+        if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
+            if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
+                return None
+            found = [barrier.parts[digest].fingerprints or (b"", {}) for digest in plan.assignments]
+            await compare_copies(plan, found, barrier.has_latecomers)
         if save.is_snapshot and not self._is_accepted:  # this fences older launches, and is needed only once
             token, intent = self._launch.token, self.membership.intent(barrier.resumed)
             if not await self._update(lambda run: rules.accept(run, token, save.attempt, intent)):
