@@ -9,8 +9,15 @@ from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.restore.host_restore import HostRestore, Reader
 from shardline.agent.tracing import SpanRecorder
 from shardline.agent.worker_channel import Call
-from shardline.errors import InvalidInputError, LaunchError, PinExpiredError, ShardlineError, UnavailableError
-from shardline.format.records import SaveId
+from shardline.errors import (
+    InvalidInputError,
+    LaunchError,
+    PinExpiredError,
+    RefusedError,
+    ShardlineError,
+    UnavailableError,
+)
+from shardline.format.records import GivenPin, SaveId
 from shardline.limits import RETRY_SECONDS
 from shardline.protocol.agent_api import Admitted, Contents, Resolve, Resolved
 from shardline.protocol.coordinator_api import ListSteps, OperationId, PutTrace, RestoreId, Steps
@@ -60,7 +67,7 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
             elif launch.view and launch.view.is_forgotten:
                 raise LaunchError(launch.view.fenced)
             elif launch.view and launch.view.awaits_upload:
-                call.still_waiting(None)
+                call.still_waiting(UnavailableError(launch.view.hindrance) if launch.view.hindrance else None)
     finally:
         worker.restore = None
     # The leader is about to fail any save that lacks a rank. Wait for that, or the worker would skip its next save.
@@ -74,11 +81,14 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
             f"Rank {worker.member.rank} came to this restore after its pin had expired, so it cannot be sure to get "
             "the step that the other ranks got. Start a new launch."
         )
+    worker.member.last_pin = GivenPin.of(pin)
     if (pin.asked_step, pin.is_rewind) != (request.step, request.rewind):
         raise InvalidInputError(
             f"Rank {worker.member.rank} asks to restore step={request.step}, rewind={request.rewind}, but another "
             f"rank asked for step={pin.asked_step}, rewind={pin.is_rewind}. All ranks must ask for the same."
         )
+    if pin.is_refused_by_store:
+        raise RefusedError(pin.refusal)
     if pin.refusal:
         raise LaunchError(pin.refusal) if launch.view.fenced else InvalidInputError(pin.refusal)
     call.answer(Resolved(pin))

@@ -2,19 +2,26 @@
 
 from base64 import b64decode
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
-from shardline.catalog.interface import Entry
+from shardline.catalog.interface import Entry, TooLargeError
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.runtime import clock
 
 PREFIX = "shardline/"
 
+REQUEST_BYTES_MAX = 1536 << 10
+"""What etcd takes in one transaction, unless it is started with another `--max-request-bytes`."""
+
 RETRY_SECONDS = 3.0
 """Long enough for most elections."""
 
 RETRY_PAUSE_SECONDS = 0.05
+
+_TOO_LARGE = "etcdserver: request is too large", "received message larger than max"
+"""etcd says the first before it proposes a write. gRPC says the second of one that is far too large to pass on."""
 
 _PROBE_KEY = "probe"
 """It is only ever read."""
@@ -35,6 +42,9 @@ class EtcdCatalog:
         self._token = token
         self._connect = connect
         self._preferred = 0  # only a hint, so threads may race on it
+        self._troubles: dict[int, str] = {}
+        """Each member's last error since any call succeeded. One that waits to start says for which other it does."""
+        self._has_gates = self._has_asked_all = False
 
     def get(self, key: str) -> Entry | None:
         return self._range({"key": _encode_key(key)}).get(key)
@@ -52,7 +62,12 @@ class EtcdCatalog:
         # it answers a read as soon as there is a new leader. On a slow disk, the read also keeps writes from piling up.
         self.get(_PROBE_KEY)
         # Sent again, a transaction that had succeeded would fail its own expectations and report None.
-        reply = self._call("kv/txn", request, repeatable=False)
+        try:
+            reply = self._call("kv/txn", request, repeatable=False)
+        except (InvalidInputError, UnavailableError) as error:
+            if any(words in str(error.__cause__ or error) for words in _TOO_LARGE):
+                raise TooLargeError(str(error)) from error
+            raise
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     def close(self) -> None:
@@ -70,16 +85,34 @@ class EtcdCatalog:
         while True:
             chosen, sent = self._preferred, False
             try:
-                with self._connect(self._endpoints[chosen], self._token) as gateway:
+                with self._connect(self._endpoints[chosen], self._token, needs_gate=self._has_gates) as gateway:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
                     require_safe_version(gateway.get("/version")["etcdserver"])
+                    self._require_no_impostor(gateway, chosen)
                     sent = True
-                    return gateway.call(method, request)
-            except UnavailableError:
+                    reply = gateway.call(method, request)
+                self._troubles = {}
+                return reply
+            except UnavailableError as error:
+                troubles = self._troubles = self._troubles | {chosen: str(error).rstrip(".")}
                 self._preferred = (chosen + 1) % len(self._endpoints)
                 if (sent and not repeatable) or clock.now() > deadline:
-                    raise
+                    raise UnavailableError(". ".join(troubles[each] for each in sorted(troubles))) from error
             clock.sleep(RETRY_PAUSE_SECONDS)
+
+    def _require_no_impostor(self, gateway: Gateway, chosen: int) -> None:
+        """If one member has a gate then all have, and what answers without one is a stranger on a member's port."""
+        if gateway.has_gate:
+            self._has_gates = True
+        elif not self._has_asked_all:
+            for endpoint in self._endpoints[:chosen] + self._endpoints[chosen + 1 :]:
+                with self._connect(endpoint, self._token) as other:
+                    with suppress(UnavailableError, InvalidInputError):
+                        other.get("/version")
+                    self._has_gates |= other.has_gate
+            self._has_asked_all = True
+        if self._has_gates and not gateway.has_gate:
+            raise UnavailableError(f"What answers at {self._endpoints[chosen]} is not a member that Shardline runs.")
 
 
 def _comparisons(key: str, expected: int | Entry) -> list[dict[str, Any]]:

@@ -8,6 +8,7 @@ from collections.abc import Collection, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
+from shardline.catalog import REQUEST_BYTES_MAX
 from shardline.coordinator import handlers
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.election.connectivity import Connectivity
@@ -26,6 +27,7 @@ from shardline.protocol import operator_api
 from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import DropRecordCopies, GetRecordCopies, RecordCopies
 from shardline.rpc.client import Client
+from shardline.rpc.config import named
 from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
@@ -66,8 +68,12 @@ class Leader:
         context = LeaderContext(leadership, client, self._background, settings.nodes)
         self._registry, self._records = context.registry, context.records
         self._records.location = settings.catalog
+        self._records.write_bytes_max = None if settings.is_catalog_embedded else REQUEST_BYTES_MAX
         self._tolerances, self._maintenance = context.tolerances, context.maintenance
         self._admission = context.registry.admission
+        self._admission.is_listed_by = lambda node_report: (
+            settings.address in node_report.coordinators or reach.was_called_by(node_report.process_id)
+        )
         self._repair = Repair(client, context.records, context.registry, context.manifest_store)
         self._collector = GarbageCollector(client, context.registry, context.manifest_store)
         self._handlers = handlers.Handlers(context, self._repair, settings.address, settings.pin_seconds)
@@ -97,7 +103,8 @@ class Leader:
             case api.NodeHeartbeat(name):
                 await self._registry.hear(request)
                 is_drained = name in self._records.store.drained if self._is_serving else None
-                return api.NodeHeartbeatReply(is_drained, len(self._registry.nodes))
+                was_down = name in self._records.store.drained_while_down
+                return api.NodeHeartbeatReply(is_drained, len(self._registry.nodes), was_down)
             case api.IsLeading(standby):
                 if standby and self.leadership_transfer.gives_way_to_caller(standby):
                     raise UnavailableError("the leader gives way to this standby")
@@ -244,13 +251,13 @@ class Leader:
             if terms and node in plan.heard:
                 await self._leadership.confirm()  # otherwise the terms may be those of our successor
                 with contextlib.suppress(ShardlineError):  # the next `recover` tries again
-                    await self._client.call(node.address, DropRecordCopies(sorted(terms)), Done)
+                    await self._client.call(named(node.name, node.address), DropRecordCopies(sorted(terms)), Done)
 
     async def _collect_record_copies(self) -> list[recovery.RecordHolder]:
         """Get the nodes' record copies. Refused nodes are asked too, since a foreign one may have a real one's name."""
 
         async def ask(name: str, address: str) -> recovery.RecordHolder:
-            reply = await self._client.call(address, GetRecordCopies(), RecordCopies)
+            reply = await self._client.call(named(name, address), GetRecordCopies(), RecordCopies)
             return recovery.RecordHolder(
                 name, address, {record_copy.key: record_copy for record_copy in reply.record_copies}
             )

@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from shardline.format.manifest import ManifestHeader
-from shardline.format.records import Attempt, Checkpoint, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
+from shardline.format.records import Attempt, Checkpoint, GivenPin, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
@@ -54,6 +54,7 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """The worker waits for the newest snapshot to be committed, and will then leave."""
     restores_begun: int = 0
     """Counted by the agent. A restore that raised before it asked the agent shows only in `restores_done`."""
+    last_pin: GivenPin | None = None
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -193,6 +194,10 @@ class Watch(Message):
     """For each rank that is connected, how long ago the agent last heard from it."""
     last_answered_at: float = 0
     """It repeats `answered_at` of the last answer, so the leader knows how old this request can be."""
+    uploaded: tuple[Natural, Natural] = (0, 0)
+    """The serial of the upload that the host last heard of, and how many bytes of it the nodes have taken."""
+    is_cut_off_from_nodes: bool = False
+    """The host finds this out only while a rescue depends on it."""
 
 
 class Use(enum.IntEnum):
@@ -267,7 +272,7 @@ class LaunchView(msgspec.Struct):
     unasked: list[int]
     pins: list[Pin]
     awaits_upload: bool
-    """The launch's next restore is waiting for another launch's save, which is making progress."""
+    """The launch's next restore is waiting for another launch's save or snapshot."""
     snapshots: list[SnapshotStatus] = []
     """The snapshots that hosts must keep. When one is no longer needed, its outcome moves to `outcomes`."""
     mirroring: Attempt | None = None
@@ -281,6 +286,8 @@ class LaunchView(msgspec.Struct):
     """The catalog has no record of the launch, so it can pin nothing for a restore."""
     barred_sequence: int = 0
     """The newest snapshot would replace a kept step. An agent that must stop does not wait for it or for older ones."""
+    hindrance: str = ""
+    """What the restore in `awaits_upload` waits for, unless that is making progress."""
 
 
 class Watched(Message):
@@ -290,6 +297,8 @@ class Watched(Message):
     """The address to which this host must send its part of the snapshot named in `view.mirroring`."""
     answered_at: float = 0
     """By the leader's clock."""
+    time_counts: bool = False
+    """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further."""
 
 
 class GetUploadAssignment(Message):
@@ -481,6 +490,8 @@ class NodeHeartbeatReply(Message):
     """None while the leader cannot know."""
     nodes: int = 0
     """How many nodes the leader has. In a large store, each node sends its heartbeats less often."""
+    was_down: bool = False
+    """The node was down when its drain ended, and so keeps its files."""
 
 
 class Heartbeat(Message):
@@ -495,6 +506,9 @@ class Heard(Message):
     is_leader: bool
 
 
+CALLERS_MAX = 32
+
+
 class Relay(Message):
     """From a client that cannot reach the leader, to a standby that can. Answered by `Relayed`."""
 
@@ -502,6 +516,8 @@ class Relay(Message):
     silence_seconds: Annotated[float, msgspec.Meta(ge=0, le=RELAY_SECONDS_MAX)]
     is_passed_on: bool = False
     """Only one hop is allowed, or two standbys that took each other for the leader would pass it back and forth."""
+    callers: Annotated[list[int], msgspec.Meta(max_length=CALLERS_MAX)] = []
+    """The `process_id` of some nodes that have called the standby. They show that it is of the leader's store."""
 
 
 class Relayed(Message):

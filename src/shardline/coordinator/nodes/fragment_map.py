@@ -1,5 +1,6 @@
 """Which nodes hold which fragments of some segments. A map never changes and does no I/O, so threads may use it."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
@@ -14,7 +15,7 @@ from shardline.format.records import SaveId
 from shardline.format.segments import K_MAX, M_MAX, Segment
 from shardline.plan.boxes import Ints, Mask
 from shardline.protocol.listing import DAMAGED, Bits, unpack_holdings
-from shardline.storage.redundancy import fragments_per_domain, tolerated_losses, well_placed
+from shardline.storage.redundancy import fragments_per_domain, room_for, tolerated_losses, well_placed
 
 _INTACT_BITS = np.uint32((1 << DAMAGED) - 1)
 
@@ -146,6 +147,12 @@ class FragmentMap:
         is_stuck = ((self._bits & _INTACT_BITS) > 0) & ~is_writable[self._holders]
         left = np.maximum(limits - free[np.append(sites.domain_numbers, -1)[self._holders]], 0)
         room += np.minimum(self._by_domain(np.add, is_stuck.astype(np.int64)), left).sum(axis=0)
+        # A second copy of a fragment fills no place, so count only the copies that repair takes to be in place.
+        if len(irregular := np.flatnonzero(self.has_duplicates())):
+            places = [self.places[node] for node in set(writable) & set(self.nodes)]
+            for column, held in zip(irregular.tolist(), self.only(irregular).intact(), strict=True):
+                usable = {*places, *((node, self.domains[node]) for node in held.values())}
+                room[column] = room_for(limits[column], Counter(domain for _, domain in usable).values())
         short: Ints = np.maximum(widths - room, 0)
         return short
 
@@ -165,10 +172,18 @@ class FragmentMap:
         is_so: Mask = np.bitwise_count(held).sum(axis=0) != np.bitwise_count(np.bitwise_or.reduce(held))
         return is_so
 
+    def shares_a_fragment_with(self, other: "FragmentMap") -> bool:
+        """Both maps are of the same segments, `among` different nodes."""
+        return bool((np.bitwise_or.reduce(self._bits) & np.bitwise_or.reduce(other._bits) & _INTACT_BITS).any())
+
     def intact(self) -> list[dict[int, str]]:
         """For each segment, node addresses by fragment index, with one fragment per node and `limits` per domain."""
         rows = zip(self.segments, self._list(self._bits & _INTACT_BITS), strict=True)
         return [well_placed(holders, self.domains, self.limits[segment.width]) for segment, holders in rows]
+
+    def intact_copies(self) -> list[list[tuple[int, str]]]:
+        """For each segment, the index and address of every intact copy of a fragment."""
+        return self._list(self._bits & _INTACT_BITS)
 
     def damaged(self) -> list[dict[int, str]]:
         return list(map(dict, self._list(self._bits & ~_INTACT_BITS)))
