@@ -2,7 +2,7 @@
 
 import msgspec
 
-from shardline.format.records import Attempt, Natural, Pin, ResumePoint, SaveOutcome
+from shardline.format.records import Attempt, Natural, Pin, RestoreMark, ResumePoint, SaveOutcome
 from shardline.plan.boxes import Tensor
 from shardline.protocol.coordinator_api import CommitFailure, LaunchId, LaunchMember, SnapshotStatus, Steps, Successor
 from shardline.protocol.messages import Done, Failure, Message
@@ -48,6 +48,8 @@ class Staged(Message):
     """What an earlier agent has said of this snapshot."""
     stall_seconds: float = 0
     """How long the call held the trainer up. With `overlap`, that leaves the copy out."""
+    restore_by_another: RestoreMark | None = None
+    """The last restore that the process had made, if that was through another Checkpointer of the same ranks."""
 
 
 class Refused(Message):

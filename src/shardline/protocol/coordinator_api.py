@@ -10,7 +10,18 @@ from typing import Annotated, Literal
 import msgspec
 
 from shardline.format.manifest import ManifestHeader
-from shardline.format.records import Attempt, Checkpoint, GivenPin, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
+from shardline.format.records import (
+    Attempt,
+    Checkpoint,
+    GivenPin,
+    Natural,
+    Pin,
+    RestoreMark,
+    ResumePoint,
+    SaveId,
+    SaveOutcome,
+    Step,
+)
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
@@ -125,6 +136,8 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """The agent has been told to stop, and waits for this save or snapshot to be committed."""
     stall_seconds: float = 0
     """The longest that the call has held up any of the ranks."""
+    restores_by_others: dict[Rank, RestoreMark] = {}
+    """The `restore_by_another` of each rank that has one."""
     fingerprints: Fingerprints | None = None
     """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
 

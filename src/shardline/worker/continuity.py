@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from shardline.errors import InvalidInputError, NotSavedError
-from shardline.format.records import ResumePoint, SaveOutcome
+from shardline.format.records import RestoreMark, ResumePoint, SaveOutcome
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
 from shardline.rpc.config import parse_store
 
@@ -21,6 +21,8 @@ class ProcessMemory:
     def __init__(self) -> None:
         self.cells = np.zeros(5, np.int64)
         """An array, so that DCP's background process can share it. It has `last_writer` and then `point`."""
+        self.last_restores: dict[int, RestoreMark] = {}
+        """By the world size of the launch that made it."""
 
     @property
     def last_writer(self) -> int:
@@ -52,6 +54,8 @@ class Continuity:
         """What this rank resumed from, by save number. While it is None, the process's last point is used."""
         self._run_has_checkpoints = False
         self._may_be_accepted = False
+        self._epoch = self._world_size = 0
+        self._mark_at_joining: RestoreMark | None = None
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
 
     @property
@@ -65,6 +69,16 @@ class Continuity:
         """Why the leader has refused a save, unless the rank has resumed from something else since."""
         return self._refusal[1] if self._refusal and self._refusal[0] == self.points else ""
 
+    @property
+    def restore_by_another(self) -> RestoreMark | None:
+        """The process's last restore, if another launch of as many ranks has made it since this one joined.
+
+        That may be a rollback, so saves from before it must not join those from after it. A launch of another size
+        does not count. It may be an evaluator on one rank, and the ranks would then never agree again.
+        """
+        mark = self._memory.last_restores.get(self._world_size)
+        return mark if mark and mark != self._mark_at_joining and mark.epoch != self._epoch else None
+
     def not_saved(self, message: str) -> NotSavedError:
         return (InvalidSaveError if self.refusal else NotSavedError)(message)
 
@@ -73,13 +87,16 @@ class Continuity:
             return self.refusal
         return self.refusal or why_not_continuing(self._run, step, self.points)
 
-    def note_joined(self, epoch: int, is_writer: bool, run_has_checkpoints: bool) -> None:
+    def note_joined(self, epoch: int, world_size: int, is_writer: bool, run_has_checkpoints: bool) -> None:
+        self._epoch, self._world_size = epoch, world_size
+        self._mark_at_joining = self._memory.last_restores.get(world_size)
         self._run_has_checkpoints = run_has_checkpoints
         if is_writer:
             self._memory.last_writer = epoch
 
-    def note_restore(self, point: ResumePoint | None) -> None:
+    def note_restore(self, number: int, point: ResumePoint | None) -> None:
         """The point is None if the restore has raised."""
+        self._memory.last_restores[self._world_size] = RestoreMark(self._epoch, number)
         self._own = self._own or {}
         if point:
             self._own[point.serial], self._refusal = point, None

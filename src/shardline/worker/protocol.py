@@ -86,7 +86,9 @@ class WorkerProtocol:
 
     def admit(self, admitted: api.Admitted) -> None:
         self.member.epoch = admitted.epoch
-        self.continuity.note_joined(admitted.epoch, not self.member.read_only, admitted.run_has_checkpoints)
+        self.continuity.note_joined(
+            admitted.epoch, self.member.world_size, not self.member.read_only, admitted.run_has_checkpoints
+        )
 
     def begin_save(self, save: Save, is_snapshot: bool = False) -> Flight | SaveOutcome:
         """Put the save in flight, or skip it and return that outcome. Raise if the program must be stopped."""
@@ -119,7 +121,7 @@ class WorkerProtocol:
             points = self.continuity.points
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
             staged.sequence, staged.generation = flight.sequence, arena.generation
-            staged.stall_seconds = flight.stall_seconds
+            staged.stall_seconds, staged.restore_by_another = flight.stall_seconds, flight.restore_by_another
             flight.staged = staged, arena
             self.flights.move(flight, StateOnWorker.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
@@ -176,7 +178,7 @@ class WorkerProtocol:
 
     def end_restore(self, point: ResumePoint | None) -> None:
         """The point is None if the restore raises. `close` then still commits the newest snapshot, or says why not."""
-        self.continuity.note_restore(point)
+        self.continuity.note_restore(self.member.restores_done, point)
         self.forget_failures()
         self._committed_steps.clear()
         self.end_description()
@@ -257,6 +259,7 @@ class WorkerProtocol:
     def _new_flight(self, save: Save, is_snapshot: bool) -> Flight:
         self._sequence += 1
         flight = Flight(save, *self._attempts.begin(save.step, is_snapshot), self._sequence)
+        flight.restore_by_another = self.continuity.restore_by_another
         if is_snapshot:
             self._last_snapshot = flight
         else:

@@ -10,7 +10,8 @@ import msgspec
 
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.status.traces import TraceBuilder
-from shardline.format.records import Attempt, ResumePoint, SaveOutcome
+from shardline.errors import InvalidInputError
+from shardline.format.records import Attempt, RestoreMark, ResumePoint, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_absent, name_ranks
 from shardline.protocol.coordinator_api import Fingerprints, HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
@@ -62,6 +63,7 @@ class SaveBarrier:
         self._restored_until: float | None = None
         self._unequal_until: float | None = None
         self._staged: set[int] = set()
+        self._restores_by_others: dict[int, RestoreMark] = {}
         self._part_of: dict[int, bytes] = {}
         self._plan_digest: bytes | None = None
 
@@ -74,6 +76,7 @@ class SaveBarrier:
         self.has_latecomers |= save.latecomers > 0
         self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
+        self._restores_by_others.update(save.restores_by_others)
         if save.latecomers < len(save.ranks):
             self._late_until = None
         holder = PartHolder(agent, save.is_mirror)
@@ -98,6 +101,18 @@ class SaveBarrier:
     @property
     def failure(self) -> SaveOutcome | None:
         return next((each.outcome for each in self.failures.values()), None)
+
+    def require_one_try(self) -> None:
+        """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after."""
+        marks = self._restores_by_others
+        if marks and (len(marks) < len(self._staged) or len(set(marks.values())) > 1):
+            newest = max(marks.values(), key=msgspec.structs.astuple)
+            after = {rank for rank, mark in marks.items() if mark == newest}
+            raise InvalidInputError(
+                f"Step {self.attempt.step} was saved by {name_ranks(self._staged - after)} before a restore through "
+                f"another Checkpointer or a StorageReader, and by {name_ranks(after)} after it. That could mix two "
+                "tries at the step. All ranks must save and restore alike."
+            )
 
     def layout_digests(self) -> list[bytes]:
         return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))

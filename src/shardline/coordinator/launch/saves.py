@@ -347,6 +347,7 @@ class Saves:
         if not (plan := await self._planner.plan(save, self.live.values())):
             others = [each.barrier for each in self.live.values()]
             return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
+        barrier.require_one_try()
         if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
                 return None
