@@ -224,8 +224,9 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
-            case api.Refused(outcome):
-                launch.saves.refuse(outcome)
+            case api.Refused(last, earlier):
+                for outcome in (*earlier, last):
+                    launch.saves.refuse(outcome)
             case api.Closing():
                 worker.member.is_closing = True
                 launch.report_status(urgently=True)

@@ -56,6 +56,8 @@ class Refused(Message):
     """This rank will never stage the attempt."""
 
     outcome: SaveOutcome
+    earlier: list[SaveOutcome] = []
+    """The refusals that the worker has held back while the agent was not reading."""
 
 
 class Closing(Message):

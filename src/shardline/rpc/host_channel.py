@@ -99,9 +99,16 @@ class Channel(Generic[M]):
         self._decoder = decoder
         self.outbox: deque[tuple[bytes, list[SharedMemory]]] = deque()
 
-    def send(self, message: Message, memory: SharedMemory | None = None) -> None:
+    @property
+    def is_crowded(self) -> bool:
+        """Whether the other end has left much unread. The kernel says so once a quarter of the socket is full."""
+        (writable := select.poll()).register(self.socket, select.POLLOUT)
+        return bool(self.outbox) or not writable.poll(0)
+
+    def send(self, message: Message, memory: SharedMemory | None = None, saves_room: bool = False) -> None:
+        """With `saves_room`, all but a short message travels in memory of its own, and not in the socket."""
         packet, attached = msgspec.msgpack.encode(message), [memory] if memory else []
-        if len(packet) > _PACKET_BYTES_MAX:
+        if len(packet) > (KIB if saves_room else _PACKET_BYTES_MAX):
             attached.append(SharedMemory(os.memfd_create("shardline-message")))
             with open(attached[-1].fd, "wb", closefd=False) as file:  # a mapping would need a second descriptor
                 file.write(packet)

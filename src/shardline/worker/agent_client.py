@@ -11,6 +11,7 @@ import socket
 import threading
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -18,6 +19,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from shardline.errors import ShardlineError, UnavailableError
+from shardline.format.records import SaveOutcome
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS, WORKER_HEARTBEAT_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
@@ -35,6 +37,7 @@ C = TypeVar("C")
 
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
 
+_HELD_BACK_MAX = 4096
 _LOSSES_MIN = 3
 """A read gives up on agents that keep dying only once it has lost this many connections with no block between them."""
 
@@ -58,6 +61,7 @@ class AgentClient:
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
         self._calls = 0
+        self._held_back: deque[SaveOutcome] = deque(maxlen=_HELD_BACK_MAX)
         self._last_loss = ""
         self._send_error: OSError | None = None
         """Why this worker has hung up, if the fault was its own. The listening thread cannot see that."""
@@ -91,7 +95,7 @@ class AgentClient:
         with self.lock:
             if self._channel:
                 try:
-                    self._channel.send(message, memory)
+                    self._send_or_hold_back(self._channel, message, memory)
                 except OSError as error:
                     self._send_error = None if isinstance(error, ConnectionError) else OSError(*error.args)
                     self._hang_up()
@@ -141,6 +145,26 @@ class AgentClient:
         self._copy_thread.close()
         # The caller may have the lock, and the thread cannot end then.
         self._thread.join(CONTROL_SECONDS)
+
+    def _send_or_hold_back(
+        self, channel: Channel[api.FromAgent], message: Message, memory: SharedMemory | None
+    ) -> None:
+        """Keep room in the socket for `Staged`. In the outbox it would die with this process, after `save` returned.
+
+        While the agent does not read, only refusals and heartbeats can pile up. So refusals wait here, and go as one
+        message ahead of the next of another kind.
+        """
+        is_crowded = channel.is_crowded
+        if isinstance(message, api.Refused):
+            self._held_back.append(message.outcome)
+        if is_crowded and isinstance(message, api.Refused | api.Alive):
+            return
+        if self._held_back:
+            *earlier, last = self._held_back
+            self._held_back.clear()
+            channel.send(api.Refused(last, earlier), saves_room=is_crowded)
+        if not isinstance(message, api.Refused):
+            channel.send(message, memory, saves_room=is_crowded)
 
     def _begin_asking(self, make: Callable[[int], api.Ask]) -> api.Ask:
         self._calls += 1
@@ -205,20 +229,23 @@ class AgentClient:
     def _converse(self, channel: Channel[api.FromAgent]) -> None:
         with self.lock:
             self._channel = channel
+            self._held_back.clear()
             self.protocol.repeat()
             if self._ask:
                 self.send(self._ask)
         poller = select.poll()
         last_heartbeat = time.monotonic()
         while not self._closed.is_set:
-            poller.register(channel.socket, select.POLLIN | (select.POLLOUT if channel.outbox else 0))
+            poller.register(
+                channel.socket, select.POLLIN | (select.POLLOUT if channel.outbox or self._held_back else 0)
+            )
             poller.poll(WORKER_HEARTBEAT_SECONDS * 1000)
             while received := channel.receive():
                 self._take(*received)
             with self.lock:
                 channel.flush()
-                if not channel.outbox and time.monotonic() - last_heartbeat >= WORKER_HEARTBEAT_SECONDS:
-                    channel.send(api.Alive())
+                if self._held_back or time.monotonic() - last_heartbeat >= WORKER_HEARTBEAT_SECONDS:
+                    self._send_or_hold_back(channel, api.Alive(), None)
                     last_heartbeat = time.monotonic()
 
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
