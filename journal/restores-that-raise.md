@@ -1,5 +1,7 @@
 # A restore that raises
 
+Since this was written, [a restore that raises on every rank discards nothing](bug-failed-restore-discards-held-snapshot.md).
+
 **Problem.** Every restore discarded the launch's snapshots, even one of a mistyped step. The job caught the error, closed without a word, and had lost every step since its last commit.
 
 **The rule now.** A restore discards nothing if the leader answers it with an error: the step is not there, or the rewind is refused. That is safe because all ranks get the same answer, so none has changed its state.

@@ -94,6 +94,9 @@ class SnapshotChecks:
             # Only a restore that was answered with an error leaves the snapshots alone.
             answered = [pin for pin in record.pins if pin.checkpoint or (pin.asked_step is None and not pin.refusal)]
             discarding = max([min(self._discarding[launch], record.restores), *(pin.number + 1 for pin in answered)])
+            if not answered:  # nor does one that has ended, and has returned on no rank
+                own = (each for each in self._history.restores if each.launch is launch and each.ended < math.inf)
+                discarding = min(discarding, max([record.rewound, *(each.number + 1 for each in own)]))
             self._discarding[launch] = discarding
             latest, outcome = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
             if outcome and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:

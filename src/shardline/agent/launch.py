@@ -130,8 +130,10 @@ class HostLaunch:
         """Whether the worker has staged something that this restore undoes, and that the leader has not ended yet."""
         upload = self.view.upload if self.view else None
         accepted = upload.attempt if upload and not upload.attempt.is_snapshot else None
-        is_fruitless = self.view and any(pin.number == number and pin.is_fruitless for pin in self.view.pins)
-        undone = (part for part in self.saves.own.values() if not (is_fruitless and part.status))
+        # Only a rewind ends a whole snapshot at once. Any other restore leaves it until some rank's call has returned.
+        pins = [pin for pin in self.view.pins if pin.number == number] if self.view else []
+        spares_snapshots = any(pin.is_fruitless or not pin.is_rewind for pin in pins)
+        undone = (part for part in self.saves.own.values() if not (spares_snapshots and part.status))
         return any(worker.member.rank in part.stagings and part.attempt != accepted for part in undone)
 
     def set_draining(self, is_draining: bool) -> None:

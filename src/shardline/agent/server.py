@@ -232,9 +232,9 @@ class Conversation:
                 launch.report_status(urgently=True)
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
-            case api.RestoreDone(count):
+            case api.RestoreDone(count, rolled_back):
                 self._stop_answering()
-                worker.member.restores_done = count
+                worker.member.restores_done, worker.member.rolled_back = count, rolled_back
                 launch.report_status(urgently=all(each.member.restores_done >= count for each in launch.present()))
             case api.Ask():
                 self._stop_answering()

@@ -118,6 +118,7 @@ class Copied(Message):
 
 class RestoreDone(Message):
     restores_done: int
+    rolled_back: Natural = 0
 
 
 class Admitted(Message):

@@ -51,6 +51,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     epoch: int = 0
     """Zero until the worker is admitted."""
     restores_done: int = 0
+    rolled_back: Natural = 0
+    """How many restores the rank had made when one last returned. That discards the snapshots from before it."""
     left: bool = False
     keep_every: Natural | None = None
     keep_hourly: Natural | None = None

@@ -49,8 +49,6 @@ class WorkerProtocol:
         self._attempts = Attempts()
         self._sequence = self._committed_sequence = 0
         self._is_restoring = False
-        self._rolled_back = 0
-        """How many restores the rank had made when one last returned. The snapshots from before that are discarded."""
         self._last_save: Flight | None = None
         self._last_snapshot: Flight | None = None
         self._last_not_skipped: Flight | None = None
@@ -75,7 +73,7 @@ class WorkerProtocol:
     def unsaved_snapshot(self) -> int | None:
         """The step of the last call to `snapshot`, unless a commit or a restore has come after it."""
         flight = self._last_snapshot
-        if flight is None or flight.attempt.restores < self._rolled_back:
+        if flight is None or flight.attempt.restores < self.member.rolled_back:
             return None
         return flight.attempt.step if flight.sequence > self._committed_sequence else None
 
@@ -181,15 +179,15 @@ class WorkerProtocol:
         self.continuity.note_restore(self.member.restores_done, point)
         self.forget_failures()
         self._committed_steps.clear()
-        self.end_description()
         if point:
-            self._rolled_back, self._last_whole = self.member.restores_done, None
+            self.member.rolled_back, self._last_whole = self.member.restores_done + 1, None
+        self.end_description()
 
     def end_description(self) -> None:
         """End a restore that has only looked at its checkpoint. It counts, but the rank has resumed from nothing."""
         self.member.restores_done += 1
         self._attempts, self._is_restoring = self._attempts.after_restore(), False
-        self._send(api.RestoreDone(self.member.restores_done), None)
+        self._send(api.RestoreDone(self.member.restores_done, self.member.rolled_back), None)
 
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
@@ -228,7 +226,7 @@ class WorkerProtocol:
         for flight in filter(None, [self._last_save, *snapshots[-1:]]):
             save, kind = flight.save, "snapshot" if flight.attempt.is_snapshot else "save"
             is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
-            is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self._rolled_back
+            is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self.member.rolled_back
             # Ranks need not agree on when to stop. The last snapshot that they all took has been committed.
             is_beyond_the_end = flight.attempt.is_snapshot and flight.lacks_stopped_ranks and self._last_whole
             is_excused = save._is_handled or is_covered or is_rolled_back or is_beyond_the_end
@@ -324,7 +322,7 @@ class WorkerProtocol:
     def _count(self, flight: Flight, outcome: SaveOutcome) -> None:
         """Count failures that are the program's fault. A skip or a failure in the store changes no count."""
         is_whole = outcome.status in ("held", "staged")
-        if outcome.attempt.restores < (self._rolled_back if is_whole else self.member.restores_done):
+        if outcome.attempt.restores < (self.member.rolled_back if is_whole else self.member.restores_done):
             return  # a restore has replaced that state, or has forgiven that failure
         if is_whole:
             self._last_whole = flight if flight.is_after(self._last_whole) else self._last_whole
@@ -347,5 +345,5 @@ class WorkerProtocol:
             failure = self._news.commit_failure
             reason = failure.outcome.reason if failure and failure.outcome.attempt == newest.attempt else self.fenced
             if not reason and newest.attempt.restores < self.member.restores_done:
-                reason = "A restore that raised has discarded it, or a part of it has been lost."
+                reason = "A restore that returned on another rank has discarded it, or a part of it has been lost."
             closing._settle(SaveOutcome(newest.attempt, "failed", reason or "A part of it has been lost."))

@@ -1,10 +1,14 @@
 """What a restore in the middle of a job does to its saves and snapshots."""
 
 import secrets
+from concurrent.futures import wait
 from typing import Any
 
 import pytest
-from harness import Cluster, outcome_of, split, tensor_of
+from harness import PATIENCE, Cluster, Job, in_background, outcome_of, split, tensor_of
+
+from integration.save.test_snapshots import crash, crashing, snapshot
+from shardline import Admin, Checkpointer, NotFoundError
 
 
 @pytest.mark.parametrize("verb", ["save", "snapshot"])
@@ -30,3 +34,47 @@ def test_an_evaluator_in_one_rank_s_process_costs_no_save(healthy: Cluster) -> N
         with healthy.launch(run, 1, read_only=True) as evaluator:
             assert evaluator.restore_tensor(tensor_of(1))[0] == 1
         assert outcome_of(saves + job.begin(2, ranks=[1])).status == "committed"
+
+
+def ask_for_a_wrong_name(ckpt: Checkpointer) -> None:
+    with pytest.raises(NotFoundError):
+        ckpt.restore({"no such name": None})
+
+
+@pytest.mark.parametrize("tries", [1, 2])
+def test_a_restore_that_raises_on_every_rank_discards_no_snapshot(healthy: Cluster, tries: int) -> None:
+    with crashing(healthy.launch(run := secrets.token_hex(8), 2)) as job:
+        job.commit(1)
+        assert snapshot(job, 50) == {"held"}
+        for _ in range(tries):
+            job.each(ask_for_a_wrong_name)
+    healthy.assert_restores(run, 50)
+
+
+def test_a_restart_waits_to_hear_that_the_other_ranks_have_died_of_the_first_one_s_error(healthy: Cluster) -> None:
+    with crashing(healthy.launch(run := secrets.token_hex(8), 2)) as job:
+        job.commit(1)
+        assert snapshot(job, 50) == {"held"}
+        ask_for_a_wrong_name(job.ranks[0])
+        crash(Job(job.ranks[:1]))
+        restart = in_background(lambda: healthy.assert_restores(run, 50))
+        assert not wait([restart], 1).done
+    restart.result(PATIENCE)
+
+
+def test_a_restore_that_returns_at_the_second_try_discards_the_snapshots(healthy: Cluster) -> None:
+    with crashing(healthy.launch(run := secrets.token_hex(8), 2)) as job:
+        job.commit(1)
+        assert snapshot(job, 50) == {"held"}
+        job.each(ask_for_a_wrong_name)
+        assert job.restore_tensor(tensor_of(1))[0] == 1
+    healthy.assert_restores(run, 1)
+
+
+def test_no_snapshot_is_committed_while_its_launch_restores(healthy: Cluster) -> None:
+    with healthy.launch(run := secrets.token_hex(8), 1) as job:
+        job.commit(1)
+        assert snapshot(job, 50) == {"held"}
+        with job.ranks[0].pin():
+            assert Admin(healthy.store, healthy.token, PATIENCE).flush(run).step == 1
+    assert healthy.steps(run) == [1]

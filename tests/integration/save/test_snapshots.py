@@ -157,11 +157,23 @@ def test_after_a_restore_that_raised_close_commits_the_last_snapshot_or_says_tha
         assert (described := job.ranks[0].describe()) and described.step == 1
     healthy.assert_restores("mistyped-step", 2)
 
-    with pytest.raises(NotSavedError, match="restore that raised has discarded"), healthy.launch("misfit", 1) as job:
+    with healthy.launch("misfit", 1) as job:
         job.commit(1)
         assert snapshot(job, 2) == {"held"}
         with pytest.raises(NotFoundError):
             job.ranks[0].restore({"no such name": None})
+    healthy.assert_restores("misfit", 2)
+
+    lucky, unlucky = (job := healthy.launch("half-a-misfit", 2)).ranks
+    job.commit(1)
+    assert snapshot(job, 2) == {"held"}
+    assert lucky.restore({"w": tensor_of(0)}) == 1
+    with pytest.raises(NotFoundError):
+        unlucky.restore({"no such name": None})
+    with pytest.raises(NotSavedError, match="restore that returned on another rank has discarded"):
+        unlucky.close()
+    lucky.close()
+    assert healthy.steps("half-a-misfit") == [1]
 
 
 def test_when_snapshots_need_every_arena_a_save_is_skipped_and_commit_waits(cluster: Cluster) -> None:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from shardline.coordinator.records.rules import Intent
 from shardline.format.records import GivenPin, Launch, ResumePoint, RetentionChange
-from shardline.limits import CONTROL_SECONDS, SILENT_WORKER_SECONDS
+from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, SILENT_WORKER_SECONDS
 from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
 
@@ -35,6 +35,8 @@ class Membership:
         self.digest: int | None = None
         """A digest of the members' nonces, set once every rank has joined. No member is removed after that."""
         self.closing: set[int] = set()
+        self.restores_done = self.rolled_back = 0
+        """The highest that any member has reported."""
         self.commit_every, self.save_deadline, self.wants_mirror = math.inf, 0.0, True
         self._agents: dict[int, _Agent] = {}
         self._agent_of: dict[int, int] = {}
@@ -63,6 +65,8 @@ class Membership:
             self.commit_every = min(self.commit_every, member.commit_every)
             self.save_deadline = max(self.save_deadline, member.save_deadline)
             self.wants_mirror &= member.mirror
+        self.restores_done = max(self.restores_done, member.restores_done)
+        self.rolled_back = max(self.rolled_back, member.rolled_back)
         if member.is_closing:
             self.closing.add(member.rank)
         if member.left:
@@ -159,7 +163,13 @@ class Membership:
 
     def have_finished_restore(self, number: int, launch: Launch) -> bool:
         everyone = self.members.values()
-        return len(everyone) == launch.world_size and all(each.left or each.restores_done > number for each in everyone)
+        are_done = all(each.left or each.is_closing or each.restores_done > number for each in everyone)
+        return len(everyone) == launch.world_size and are_done
+
+    def has_lost_a_host(self, now: float) -> bool:
+        """Whether the job has ended, and the host of some rank that never said so is silent."""
+        agents = {self._agent_of.get(rank, 0) for rank in self.members.keys() - self.departed} if self.departed else ()
+        return any(self.silence(agent, now) > LOST_HOST_SECONDS for agent in agents)
 
     def given_pins(self) -> list[GivenPin]:
         """The last pin that each rank has been given, oldest first."""

@@ -134,6 +134,9 @@ class Saves:
         """Like `awaits_hosts`, but it never gives up hosts that may have the rest of a snapshot, or a later one."""
         is_unheard = self._hosts_due is not None and self.membership.digest != self.record.roster
         is_fenced = rules.why_fenced(self._records.run(self._launch.run), self.record)
+        has_raised = self.membership.restores_done > self.membership.rolled_back
+        if has_raised and not is_fenced and any(map(self._may_be_given_back, self.live.values())):
+            return True  # the other ranks have yet to say whether their restores have raised too
         return is_unheard and not is_fenced and (self.awaits_hosts(now) or bool(self.uncommitted_snapshots()))
 
     @property
@@ -322,7 +325,9 @@ class Saves:
             return None
         # If only some ranks have restored, the others' snapshots look rolled back. Let the barrier diagnose that case.
         lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
-        if reason := fenced or ("" if lacks_ranks else rules.why_undone(self.record, save.attempt)):
+        if reason := fenced or (
+            "" if lacks_ranks or self._may_be_given_back(save) else rules.why_undone(self.record, save.attempt)
+        ):
             if not (fenced or save.is_snapshot):
                 return SaveOutcome(save.attempt, "failed", reason)
             # the fence or restore has closed it in the catalog
@@ -520,6 +525,13 @@ class Saves:
         save.barrier.trace_builder.fail(outcome.reason, self.membership.hosts, clock.now())
         operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
         self._context.recent_traces.keep(operation, save.barrier.trace_builder)
+
+    def _may_be_given_back(self, save: LeaderSave) -> bool:
+        """The hosts keep a snapshot that a restore has discarded until that restore returns, since it may raise."""
+        if save.state is StateOnLeader.COLLECTING:
+            return False
+        is_possible = rules.may_be_given_back(self.record, save.attempt, self.membership.rolled_back)
+        return is_possible and not self.membership.has_lost_a_host(clock.now())
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save

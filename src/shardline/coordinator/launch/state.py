@@ -240,7 +240,10 @@ class LaunchState:
                 number: self._owner_assignments[number] for number in self._owner_assignments.keys() & numbers
             }
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
-                await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
+                # A job that was killed in the middle of a rollback has gone back. One whose restore raised has not.
+                has_ended = not are_gone and self._membership.restores_done > max(spent)
+                rolled_back = self._membership.rolled_back if has_ended else None
+                await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent, rolled_back))
 
     def _awaits_members(self) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""

@@ -85,13 +85,19 @@ def why_undone(launch: Launch, attempt: Attempt) -> str:
     """Say why a restore by the same launch has cancelled this attempt, or return "".
 
     A restore discards the launch's earlier snapshots, unless it failed before it had chosen a checkpoint. A rewind
-    aborts the launch's earlier saves too.
+    aborts the launch's earlier saves too. If the restore then raises on all ranks, `release_pins` undoes the former.
     """
     if attempt.restores < launch.rewound:
         return f"The launch rewound the run before step {attempt.step} had committed."
     if attempt.is_snapshot and attempt.restores < launch.restores - launch.fruitless:
         return f"The launch restored, which discards its snapshot of step {attempt.step}."
     return ""
+
+
+def may_be_given_back(launch: Launch, attempt: Attempt, rolled_back: int) -> bool:
+    """Whether only restores that are still under way have discarded this snapshot. See `LaunchMember.rolled_back`."""
+    is_under_way = any(pin.number >= attempt.restores and not pin.is_fruitless for pin in launch.pins)
+    return is_under_way and attempt.is_snapshot and attempt.restores >= max(launch.rewound, rolled_back)
 
 
 def may_have_staged_work(run: Run, launch: Launch) -> bool:
@@ -381,9 +387,12 @@ def rewind(run: Run, step: int, overwrite: bool) -> None:
     run.next_epoch += 1
 
 
-def release_pins(run: Run, token: str, numbers: Collection[int]) -> None:
+def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: int | None = None) -> None:
+    """`rolled_back` is given if these restores have ended on every rank. Later snapshots then stay after all."""
     if launch := find_launch(run, token):
         launch.pins = [pin for pin in launch.pins if pin.number not in numbers]
+        if rolled_back is not None and all(pin.is_fruitless for pin in launch.pins):
+            launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound))
 
 
 def readable(run: Run) -> dict[int, Checkpoint]:
