@@ -130,8 +130,10 @@ class HostLaunch:
         """Whether the worker has staged something that this restore undoes, and that the leader has not ended yet."""
         upload = self.view.upload if self.view else None
         accepted = upload.attempt if upload and not upload.attempt.is_snapshot else None
-        is_fruitless = self.view and any(pin.number == number and pin.is_fruitless for pin in self.view.pins)
-        undone = (part for part in self.saves.own.values() if not (is_fruitless and part.status))
+        # Only a rewind ends a whole snapshot at once. Any other restore leaves it until some rank's call has returned.
+        pins = [pin for pin in self.view.pins if pin.number == number] if self.view else []
+        spares_snapshots = any(pin.is_fruitless or not pin.is_rewind for pin in pins)
+        undone = (part for part in self.saves.own.values() if not (spares_snapshots and part.status))
         return any(worker.member.rank in part.stagings and part.attempt != accepted for part in undone)
 
     def set_draining(self, is_draining: bool) -> None:
@@ -164,7 +166,7 @@ class HostLaunch:
         if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
             del self.saves.refusals[: excess + _REFUSALS_KEPT // 2]
             self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
-        self.saves.pack(is_leader_silent := self.trouble is not None)
+        await self.saves.pack(is_leader_silent := self.trouble is not None)
         self.act()
         host_status, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
