@@ -45,6 +45,8 @@ def run(
     bug: Plant = "",
     namespaces: Annotated[bool, typer.Option(help="Where possible. Partitions and full disks need them.")] = True,
     low_limits: Annotated[bool, typer.Option(help="Restore in rounds, and use the leader's threads.")] = False,
+    outages: Annotated[int, typer.Option(help="How many each store has, beside its other faults.")] = 0,
+    outage_seconds: Annotated[float, typer.Option(min=15, help="The longest. Most are close to 15 s.")] = 900,
 ) -> None:
     """Run stores on this machine under random faults. With a planted bug, stop once it is caught."""
     out.mkdir(parents=True)
@@ -62,6 +64,8 @@ def run(
         str(isolated),
         BUGS[bug].breaks if bug else "",
         str(len(folders)),
+        str(outages),
+        str(outage_seconds),
     ]
     stores = [subprocess.Popen([*command, each, str(seed * 100 + n), *arguments]) for n, each in enumerate(folders)]
     try:
@@ -74,7 +78,17 @@ def run(
 
 
 @app.command(hidden=True)
-def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_at: str, stores: int) -> None:
+def store(
+    folder: Path,
+    seed: int,
+    count: int,
+    kinds: str,
+    isolated: bool,
+    stop_at: str,
+    stores: int,
+    outages: int,
+    outage_seconds: float,
+) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     everyone, disks = names(folder.name.endswith("etcd"), "domains" in folder.name), folder / "disks"
     disks.mkdir(parents=True)
@@ -84,9 +98,11 @@ def store(folder: Path, seed: int, count: int, kinds: str, isolated: bool, stop_
     conductor, supervisor = Conductor(roles, seed, folder / _RECORD), Supervisor(commands, folder / "logs")
     faults = Faults(roles, conductor, supervisor, walls, disks)
     with supervisor.running():
-        is_working, bursts = conductor.start(), itertools.count()
+        is_working, bursts, outages_done = conductor.start(), itertools.count(), 0
         while is_working and (faults.count < count or _goes_on(conductor, faults.count, count, stores, folder.name)):
             is_working = faults.burst(f"{seed} {next(bursts)}", kinds.split(","))
+            while is_working and outages_done < min(outages, outages * faults.count // count):
+                is_working, outages_done = faults.outage(f"{seed} {outages_done}", outage_seconds), outages_done + 1
             if stop_at and any(each.promise == stop_at for each in check(conductor.history[:])):
                 return
         if is_working:

@@ -17,8 +17,10 @@ from history.record import SNAP, Launch
 
 _PREFIX = "snapshots: "
 _TICK_SECONDS = 0.1
-_RETRIES_SECONDS = 2.5
-"""A restart goes on without a snapshot only after three failed commits, which are 3 s apart in all."""
+_SILENCE_SECONDS = 5.0
+"""A fault this long can keep a host silent for the 10 s after which it is lost, since it must find the leader again."""
+_PATIENCE_SECONDS = 299.0
+"""For so long a restart waits for a store that can serve the last commit, but cannot make another."""
 _RESTART_SECONDS = 3.0
 """A process that is started again needs a moment, and the leader another to hear from it."""
 
@@ -114,6 +116,7 @@ class _Snapshots:
         if at < snapshot.began:
             return False
         newer = (each for each in self.saves if each.launch is not launch and each.began < at)
+        newer = (each for each in newer if not (each.lacks_a_rank or each.has_raised))  # those fence nobody
         if any(not self.model.is_older(each.launch, launch) for each in newer):
             return allow("snapshot of a launch that a newer one has fenced", True)
         bearable = 1 if launch.mirror and len(hosts) > 1 else 0
@@ -126,11 +129,12 @@ class _Snapshots:
         ]
         for began, end in waits:
             moments = [self._ailing_at(began + n * _TICK_SECONDS) for n in range(int((end - began) / _TICK_SECONDS))]
-            if sum(len(lost | hosts & each) > bearable for each in moments) * _TICK_SECONDS >= _RETRIES_SECONDS:
+            if sum(len(lost | hosts & each) > bearable for each in moments) * _TICK_SECONDS >= _SILENCE_SECONDS:
                 return allow("snapshot of which every copy was out of reach", True)
-            nodes = ([name for name in each if name.startswith(("node", "domain"))] for each in moments)
-            if sum(len(each) > 1 for each in nodes) * _TICK_SECONDS >= _RETRIES_SECONDS:
-                return allow("snapshot that met the loss of several storage nodes", True)
+        seconds = (snapshot.began + n for n in range(int(at - snapshot.began)))
+        full = (self._victims(each, each, "full disk") for each in seconds)
+        if sum(sum(name.startswith("node") for name in each) > 1 for each in full) >= _PATIENCE_SECONDS:
+            return allow("snapshot that met full disks for five minutes", True)
         return allow("snapshot that met a lost catalog", bool(self._victims(snapshot.began, at, *CATALOG_FAULTS)))
 
     def _ailing_at(self, moment: float) -> set[str]:

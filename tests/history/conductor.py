@@ -83,6 +83,10 @@ class Conductor:
                     if event.number == launch.rewind and event.step is not None:
                         self._rewound = event.step, len(self._commits[launch.run])
 
+    @property
+    def endings(self) -> int:
+        return len(self._endings)
+
     def expect(self, what: str, condition: Callable[[], object]) -> bool:
         if not (has_happened := happens(condition)):
             self.note(record.Stuck(f"waited {PATIENCE:.0f} s in vain for {what}"))

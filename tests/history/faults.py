@@ -81,6 +81,25 @@ class Faults:
             return False
         return self._conductor.expect_progress()
 
+    def outage(self, seed: str, seconds_max: float) -> bool:
+        """Take the store away for 15 s or more, just as a job with snapshots ends and is started again."""
+        draw, nodes, coordinators = random.Random(seed), self._roles.nodes, self._roles.named("coordinator")
+        seconds = 15 * (seconds_max / 15) ** (draw.random() ** 3)
+        spared = self._roles.domain(draw.choice(nodes))[1]
+        victims = {"all nodes": nodes, "most nodes": [each for each in nodes if each not in spared]}
+        victims |= {"coordinators": coordinators} | ({"network": []} if self._isolation else {})
+        target, endings = draw.choice(sorted(victims)), self._conductor.endings
+        if not self._conductor.expect("a job with snapshots to end", lambda: self._conductor.endings > endings):
+            return False
+        time.sleep(draw.uniform(0, 0.3))
+        with self._fault("outage", target, victims[target], ["the store"]), contextlib.ExitStack() as undo:
+            undo.enter_context(self._supervisor.down(victims[target]))
+            if target == "network" and self._isolation:
+                links = list(itertools.product(HOSTS, self._servers))
+                undo.enter_context(self._isolation.cut(links + [each[::-1] for each in links]))
+            time.sleep(seconds)
+        return self._conductor.expect_progress()
+
     def _try_damage(self, draw: random.Random) -> bool:
         """Each kind waits for its turn. Drawn freely, those that need a store with no damage would hardly ever come."""
         if done := bool(self._damage) and self._try(self._damage[0], draw.random()):

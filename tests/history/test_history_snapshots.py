@@ -39,6 +39,12 @@ class Snapshots(Story):
         self.launch(writes=False, run=RUN).add(record.Restoring(len(self.launches) - 1, 0, 0), *meanwhile)
         return self.get(step, launch=1, ranks=(0,))
 
+    def restart_during(self, seconds: float, kind: str, *victims: str) -> Self:
+        """The restart gets step 1, after these faults have been in force for that long."""
+        self.launch(writes=False, run=RUN).add(record.Restoring(len(self.launches) - 1, 0, 0))
+        self.add(*(record.Fault(kind, each, (each,)) for each in victims), after=0)
+        return self.add(record.Lifted(kind, victims[0]), after=seconds).get(1, launch=1, ranks=(0,))
+
     def roll_back(self) -> Self:
         return self.add(record.Restoring(1, 0, 1), record.Restored(1, 0, 1, 1, [self.launches[1].stamp(1)]))
 
@@ -47,7 +53,7 @@ def pause(victim: str) -> record.Fault:
     return record.Fault("pause", victim, (victim,))
 
 
-BOTH = "host-0", "host-1"
+BOTH, NODES = ("host-0", "host-1"), ("node-0", "node-1")
 STORIES = {
     "a rescue": ("", Snapshots().die().restart(2)),
     "a reader beside a job that lives": ("", Snapshots().restart(1)),
@@ -57,10 +63,18 @@ STORIES = {
     "both hosts lost": ("", Snapshots().suffer("kill", *BOTH).die().restart(1)),
     "both hosts lost before it": ("rescue", Snapshots().suffer("kill", *BOTH).snapshot(1, 3).die().restart(1)),
     "both hosts paused before the restart": ("rescue", Snapshots().suffer("pause", *BOTH).die().restart(1)),
-    "both hosts paused during it": ("", Snapshots().die().restart(1, *map(pause, [*BOTH, "x", "y"]))),
+    "both hosts paused during it": ("", Snapshots().die().restart_during(6, "pause", *BOTH)),
+    "both hosts paused for four seconds of it": ("rescue", Snapshots().die().restart_during(4, "pause", *BOTH)),
     "both hosts paused for a second of it": ("rescue", Snapshots().die().restart(1, *map(pause, BOTH))),
     "one node paused during it": ("rescue", Snapshots().die().restart(1, *map(pause, ["node-0", "x", "y", "z"]))),
-    "two nodes paused during it": ("", Snapshots().die().restart(1, *map(pause, ["node-0", "node-1", "x", "y"]))),
+    "two nodes paused during it": ("rescue", Snapshots().die().restart_during(400, "pause", *NODES)),
+    "an outage during it": ("rescue", Snapshots().die().restart_during(900, "outage", "the store")),
+    "disks full for a minute of it": ("rescue", Snapshots().die().restart_during(60, "full disk", *NODES)),
+    "disks full for five minutes of it": ("", Snapshots().die().restart_during(300, "full disk", *NODES)),
+    "a newer launch's snapshot that lacks a rank": (
+        "rescue",
+        Snapshots().writer().snapshot(2, 1, "failed", ranks=1).die().restart(1),
+    ),
     "no mirror, and no rescue": ("rescue", Snapshots(mirror=False).die().restart(1)),
     "no mirror, and a host lost": ("", Snapshots(mirror=False).suffer("kill", "host-0").die().restart(1)),
     "held with no mirror": ("held", Snapshots(mirror=False).snapshot(1, 3)),
