@@ -8,6 +8,7 @@ from collections.abc import Collection, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
+from shardline.catalog import REQUEST_BYTES_MAX
 from shardline.coordinator import handlers
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.election.connectivity import Connectivity
@@ -66,8 +67,12 @@ class Leader:
         context = LeaderContext(leadership, client, self._background, settings.nodes)
         self._registry, self._records = context.registry, context.records
         self._records.location = settings.catalog
+        self._records.write_bytes_max = None if settings.is_catalog_embedded else REQUEST_BYTES_MAX
         self._tolerances, self._maintenance = context.tolerances, context.maintenance
         self._admission = context.registry.admission
+        self._admission.is_listed_by = lambda node_report: (
+            settings.address in node_report.coordinators or reach.was_called_by(node_report.process_id)
+        )
         self._repair = Repair(client, context.records, context.registry, context.manifest_store)
         self._collector = GarbageCollector(client, context.registry, context.manifest_store)
         self._handlers = handlers.Handlers(context, self._repair, settings.address, settings.pin_seconds)
@@ -97,7 +102,8 @@ class Leader:
             case api.NodeHeartbeat(name):
                 await self._registry.hear(request)
                 is_drained = name in self._records.store.drained if self._is_serving else None
-                return api.NodeHeartbeatReply(is_drained, len(self._registry.nodes))
+                was_down = name in self._records.store.drained_while_down
+                return api.NodeHeartbeatReply(is_drained, len(self._registry.nodes), was_down)
             case api.IsLeading(standby):
                 if standby and self.leadership_transfer.gives_way_to_caller(standby):
                     raise UnavailableError("the leader gives way to this standby")

@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from shardline.format.manifest import ManifestHeader
-from shardline.format.records import Attempt, Checkpoint, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
+from shardline.format.records import Attempt, Checkpoint, GivenPin, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
@@ -55,6 +55,7 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """The worker waits for the newest snapshot to be committed, and will then leave."""
     restores_begun: int = 0
     """Counted by the agent. A restore that raised before it asked the agent shows only in `restores_done`."""
+    last_pin: GivenPin | None = None
 
 
 class UploadGrant(msgspec.Struct, frozen=True):
@@ -488,6 +489,8 @@ class NodeHeartbeatReply(Message):
     """None while the leader cannot know."""
     nodes: int = 0
     """How many nodes the leader has. In a large store, each node sends its heartbeats less often."""
+    was_down: bool = False
+    """The node was down when its drain ended, and so keeps its files."""
 
 
 class Heartbeat(Message):
@@ -502,6 +505,9 @@ class Heard(Message):
     is_leader: bool
 
 
+CALLERS_MAX = 32
+
+
 class Relay(Message):
     """From a client that cannot reach the leader, to a standby that can. Answered by `Relayed`."""
 
@@ -509,6 +515,8 @@ class Relay(Message):
     silence_seconds: Annotated[float, msgspec.Meta(ge=0, le=RELAY_SECONDS_MAX)]
     is_passed_on: bool = False
     """Only one hop is allowed, or two standbys that took each other for the leader would pass it back and forth."""
+    callers: Annotated[list[int], msgspec.Meta(max_length=CALLERS_MAX)] = []
+    """The `process_id` of some nodes that have called the standby. They show that it is of the leader's store."""
 
 
 class Relayed(Message):

@@ -4,7 +4,6 @@ One thread listens on the socket. It receives outcomes and replaces an agent tha
 """
 
 import contextlib
-import logging
 import os
 import queue
 import select
@@ -13,6 +12,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -24,17 +24,19 @@ from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.host_channel import Channel, SharedMemory
 from shardline.worker.continuity import memory_of
-from shardline.worker.copy_thread import CopyThread
+from shardline.worker.copy_thread import CopyThread, Latch
 from shardline.worker.flights import Arenas
+from shardline.worker.logs import log
 from shardline.worker.outcome import log_trouble
 from shardline.worker.protocol import WorkerProtocol
 from shardline.worker.spawn import AgentFinder
 
 C = TypeVar("C")
 
-log = logging.getLogger("shardline")
-
 _DECODER: msgspec.msgpack.Decoder[api.FromAgent] = msgspec.msgpack.Decoder(api.FromAgent)
+
+_LOSSES_MIN = 3
+"""A read gives up on agents that keep dying only once it has lost this many connections with no block between them."""
 
 
 class _Received(NamedTuple):
@@ -52,10 +54,13 @@ class AgentClient:
         """Held for every change to `protocol`. Nothing may be logged under it: a signal handler could deadlock."""
         self._copy_thread = CopyThread("shardline-calls")
         self._finder = AgentFinder(store, host, token)
-        self._closed = threading.Event()
+        self._closed = Latch()
         self._channel: Channel[api.FromAgent] | None = None
         self._answers: queue.SimpleQueue[_Received] = queue.SimpleQueue()
         self._calls = 0
+        self._last_loss = ""
+        self._send_error: OSError | None = None
+        """Why this worker has hung up, if the fault was its own. The listening thread cannot see that."""
         self._ask: api.Ask | None = None
         self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
         self._thread.start()
@@ -72,7 +77,11 @@ class AgentClient:
             with self.lock:
                 return job()
 
-        return self._copy_thread.call(run)
+        return self.aside(run)
+
+    def aside(self, job: Callable[[], C]) -> C:
+        """Run the job where no signal handler can land in it. A handler's own jobs come after it."""
+        return self._copy_thread.call(job)
 
     def send(self, message: Message, memory: SharedMemory | None = None) -> bool:
         """Never blocks or raises. If this fails, the listening thread connects again and repeats what matters.
@@ -83,7 +92,8 @@ class AgentClient:
             if self._channel:
                 try:
                     self._channel.send(message, memory)
-                except OSError:
+                except OSError as error:
+                    self._send_error = None if isinstance(error, ConnectionError) else OSError(*error.args)
                     self._hang_up()
             return self._channel is not None
 
@@ -93,12 +103,18 @@ class AgentClient:
         silence = UnavailableError(f"The store did not answer in {timeout:g} s. {self._finder.where_to_look()}")
         why: ShardlineError = silence
         deadline = time.monotonic() + timeout
+        last_channel, losses = None, list[float]()
         try:
             while True:
                 try:
                     answer, memory, channel = self._answers.get(timeout=min(max(deadline - time.monotonic(), 0), 1e6))
                 except queue.Empty:
                     raise why from None
+                if channel and answer.call == ask.call and isinstance(ask, api.Read):
+                    if last_channel and channel is not last_channel:
+                        losses.append(time.monotonic())
+                        self._require_headway(losses, timeout)
+                    last_channel = channel
                 match answer.content:
                     case _ if answer.call != ask.call:
                         pass
@@ -111,20 +127,19 @@ class AgentClient:
                             yield content, memory
                         if isinstance(content, api.BlocksReady):  # the caller is back for more, so it has copied this
                             self._confirm_copy(ask.call, channel)
+                            losses.clear()
                         why, deadline = silence, time.monotonic() + timeout
         finally:
-            with self.lock:
-                self._ask = None if self._ask is ask else self._ask
+            self.locked(partial(self._end_asking, ask))
 
     def ask_for(self, make: Callable[[int], api.Ask], kind: type[C], timeout: float) -> C:
         return next(content for content, _ in self.ask(make, timeout) if isinstance(content, kind))
 
     def close(self) -> None:
         self._closed.set()
+        self.locked(self._hang_up)
         self._copy_thread.close()
-        with self.lock:
-            self._hang_up()
-        # A signal handler may have interrupted a call that has the lock, and the thread cannot end then.
+        # The caller may have the lock, and the thread cannot end then.
         self._thread.join(CONTROL_SECONDS)
 
     def _begin_asking(self, make: Callable[[int], api.Ask]) -> api.Ask:
@@ -132,6 +147,17 @@ class AgentClient:
         self._ask = ask = make(self._calls)
         self.send(ask)
         return ask
+
+    def _require_headway(self, losses: list[float], timeout: float) -> None:
+        """Each new agent plans the read again, which looks like progress and may rightly take longer than `timeout`."""
+        if len(losses) >= _LOSSES_MIN and (seconds := losses[-1] - losses[0]) > timeout:
+            raise UnavailableError(
+                f"The restore got no bytes in {seconds:.0f} s, and lost its agent {len(losses)} times "
+                f"({self._last_loss}). The host may be short of memory or descriptors. {self._finder.where_to_look()}"
+            )
+
+    def _end_asking(self, ask: api.Ask) -> None:
+        self._ask = None if self._ask is ask else self._ask
 
     def _confirm_copy(self, call: int, channel: Channel[api.FromAgent] | None) -> None:
         """Tell only the agent that sent the blocks. A new agent would overwrite blocks that are not copied yet."""
@@ -144,7 +170,7 @@ class AgentClient:
 
     def _listen(self) -> None:
         pause = RETRY_SECONDS / 8
-        while not self._closed.is_set():
+        while not self._closed.is_set:
             connected = time.monotonic()
             try:
                 with self._finder.connect() as sock:
@@ -156,14 +182,16 @@ class AgentClient:
             except Exception as error:  # without this thread, no save would ever get its outcome
                 if not isinstance(error, OSError):
                     log.exception("The connection to the agent failed, and is made again")
-                if not self._closed.is_set():
+                if not self._closed.is_set:
                     self._note_loss(error)
             # Back off only from an agent that dies as it starts.
             pause = RETRY_SECONDS / 8 if time.monotonic() - connected > 2 else min(2 * pause, 2)
             self._closed.wait(pause)
 
     def _note_loss(self, error: Exception) -> None:
+        error, self._send_error = self._send_error or error, None
         self._finder.lost(error)
+        self._last_loss = str(error)
         with self.lock:
             if self._ask and self._finder.trouble:
                 failure = Failure.of(UnavailableError(self._finder.trouble))
@@ -182,7 +210,7 @@ class AgentClient:
                 self.send(self._ask)
         poller = select.poll()
         last_heartbeat = time.monotonic()
-        while not self._closed.is_set():
+        while not self._closed.is_set:
             poller.register(channel.socket, select.POLLIN | (select.POLLOUT if channel.outbox else 0))
             poller.poll(WORKER_HEARTBEAT_SECONDS * 1000)
             while received := channel.receive():

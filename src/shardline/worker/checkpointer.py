@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Self, Unpack
+from typing import NamedTuple, Self, Unpack
 
 from shardline.errors import (
     InvalidInputError,
@@ -50,6 +50,7 @@ log = logging.getLogger("shardline")
 _OUTCOME_SECONDS = 2.0
 """How long `commit` and `close` wait for a save's outcome after its deadline has passed."""
 _STEPS_SECONDS_MAX = 30.0
+_LOOK_SECONDS = 0.01
 _INT64 = range(-(1 << 63), 1 << 63)
 _PERIODS = range(1001)
 """These are limited because the run's record lists each checkpoint, and etcd stores at most 1.5 MiB in one."""
@@ -69,6 +70,13 @@ class _Copying:
     @property
     def can_be_waited_for(self) -> bool:
         return self.has_returned or self.copier.locked()
+
+
+class _Ending(NamedTuple):
+    """What `close` has found. A signal handler's `close` and the one that it has interrupted both report it."""
+
+    error: NotSavedError | None
+    undecided: list[Flight]
 
 
 class Checkpointer:
@@ -148,7 +156,9 @@ class Checkpointer:
         token = job_token(token_from_environment())
         tls_from_environment()  # bad certificates would otherwise show only in the log of an agent that cannot start
         self._copy_thread = CopyThread()
-        self._stager = Stager(self.rank, self.world_size, self._copy_thread, patterns)
+        self._stager = Stager(
+            self.rank, self.world_size, self._copy_thread, patterns, lambda job: self._link.aside(job)
+        )
         self._copyings: list[_Copying] = []
         self._called_at = -math.inf
         """When the program last called `save` or `snapshot`."""
@@ -158,7 +168,9 @@ class Checkpointer:
             Checkpointer, store, run, rank=rank, world_size=world_size, host=host, read_only=True, timeout=timeout
         )
         self._readers_opened = 0
-        self._is_closed = False
+        self._ending: _Ending | None = None
+        """Set once `close` has stopped waiting. Until then a signal handler may still save."""
+        self._has_closed = False
         self._pid = os.getpid()
         self._link = AgentClient(
             store, host or socket.gethostname(), token, LaunchId(run, launch), member, self._stager
@@ -184,8 +196,8 @@ class Checkpointer:
     def save(self, step: int, state: State, *, overlap: bool = False) -> Save:
         """Copy the state to shared memory and return, while the agent uploads it. All ranks call this.
 
-        The save is skipped if the previous one is still in flight. A failure in the store does not raise here, but
-        shows in the outcome of the returned `Save`.
+        The save is skipped if the previous one is still in flight, or if snapshots need all arenas. A failure in the
+        store does not raise here, but shows in the outcome of the returned `Save`.
 
         This raises `LaunchError` if a newer launch has fenced this one, and `InvalidInputError` if the state cannot be
         saved. Some mistakes, such as shards that leave a gap, show only once all ranks have saved. After two such
@@ -208,11 +220,13 @@ class Checkpointer:
     def commit(self, step: int, state: State) -> None:
         """Save the state and wait for its commit. All ranks call this for a step that must not be missed.
 
-        It first waits for a save in flight. It raises `NotSavedError` unless it hears that the step is committed.
+        It first waits for a save in flight, and for an arena. It raises `NotSavedError` unless it hears that the step
+        is committed.
         """
         self._require_writer("commit")
         self._call_off_interrupted_save()
         self._wait_within_deadline(snapshots=False)
+        self._wait_for_an_arena()
         # Earlier failures must not stop this save, which may succeed.
         self._link.locked(self._protocol.forget_failures)
         try:
@@ -496,9 +510,14 @@ class Checkpointer:
                 copying.save.wait_staged()
                 copying.save._until_over(copying.started + self._save_deadline + _OUTCOME_SECONDS - time.monotonic())
 
+    def _wait_for_an_arena(self) -> None:
+        deadline = time.monotonic() + self._save_deadline
+        while not self._protocol.flights.slots_for_a_save() and time.monotonic() < deadline:
+            time.sleep(_LOOK_SECONDS)
+
     def _finish_saves(self) -> None:
         self._wait_within_deadline(snapshots=True)
-        if closing := self._link.locked(self._protocol.begin_closing):
+        if closing := self._link.locked(lambda: None if self._ending else self._protocol.begin_closing()):
             closing._until_over(self._save_deadline + _OUTCOME_SECONDS)
 
     def _finish(self, leaving: BaseException | None) -> None:
@@ -509,19 +528,21 @@ class Checkpointer:
 
     def _close(self, waits: bool) -> NotSavedError | None:
         # A forked child has nothing to close. In a `__del__` at exit, the threads that this would wait for have gone.
-        if self._is_closed or os.getpid() != self._pid or sys.is_finalizing():
+        if self._has_closed or os.getpid() != self._pid or sys.is_finalizing():
             return None
-        self._is_closed = True
         try:
-            self._finish_saves() if waits else self.wait_staged()
+            while not self._ending:
+                called_at = self._called_at
+                self._finish_saves() if waits else self.wait_staged()
+                self._link.locked(partial(self._end_unless_saved_since, called_at))
         finally:
+            error, undecided = self._link.locked(self._end)
             self._link.close()
             self._stager.release()
             self._copy_thread.close()
-            for flight in self._protocol.flights.undecided():
+            for flight in undecided:
                 log.warning("Closed before the outcome of step %d was known.", flight.save.step)
-            with self._link.lock:
-                error = self._protocol.close()
+            self._has_closed = True
         if waits and not error and (step := self._protocol.unsaved_snapshot) is not None:
             log.warning(
                 "The job ends without its last snapshot, of step %d. %s. Use `commit` for the last step.",
@@ -530,9 +551,20 @@ class Checkpointer:
             )
         return error
 
+    def _end_unless_saved_since(self, called_at: float) -> None:
+        """A save that a signal handler has made while `close` waited must be waited for too."""
+        if self._called_at == called_at:
+            self._end()
+
+    def _end(self) -> _Ending:
+        if self._ending is None:
+            undecided = self._protocol.flights.undecided()
+            self._ending = _Ending(self._protocol.close(), undecided)
+        return self._ending
+
     def _require_open(self) -> None:
         require_process(self._pid)
-        if self._is_closed:
+        if self._ending:
             raise InvalidInputError("This Checkpointer is closed.")
 
     def _require_writer(self, verb: str) -> None:

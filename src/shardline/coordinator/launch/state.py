@@ -15,8 +15,9 @@ from shardline.coordinator.launch.rescue import Launches, Rescue
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.records import rules
-from shardline.errors import LaunchError
+from shardline.errors import LaunchError, RefusedError, UnavailableError
 from shardline.format.records import Launch, Run
+from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
     Demand,
@@ -64,6 +65,7 @@ class LaunchState:
         self._records = context.records
         self._registry = context.registry
         self._manifest_store = context.manifest_store
+        self._confirm_with_nodes = context.confirm_with_nodes
         self._pin_seconds = pin_seconds
         self._has_news = asyncio.Event()
         self._membership = Membership()
@@ -73,7 +75,7 @@ class LaunchState:
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
-        self._agents_heard = self._workers_heard = clock.now()
+        self._began = self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
@@ -218,14 +220,19 @@ class LaunchState:
         token = self._id.token
         while self._asked_restores:
             number = min(self._asked_restores)
-            if self._must_wait(number):
+            if self._awaits_members() or self._must_wait(number) or not await self._is_latest_known():
                 break
+            if given := self._membership.given_pins():
+                await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
             (step, rewinds), overwrite = self._asked_restores.pop(number), self._membership.may_overwrite()
             pin = partial(
                 rules.pin_restore, token=token, number=number, step=step, rewinds=rewinds, overwrite=overwrite
             )
             warning, self._rescue = " ".join(self._rescue.warnings[-2:]) if self._rescue else "", None
-            await self._records.update(self._id.run, partial(_pin_and_warn, pin, token, number, warning))
+            try:
+                await self._records.update(self._id.run, partial(_pin_and_warn, pin, token, number, warning))
+            except RefusedError as error:  # The refusal is the answer for every rank, however late it asks.
+                await self._records.update(self._id.run, partial(pin, store_refusal=str(error)))
         if launch := self._launch:
             are_gone = clock.now() - self._workers_heard > self._pin_seconds
             numbers = [pin.number for pin in launch.pins]
@@ -234,6 +241,19 @@ class LaunchState:
             }
             if spent := [each for each in numbers if are_gone or self._membership.have_finished_restore(each, launch)]:
                 await self._records.update(self._id.run, lambda run: rules.release_pins(run, token, spent))
+
+    def _awaits_members(self) -> bool:
+        """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
+        now = clock.now()
+        is_early = now < self._began + LOST_HOST_SECONDS + self._membership.stalled_seconds(now)
+        return is_early and self._membership.digest is None
+
+    async def _is_latest_known(self) -> bool:
+        """A pin's write shows only that nobody else leads on this catalog. Somebody may lead on a copy of it."""
+        with contextlib.suppress(UnavailableError):
+            await self._confirm_with_nodes()
+            return True
+        return False
 
     def _must_wait(self, number: int) -> bool:
         """Whether a restore should first let the saves commit that other launches had in flight when it was asked."""
