@@ -337,7 +337,7 @@ class Drill:
                 ranks = {
                     rank
                     for each in copies
-                    if each.attempt == part.attempt and each.state is not StateOnHost.STAGING
+                    if each.attempt == part.attempt and each.state is not StateOnHost.STAGING and not each.is_unusable
                     for rank in each.stagings
                 }
                 member = next(iter(launch.workers.values())).member

@@ -77,6 +77,7 @@ class HostLaunch:
         self._partner = ""
         self._last_commit_at = clock.now()
         self._refusals_told = 0
+        self._forgotten_until = -1, 0
         self._must_repeat_refusals = False
         self._told = HostStatusReply(session=0, epoch=0)
         self._asks_who_is_absent = False
@@ -162,6 +163,8 @@ class HostLaunch:
 
     async def _report_status_once(self) -> None:
         if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
+            forgotten = (each.attempt for each in self.saves.refusals[: excess + _REFUSALS_KEPT // 2])
+            self._forgotten_until = max(self._forgotten_until, *((each.restores, each.step) for each in forgotten))
             del self.saves.refusals[: excess + _REFUSALS_KEPT // 2]
             self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
         self.saves.pack(is_leader_silent := self.trouble is not None)
@@ -201,6 +204,7 @@ class HostLaunch:
             saves=self.saves.describe(),
             refusals=self.saves.refusals[self._refusals_told - old_refusals :],
             old_refusals=old_refusals,
+            forgotten_until=self._forgotten_until,
             restores={number: each.step for number, each in restores.items()},
             rewinds={number for number, each in restores.items() if each.rewind},
             layouts={each.digest: each.layout for each in layouts if each.digest in self._told.unknown_layouts},

@@ -88,7 +88,7 @@ class Agent:
         if self._peer_listener:
             self._background.spawn(serve(self._peer_listener, self._token, Request, self._serve_peer, for_jobs=Request))
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
-            if await self._stopping.until(self._may_stop, 1):
+            if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
             self._context.peer_server.forget_idle()
             self._context.warm_cache.forget_spent(idle_seconds)
@@ -101,6 +101,11 @@ class Agent:
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
+
+    def _news_for_a_stop(self) -> Notifier:
+        """A job that saves without a pause leaves only the moment after each outcome in which to stop."""
+        busy = (each.changed for each in self._launches.values() if self._stop_by and each.saves.may_yet_commit())
+        return next(busy, self._stopping)
 
     def _may_stop(self) -> bool:
         if self._stop_by is None:

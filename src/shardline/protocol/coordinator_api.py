@@ -161,6 +161,8 @@ class HostStatus(Message):
     """Before the first commit, since the launch began here. A new leader times the next commit from this."""
     released: list[Attempt] = []
     """Snapshots that the leader still lists, but that a deposed leader has let this host drop. None can be uploaded."""
+    forgotten_until: tuple[int, Step] = (-1, 0)
+    """A count of restores and a step. Up to there the host may have refused attempts that it no longer remembers."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]

@@ -76,6 +76,7 @@ class Saves:
         self.wake = wake
         self._planner = Planner()
         self._is_accepted = False
+        self._forgotten_until = -1, 0
         self._endings: dict[Attempt, SaveOutcome] = {}
         self._news: deque[SaveOutcome] = deque(maxlen=_NEWS_KEPT)
 
@@ -101,6 +102,7 @@ class Saves:
         """Return the digests of the layouts that the host must send."""
         now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self.record)}
         self._planner.layouts.update(host_status.layouts)
+        self._forgotten_until = max(self._forgotten_until, host_status.forgotten_until)
         if self.are_holders_unheard and any(member.epoch for member in host_status.members):
             self._hosts_due = now + LOST_HOST_SECONDS - self.membership.stalled_seconds(now)
         if not self._is_accepted:  # a new leader continues the old leader's schedule of commits
@@ -347,7 +349,11 @@ class Saves:
             return outcome
         if not await self._planner.plan(save, self.live.values()):
             others = [each.barrier for each in self.live.values()]
-            return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
+            outcome = barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
+            if outcome and (save.attempt.restores, save.attempt.step) <= self._forgotten_until:
+                # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
+                return msgspec.structs.replace(outcome, is_invalid=False)
+            return outcome
         if save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
             require_equal_copies(spot for part in barrier.parts.values() for spot in part.spots)
         # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
