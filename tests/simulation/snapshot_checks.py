@@ -185,13 +185,13 @@ class SnapshotChecks:
             got = restore.version.calls if restore.version and restore.version.launch is old else []
             if any(each.rank == call.rank and each.began >= call.began for each in got):
                 self.checked[f"resumed from the newest {status}"] += 1
-            elif not self._is_excused(restore, version, call, [each for _, each in calls]):
+            elif not self._is_excused(restore, version, call):
                 detail = (
                     f"{version} was {status}, and restore {restore.number} of {restore.launch} got {restore.version}"
                 )
                 self._violate("fifth promise", detail)
 
-    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, calls: list[SaveCall]) -> bool:
+    def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}
