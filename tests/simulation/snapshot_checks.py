@@ -94,6 +94,9 @@ class SnapshotChecks:
             # Only a restore that was answered with an error leaves the snapshots alone.
             answered = [pin for pin in record.pins if pin.checkpoint or (pin.asked_step is None and not pin.refusal)]
             discarding = max([min(self._discarding[launch], record.restores), *(pin.number + 1 for pin in answered)])
+            if not answered:  # nor does one that has ended, and has returned on no rank
+                own = (each for each in self._history.restores if each.launch is launch and each.ended < math.inf)
+                discarding = min(discarding, max([record.rewound, *(each.number + 1 for each in own)]))
             self._discarding[launch] = discarding
             latest, outcome = run.checkpoints[-1:], record.last_snapshot_commit or record.last_commit
             if outcome and latest and latest[0].epoch == record.epoch and latest[0] not in before.checkpoints:
@@ -182,13 +185,13 @@ class SnapshotChecks:
             got = restore.version.calls if restore.version and restore.version.launch is old else []
             if any(each.rank == call.rank and each.began >= call.began for each in got):
                 self.checked[f"resumed from the newest {status}"] += 1
-            elif not self._is_excused(restore, version, call, [each for _, each in calls]):
+            elif not self._is_excused(restore, version, call):
                 detail = (
                     f"{version} was {status}, and restore {restore.number} of {restore.launch} got {restore.version}"
                 )
                 self._violate("fifth promise", detail)
 
-    def _is_excused(self, restore: Restore, version: Version, call: SaveCall, calls: list[SaveCall]) -> bool:
+    def _is_excused(self, restore: Restore, version: Version, call: SaveCall) -> bool:
         cluster, old, began = self._cluster, version.launch, min(each.began for each in version.calls)
         lost = {host for time, host in cluster.memory_losses if began <= time <= restore.ended}
         lost |= {host for host in old.hosts if self._was_out_of_reach(host, old, restore)}

@@ -77,6 +77,7 @@ class HostLaunch:
         self._partner = ""
         self._last_commit_at = clock.now()
         self._refusals_told = 0
+        self._forgotten_until = -1, 0
         self._must_repeat_refusals = False
         self._told = HostStatusReply(session=0, epoch=0)
         self._asks_who_is_absent = False
@@ -130,8 +131,10 @@ class HostLaunch:
         """Whether the worker has staged something that this restore undoes, and that the leader has not ended yet."""
         upload = self.view.upload if self.view else None
         accepted = upload.attempt if upload and not upload.attempt.is_snapshot else None
-        is_fruitless = self.view and any(pin.number == number and pin.is_fruitless for pin in self.view.pins)
-        undone = (part for part in self.saves.own.values() if not (is_fruitless and part.status))
+        # Only a rewind ends a whole snapshot at once. Any other restore leaves it until some rank's call has returned.
+        pins = [pin for pin in self.view.pins if pin.number == number] if self.view else []
+        spares_snapshots = any(pin.is_fruitless or not pin.is_rewind for pin in pins)
+        undone = (part for part in self.saves.own.values() if not (spares_snapshots and part.status))
         return any(worker.member.rank in part.stagings and part.attempt != accepted for part in undone)
 
     def set_draining(self, is_draining: bool) -> None:
@@ -162,9 +165,11 @@ class HostLaunch:
 
     async def _report_status_once(self) -> None:
         if (excess := len(self.saves.refusals) - _REFUSALS_KEPT) > 0:
+            forgotten = (each.attempt for each in self.saves.refusals[: excess + _REFUSALS_KEPT // 2])
+            self._forgotten_until = max(self._forgotten_until, *((each.restores, each.step) for each in forgotten))
             del self.saves.refusals[: excess + _REFUSALS_KEPT // 2]
             self._refusals_told = max(0, self._refusals_told - excess - _REFUSALS_KEPT // 2)
-        self.saves.pack(is_leader_silent := self.trouble is not None)
+        await self.saves.pack(is_leader_silent := self.trouble is not None)
         self.act()
         host_status, refusals = self._describe(), len(self.saves.refusals)
         self._asks_who_is_absent = False
@@ -201,6 +206,7 @@ class HostLaunch:
             saves=self.saves.describe(),
             refusals=self.saves.refusals[self._refusals_told - old_refusals :],
             old_refusals=old_refusals,
+            forgotten_until=self._forgotten_until,
             restores={number: each.step for number, each in restores.items()},
             rewinds={number for number, each in restores.items() if each.rewind},
             layouts={each.digest: each.layout for each in layouts if each.digest in self._told.unknown_layouts},

@@ -94,7 +94,7 @@ class Agent:
                 )
             )
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
-            if await self._stopping.until(self._may_stop, 1):
+            if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
             self._context.peer_server.forget_idle()
             self._context.warm_cache.forget_spent(idle_seconds)
@@ -107,6 +107,11 @@ class Agent:
         yield Metric("agent_fetched_bytes_total", "For restores, from nodes and peers.", traffic.bytes_in)
         yield Metric("agent_shared_bytes_total", "For restores, to peers.", traffic.bytes_out)
         yield Metric("agent_warm_bytes_total", "Read from a save kept in memory.", traffic.bytes_warm, "run")
+
+    def _news_for_a_stop(self) -> Notifier:
+        """A job that saves without a pause leaves only the moment after each outcome in which to stop."""
+        busy = (each.changed for each in self._launches.values() if self._stop_by and each.saves.may_yet_commit())
+        return next(busy, self._stopping)
 
     def _may_stop(self) -> bool:
         if self._stop_by is None:
@@ -224,16 +229,17 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
-            case api.Refused(outcome):
-                launch.saves.refuse(outcome)
+            case api.Refused(last, earlier):
+                for outcome in (*earlier, last):
+                    launch.saves.refuse(outcome)
             case api.Closing():
                 worker.member.is_closing = True
                 launch.report_status(urgently=True)
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
-            case api.RestoreDone(count):
+            case api.RestoreDone(count, rolled_back):
                 self._stop_answering()
-                worker.member.restores_done = count
+                worker.member.restores_done, worker.member.rolled_back = count, rolled_back
                 launch.report_status(urgently=all(each.member.restores_done >= count for each in launch.present()))
             case api.Ask():
                 self._stop_answering()

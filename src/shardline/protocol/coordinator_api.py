@@ -10,11 +10,21 @@ from typing import Annotated, Literal
 import msgspec
 
 from shardline.format.manifest import ManifestHeader
-from shardline.format.records import Attempt, Checkpoint, GivenPin, Natural, Pin, ResumePoint, SaveId, SaveOutcome, Step
+from shardline.format.records import (
+    Attempt,
+    Checkpoint,
+    GivenPin,
+    Natural,
+    Pin,
+    RestoreMark,
+    ResumePoint,
+    SaveId,
+    SaveOutcome,
+    Step,
+)
 from shardline.format.segments import Segment
 from shardline.format.timeline import NAME_LENGTH_MAX, HostTrace, Kind
 from shardline.limits import HEARTBEAT_VALID_SECONDS_MAX, LAUNCH_CHARACTERS_MAX, RELAY_SECONDS_MAX, WORLD_SIZE_MAX
-from shardline.plan.spot_checks import Spot
 from shardline.protocol.messages import Failure, Message
 from shardline.protocol.node_api import Origin
 
@@ -41,6 +51,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     epoch: int = 0
     """Zero until the worker is admitted."""
     restores_done: int = 0
+    rolled_back: Natural = 0
+    """How many restores the rank had made when one last returned. That discards the snapshots from before it."""
     left: bool = False
     keep_every: Natural | None = None
     keep_hourly: Natural | None = None
@@ -78,6 +90,8 @@ class UploadResult(msgspec.Struct):
     """`samples` has each bundle as its first rank holds it. These are the copies that differ, by bundle and rank."""
 
 
+Fingerprints = tuple[bytes, dict[int, dict[Rank, bytes]]]
+"""The `samples` and `deviations` of a part."""
 SnapshotOutcome = Literal["held", "staged"]
 
 
@@ -124,8 +138,10 @@ class HostSave(msgspec.Struct, omit_defaults=True):
     """The agent has been told to stop, and waits for this save or snapshot to be committed."""
     stall_seconds: float = 0
     """The longest that the call has held up any of the ranks."""
-    spots: list[Spot] = []
-    """Fingerprints of some of a snapshot's boxes. They are sent until the host hears that the snapshot is whole."""
+    restores_by_others: dict[Rank, RestoreMark] = {}
+    """The `restore_by_another` of each rank that has one."""
+    fingerprints: Fingerprints | None = None
+    """A snapshot's. They come with its `layout_digest`, until the host hears that the snapshot is whole."""
 
 
 class SlowHost(msgspec.Struct):
@@ -161,6 +177,8 @@ class HostStatus(Message):
     """Before the first commit, since the launch began here. A new leader times the next commit from this."""
     released: list[Attempt] = []
     """Snapshots that the leader still lists, but that a deposed leader has let this host drop. None can be uploaded."""
+    forgotten_until: tuple[int, Step] = (-1, 0)
+    """A count of restores and a step. Up to there the host may have refused attempts that it no longer remembers."""
 
     def __post_init__(self) -> None:
         outcomes = [*self.refusals, *(save.failure.outcome for save in self.saves if save.failure)]

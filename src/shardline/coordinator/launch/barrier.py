@@ -10,11 +10,11 @@ import msgspec
 
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.status.traces import TraceBuilder
-from shardline.format.records import Attempt, ResumePoint, SaveOutcome
+from shardline.errors import InvalidInputError
+from shardline.format.records import Attempt, RestoreMark, ResumePoint, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_absent, name_ranks
-from shardline.plan.spot_checks import Spot
-from shardline.protocol.coordinator_api import HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
+from shardline.protocol.coordinator_api import Fingerprints, HostSave, PartFailure, SlowHost, UploadGrant, UploadResult
 
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
@@ -36,7 +36,7 @@ class Part:
     holders: set[PartHolder] = field(default_factory=set)
     reports: dict[PartHolder, UploadResult] = field(default_factory=dict)
     """Each holder's last. A partner keeps repeating that of an earlier upload, which must not hide the owner's."""
-    spots: list[Spot] = field(default_factory=list)
+    fingerprints: Fingerprints | None = None
 
     def report_of(self, upload: UploadGrant | None) -> UploadResult | None:
         return next((each for each in self.reports.values() if each.upload == upload), None)
@@ -63,6 +63,7 @@ class SaveBarrier:
         self._restored_until: float | None = None
         self._unequal_until: float | None = None
         self._staged: set[int] = set()
+        self._restores_by_others: dict[int, RestoreMark] = {}
         self._part_of: dict[int, bytes] = {}
         self._plan_digest: bytes | None = None
 
@@ -75,6 +76,7 @@ class SaveBarrier:
         self.has_latecomers |= save.latecomers > 0
         self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
+        self._restores_by_others.update(save.restores_by_others)
         if save.latecomers < len(save.ranks):
             self._late_until = None
         holder = PartHolder(agent, save.is_mirror)
@@ -82,7 +84,7 @@ class SaveBarrier:
             self.failures[holder] = save.failure
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
             part.holders.add(holder)
-            part.spots = save.spots
+            part.fingerprints = save.fingerprints
             if save.report:
                 part.reports[holder] = save.report
 
@@ -99,6 +101,18 @@ class SaveBarrier:
     @property
     def failure(self) -> SaveOutcome | None:
         return next((each.outcome for each in self.failures.values()), None)
+
+    def require_one_try(self) -> None:
+        """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after."""
+        marks = self._restores_by_others
+        if marks and (len(marks) < len(self._staged) or len(set(marks.values())) > 1):
+            newest = max(marks.values(), key=msgspec.structs.astuple)
+            after = {rank for rank, mark in marks.items() if mark == newest}
+            raise InvalidInputError(
+                f"Step {self.attempt.step} was saved by {name_ranks(self._staged - after)} before a restore through "
+                f"another Checkpointer or a StorageReader, and by {name_ranks(after)} after it. That could mix two "
+                "tries at the step. All ranks must save and restore alike."
+            )
 
     def layout_digests(self) -> list[bytes]:
         return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))

@@ -12,7 +12,7 @@ import numpy as np
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.barrier import SaveBarrier
-from shardline.coordinator.launch.commit import commit
+from shardline.coordinator.launch.commit import commit, compare_copies
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.patience import Patience, Streak
 from shardline.coordinator.launch.planner import Planner
@@ -22,7 +22,6 @@ from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
 from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, RESCUE_PATIENCE_SECONDS, RETRY_SECONDS
 from shardline.plan.ranks import name_ranks
-from shardline.plan.spot_checks import require_equal_copies
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     GetUploadAssignment,
@@ -76,6 +75,7 @@ class Saves:
         self.wake = wake
         self._planner = Planner()
         self._is_accepted = False
+        self._forgotten_until = -1, 0
         self._endings: dict[Attempt, SaveOutcome] = {}
         self._news: deque[SaveOutcome] = deque(maxlen=_NEWS_KEPT)
 
@@ -101,6 +101,7 @@ class Saves:
         """Return the digests of the layouts that the host must send."""
         now, decided = clock.now(), {outcome.attempt for outcome in rules.outcomes(self.record)}
         self._planner.layouts.update(host_status.layouts)
+        self._forgotten_until = max(self._forgotten_until, host_status.forgotten_until)
         if self.are_holders_unheard and any(member.epoch for member in host_status.members):
             self._hosts_due = now + LOST_HOST_SECONDS - self.membership.stalled_seconds(now)
         if not self._is_accepted:  # a new leader continues the old leader's schedule of commits
@@ -135,6 +136,9 @@ class Saves:
         """Like `awaits_hosts`, but it never gives up hosts that may have the rest of a snapshot, or a later one."""
         is_unheard = self._hosts_due is not None and self.membership.digest != self.record.roster
         is_fenced = rules.why_fenced(self._records.run(self._launch.run), self.record)
+        has_raised = self.membership.restores_done > self.membership.rolled_back
+        if has_raised and not is_fenced and any(map(self._may_be_given_back, self.live.values())):
+            return True  # the other ranks have yet to say whether their restores have raised too
         return is_unheard and not is_fenced and (self.awaits_hosts(now) or bool(self.uncommitted_snapshots()))
 
     @property
@@ -323,7 +327,9 @@ class Saves:
             return None
         # If only some ranks have restored, the others' snapshots look rolled back. Let the barrier diagnose that case.
         lacks_ranks = save.is_snapshot and save.state is StateOnLeader.COLLECTING and not save.barrier.is_complete
-        if reason := fenced or ("" if lacks_ranks else rules.why_undone(self.record, save.attempt)):
+        if reason := fenced or (
+            "" if lacks_ranks or self._may_be_given_back(save) else rules.why_undone(self.record, save.attempt)
+        ):
             if not (fenced or save.is_snapshot):
                 return SaveOutcome(save.attempt, "failed", reason)
             # the fence or restore has closed it in the catalog
@@ -345,11 +351,19 @@ class Saves:
         barrier, now = save.barrier, clock.now()
         if outcome := save.refusal or barrier.failure:
             return outcome
-        if not await self._planner.plan(save, self.live.values()):
+        if not (plan := await self._planner.plan(save, self.live.values())):
             others = [each.barrier for each in self.live.values()]
-            return barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
-        if save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
-            require_equal_copies(spot for part in barrier.parts.values() for spot in part.spots)
+            outcome = barrier.why_never_whole(now, self.record.restores, others, self.outcomes())
+            if outcome and (save.attempt.restores, save.attempt.step) <= self._forgotten_until:
+                # The ranks that are missing may have skipped it in an outage, which is no fault of the program's.
+                return msgspec.structs.replace(outcome, is_invalid=False)
+            return outcome
+        barrier.require_one_try()
+        if save.is_snapshot and save.state is StateOnLeader.COLLECTING:  # otherwise an earlier leader has compared them
+            if plan.digest != barrier.plan_digest() or barrier.failure:  # a host has spoken during the planning
+                return None
+            found = [barrier.parts[digest].fingerprints or (b"", {}) for digest in plan.assignments]
+            await compare_copies(plan, found, barrier.has_latecomers)
         # This fences older launches, and tells later leaders to wait for the hosts. It is needed only once.
         if save.is_snapshot and not (self._is_accepted and self.record.takes_snapshots):
             token, intent = self._launch.token, self.membership.intent(barrier.resumed)
@@ -517,6 +531,13 @@ class Saves:
         save.barrier.trace_builder.fail(outcome.reason, self.membership.hosts, clock.now())
         operation = OperationId(self._launch, "failed save", attempt.step, attempt.number, attempt.restores)
         self._context.recent_traces.keep(operation, save.barrier.trace_builder)
+
+    def _may_be_given_back(self, save: LeaderSave) -> bool:
+        """The hosts keep a snapshot that a restore has discarded until that restore returns, since it may raise."""
+        if save.state is StateOnLeader.COLLECTING:
+            return False
+        is_possible = rules.may_be_given_back(self.record, save.attempt, self.membership.rolled_back)
+        return is_possible and not self.membership.has_lost_a_host(clock.now())
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save
