@@ -11,3 +11,6 @@ The review of 9c4015d found this, as `intact_step_reported_as_lost`.
 **Test.** `tests/unit/test_loss_of_data.py`.
 
 **Cost.** A restore that needs a node whose trouble lasts now waits for its `timeout`, and then raises `UnavailableError` with that node's error.
+
+**Tests that changed.** Two tests of `Disk.inspect` under a shortage now require `UnavailableError`. That in `test_node.py` had required the answer "not intact", which was the bug of `verify`,
+and it still checks that nothing is marked as damaged. That in `test_ailing_disk.py` had required `DiskError`, which a reader takes for a loss.

@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from shardline.errors import AuthenticationError, DiskError
+from shardline.errors import AuthenticationError, DiskError, UnavailableError
 from shardline.format.records import RecordCopy, SaveId
 from shardline.format.segments import encode, spans_of
 from shardline.node import index
@@ -138,5 +138,5 @@ def test_a_lack_of_descriptors_is_no_verdict_on_a_fragment(tmp_path: Path, monke
 
     disk = disk_with(tmp_path, [GOOD], files := Files())
     monkeypatch.setattr(files, "read_ranges", refuse)
-    with pytest.raises(DiskError, match="Too many open files"):
+    with pytest.raises(UnavailableError, match="Too many open files"):
         disk.inspect(Fragment(GOOD, SEGMENT, 0), 0, memoryview(b""))

@@ -13,7 +13,7 @@ from harness import PATIENCE, Cluster
 
 from shardline import DataLossError, NotFoundError, VersionError
 from shardline.admin.client import Admin
-from shardline.errors import DiskError
+from shardline.errors import DiskError, UnavailableError
 from shardline.format.records import RecordCopy, SaveId
 from shardline.format.segments import Segment, encode, spans_of
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
@@ -68,7 +68,8 @@ def test_a_fragment_that_cannot_be_read_is_damaged_unless_the_node_was_short_of_
     disk, (fragment, records) = Disk(tmp_path), fragment_of(1)
     put(disk, fragment, records)
     monkeypatch.setattr(os, "preadv", fail)
-    assert not disk.inspect(fragment, 0, memoryview(mmap.mmap(-1, SECTION_BYTES)))
+    with contextlib.nullcontext() if is_damage else pytest.raises(UnavailableError, match=name):
+        assert not disk.inspect(fragment, 0, memoryview(mmap.mmap(-1, SECTION_BYTES)))
     assert held(disk) == (set() if is_damage else {1})
 
 
