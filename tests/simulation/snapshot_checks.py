@@ -201,7 +201,6 @@ class SnapshotChecks:
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
             or cluster.excuses("snapshot would replace a kept step", is_kept)
             or cluster.excuses("no commit possible for five minutes", unable_seconds >= _PATIENCE_SECONDS)
-            or self._was_catalog_lost(old.started, restore.ended)
         )
 
     def _was_out_of_reach(self, host: str, old: Launch, restore: Restore) -> bool:

@@ -83,6 +83,7 @@ class HostLaunch:
         self._asks_who_is_absent = False
         self._has_news, self._has_urgent_news = asyncio.Event(), asyncio.Event()
         self._is_reporting = False
+        self._untold_since: float | None = None
         self._last_worker_left = clock.now()
         self._seconds_counted = 0.0
         """How much time has counted against the launch's snapshots since its last worker left this host."""
@@ -143,6 +144,8 @@ class HostLaunch:
     def report_status(self, urgently: bool, asking_who_is_absent: bool = False) -> None:
         self._asks_who_is_absent |= asking_who_is_absent
         self._has_news.set()
+        if self._untold_since is None:
+            self._untold_since = clock.now()
         if urgently:
             self._has_urgent_news.set()
 
@@ -152,9 +155,10 @@ class HostLaunch:
             await wait_for_event(self._has_urgent_news, _LINGER_SECONDS)
             self._has_news.clear()
             self._has_urgent_news.clear()
-            self._is_reporting = True
+            self._is_reporting, began = True, clock.now()
             try:
                 await self._report_status_once()
+                self._untold_since = began if self._has_news.is_set() else None
             except Exception as error:
                 self._note_trouble(error)
                 self.report_status(urgently=False)
@@ -230,6 +234,7 @@ class HostLaunch:
             session, version = (old.session, old.version) if old else (0, 0)
             watch = Watch(self.id, session, version, hold, are_alive, self._agent_id, silence, answered_at)
             watch.is_cut_off_from_nodes = self._reach.is_cut_off
+            watch.untold_seconds = 0 if self._untold_since is None else clock.now() - self._untold_since
             if old and old.upload:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
             asked_at, time_counts = clock.now(), False

@@ -199,6 +199,8 @@ class Watch(Message):
     """The serial of the upload that the host last heard of, and how many bytes of it the nodes have taken."""
     is_cut_off_from_nodes: bool = False
     """The host finds this out only while a rescue depends on it."""
+    untold_seconds: Seconds = 0
+    """The age of the host's oldest news that no `HostStatus` has delivered yet."""
 
 
 class Use(enum.IntEnum):

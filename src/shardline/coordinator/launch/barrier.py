@@ -100,6 +100,10 @@ class SaveBarrier:
     def failure(self) -> SaveOutcome | None:
         return next((each.outcome for each in self.failures.values()), None)
 
+    @property
+    def unstaged_ranks(self) -> set[int]:
+        return set(range(self._world_size)) - self._staged
+
     def layout_digests(self) -> list[bytes]:
         return sorted(self.parts, key=lambda digest: min(self.parts[digest].ranks))
 

@@ -19,6 +19,8 @@ class _Agent:
     heard_until: float = -math.inf
     """It is in the future while the leader holds the agent's call."""
     is_cut_off_from_nodes: bool = False
+    told_until: float = -math.inf
+    """The leader has heard of all that happened on its host before this."""
 
 
 class Membership:
@@ -111,6 +113,7 @@ class Membership:
         if it had just been heard, and a restart would not wait for its snapshot.
         """
         self._hold_seconds = hold_seconds
+        self._agents[watch.agent].told_until = watch.last_answered_at - watch.untold_seconds
         for rank in watch.worker_silence.keys() & self._workers_heard.keys():
             self._workers_heard[rank] = watch.last_answered_at - watch.worker_silence[rank]
 
@@ -139,6 +142,11 @@ class Membership:
     def heard_ranks(self, since: float) -> set[int]:
         """The ranks whose workers have shown since then that they are alive."""
         return {rank for rank, at in self._workers_heard.items() if at > since} - self.departed
+
+    def may_have_untold_news(self, ranks: Iterable[int], before: float) -> bool:
+        """Whether the host of one of these ranks may yet report something that happened before then."""
+        agents = {self._agent_of[rank] for rank in ranks if rank in self._agent_of and rank not in self.departed}
+        return any(self._agents[each].told_until < before for each in agents & self._agents.keys())
 
     def are_workers_failing(self, world_size: int, now: float) -> bool:
         """Whether some worker is gone or silent. After a stall of the leader, even a live job's news is old."""

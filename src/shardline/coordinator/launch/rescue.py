@@ -70,7 +70,7 @@ class _Wait:
     def __init__(self, saves: Saves, step: int | None, is_read_only: bool, now: float) -> None:
         self.saves, self.step, self.is_read_only = saves, step, is_read_only
         self.hindrance = ""
-        self._began = now
+        self._began = self._news_due_at = now
         self._streak = Streak()
         self._deadlines: dict[LeaderSave, float] | None = None
         """The deadlines of the saves in flight when the wait began.
@@ -86,8 +86,7 @@ class _Wait:
         self._streak.look(is_heard and is_readable, now)
         saves.pass_time(now, is_awaited=is_heard)
         if self._deadlines is None and not self._awaits_hosts(now):
-            # A read-only launch is usually an evaluator beside a live job, so it waits only for a job that has ended.
-            wanted = saves.in_flight() if saves.membership.departed or not self.is_read_only else []
+            wanted = saves.in_flight()
             self._began = now
             self._deadlines = {each: each.deadline for each in wanted if self.step in (None, each.attempt.step)}
         awaits_snapshot = self._awaits_snapshot(is_heard, now)  # its upload need not wait for hosts that may never call
@@ -127,14 +126,22 @@ class _Wait:
         saves = self.saves
         if save not in saves.in_flight() or (save.is_snapshot and self._given_up):
             return False
+        # A read-only launch is usually an evaluator beside a live job, so it waits only for one that fails or hangs.
+        if self.is_read_only and len(saves.membership.heard_ranks(self._began)) == saves.record.world_size:
+            return False
         if saves.is_stuck:
             if not save.is_snapshot:
                 log.warning("A restore did not wait for step %d: the store cannot commit it.", save.attempt.step)
             return False
         if save.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING) or now - self._began < _LAST_WORD_SECONDS:
             return True
-        if now > deadline or not save.is_whole:
+        if now > deadline:
             return False
+        if not save.is_whole:
+            # An agent that was paused may call before it has read what its workers sent, so it too gets a last word.
+            if saves.membership.may_have_untold_news(save.barrier.unstaged_ranks, self._began):
+                self._news_due_at = now
+            return now - self._news_due_at < _LAST_WORD_SECONDS and not self._streak.is_long(now)
         if silent := self._streak.is_long(now) and save.lost_ranks(now):
             step, ranks = save.attempt.step, name_ranks(silent)
             log.warning("A restore did not wait for step %d: the host of %s is silent.", step, ranks)
