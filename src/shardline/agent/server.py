@@ -229,16 +229,17 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
-            case api.Refused(outcome):
-                launch.saves.refuse(outcome)
+            case api.Refused(last, earlier):
+                for outcome in (*earlier, last):
+                    launch.saves.refuse(outcome)
             case api.Closing():
                 worker.member.is_closing = True
                 launch.report_status(urgently=True)
             case api.Copied(number) if self._reader and self._reader.call.number == number:
                 self._reader.copied()
-            case api.RestoreDone(count):
+            case api.RestoreDone(count, rolled_back):
                 self._stop_answering()
-                worker.member.restores_done = count
+                worker.member.restores_done, worker.member.rolled_back = count, rolled_back
                 launch.report_status(urgently=all(each.member.restores_done >= count for each in launch.present()))
             case api.Ask():
                 self._stop_answering()
