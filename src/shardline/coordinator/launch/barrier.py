@@ -102,6 +102,10 @@ class SaveBarrier:
     def failure(self) -> SaveOutcome | None:
         return next((each.outcome for each in self.failures.values()), None)
 
+    @property
+    def unstaged_ranks(self) -> set[int]:
+        return set(range(self._world_size)) - self._staged
+
     def require_one_try(self) -> None:
         """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after."""
         marks = self._restores_by_others
