@@ -90,8 +90,9 @@ class Drainer:
 
         It then refuses to delete a duplicate that relies on a draining node, even for a deposed leader.
         """
-        report, version = node.node_report, self._registry.record_copies[STORE_KEY].version
-        return report is not None and report.page.is_last and report.record_versions.get(STORE_KEY, 0) >= version
+        if (report := node.node_report) is None or not report.page.is_last:
+            return False
+        return report.record_versions.get(STORE_KEY, 0) >= self._registry.record_copies[STORE_KEY].version
 
     def _still_whole(self, saves: list[SaveId]) -> list[SaveId]:
         nodes_version = self._registry.nodes_version()
