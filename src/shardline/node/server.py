@@ -39,9 +39,9 @@ from shardline.runtime.tasks import in_thread, wait_for_event
 
 log = logging.getLogger(__name__)
 
-JobRequest = api.PutFragment | api.GetRecords | api.Inspect
-_RecordCopyRequest = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies
-Request = JobRequest | _RecordCopyRequest | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode | api.Ping
+JobRequest = api.PutFragment | api.GetRecords | api.Inspect | api.Ping
+_RecordCopyRequest = api.PutRecordCopies | api.DropRecordCopies | api.GetRecordCopies | api.GetOrigin
+Request = JobRequest | _RecordCopyRequest | api.Rebuild | api.DropOrphans | api.DropDuplicates | api.PollNode
 
 _PUTS_AT_ONCE, _GETS_AT_ONCE = 64, 64
 _STREAM_IDLE_SECONDS = 600.0
@@ -67,6 +67,7 @@ class Node:
         self._name = name
         self._domain = domain or name
         self._address = ""
+        self._coordinators: list[str] = []
         self._process_id = clock.new_id()
         self._token = token
         self._client = Client(token)
@@ -87,7 +88,7 @@ class Node:
 
     async def run(self, listener: socket.socket, address: str, store: str) -> None:
         self._address = address
-        coordinators = parse_store(store)
+        self._coordinators = coordinators = parse_store(store)
         announcements = (self._send_heartbeats(coordinator, coordinators, address) for coordinator in coordinators)
         serving = serve(listener, self._token, Request, self._handle, JobRequest)
         await asyncio.gather(serving, self._sweep(), self._scrub(), self._monitor.run(), self._probe(), *announcements)
@@ -139,6 +140,8 @@ class Node:
                     await self._drop_duplicates(request)
             case api.GetRecordCopies():
                 return api.RecordCopies(list(self._disk.record_copies.values()))
+            case api.GetOrigin():
+                return api.OriginReply(self._disk.origin())
             case api.PollNode():
                 self._rebuilder.throttle.set_busy(request.is_store_busy)
                 return await self._poll(request)
@@ -261,6 +264,7 @@ class Node:
             self._address,
             self._process_id,
             unissued_bytes=disk.unissued_bytes(),
+            coordinators=self._coordinators,
         )
 
     async def _send_heartbeats(self, coordinator: str, coordinators: list[str], address: str) -> None:

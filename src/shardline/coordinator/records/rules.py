@@ -9,7 +9,7 @@ Joining and restoring change nothing for other launches. A launch takes the run 
 when it opens a save or rewinds. Its first save must continue the run (`require_continuation`).
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -19,6 +19,7 @@ from shardline.errors import InvalidInputError, LaunchError, NotFoundError, Refu
 from shardline.format.records import (
     Attempt,
     Checkpoint,
+    GivenPin,
     Launch,
     OpenSave,
     Pin,
@@ -28,10 +29,12 @@ from shardline.format.records import (
     Run,
     SaveOutcome,
     Turn,
+    Unsaved,
 )
 from shardline.format.resuming import STALE_COMMITS, why_not_continuing
 
 _LAUNCHES_KEPT = 64
+_LAUNCHES_IN_FULL = 4
 _FAILURES_KEPT = 8
 _PINS_MAX = 64
 _REWINDS_KEPT = 64
@@ -109,6 +112,9 @@ def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active:
     run.launches[:-_LAUNCHES_KEPT] = [
         old for old in run.launches[:-_LAUNCHES_KEPT] if old.epoch in needed or old.pins or old.token in active
     ]
+    for old in run.launches[:-_LAUNCHES_IN_FULL]:
+        if old.epoch != run.writer_epoch and (old.token not in active or why_fenced(run, old)):
+            _drop_texts(old)
     run.launches.append(Launch(token, run.next_epoch, world_size, read_only))
     run.next_epoch += 1
 
@@ -150,6 +156,7 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
             return False
     require_continuation(run, launch, attempt.step, intent)
     launch.is_accepted = True
+    launch.takes_snapshots |= attempt.is_snapshot
     _take_over(run, launch.job, launch.epoch)
     return True
 
@@ -198,7 +205,7 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
         run.retention = retention.changed(run.retention, intent.retention)
         warnings += _keep_if_periodic(run, step)
         run.checkpoints = retention.survivors(run)
-    run.abandoned = sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned))
+    _set_abandoned(run, sorted({each.serial for each in run.checkpoints}.intersection(run.abandoned)))
     point = ResumePoint(step, checkpoint.serial, _job_of(launch))
     outcome = SaveOutcome(launch.open.attempt, "committed", warnings=warnings, point=point).abridged()
     if outcome.attempt.is_snapshot:
@@ -227,11 +234,12 @@ def writer_of(run: Run) -> Launch:
 
 
 def set_kept(run: Run, step: int, is_kept: bool) -> None:
-    require_step(run, step)
+    serial = require_step(run, step).serial
     if is_kept:
         _keep(run, step)
     elif step in run.kept_steps:
         run.kept_steps.remove(step)
+    run.kept_abandoned = [each for each in run.abandoned if (is_kept if each == serial else each in run.kept_abandoned)]
     if step in run.periodic_steps:
         run.periodic_steps.remove(step)
 
@@ -271,7 +279,8 @@ def remove_run(run: Run, serials: Collection[int]) -> None:
         remove_checkpoints(run, serials, gives_up=True)
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
-        run.retention, run.rewinds, run.abandoned = Retention(), {}, []
+        run.retention, run.rewinds = Retention(), {}
+        _set_abandoned(run, [])
 
 
 def is_removed(run: Run) -> bool:
@@ -290,9 +299,20 @@ def abort_save(run: Run, token: str, outcome: SaveOutcome) -> None:
         launch.failures = [*launch.failures, outcome][-_FAILURES_KEPT:]
 
 
-def set_ended(run: Run, token: str, has_ended: bool) -> None:
+def set_ended(run: Run, token: str, has_ended: bool, unsaved: Unsaved | None = None) -> None:
     if launch := find_launch(run, token):
-        launch.has_ended = has_ended
+        launch.has_ended, launch.unsaved = has_ended, unsaved
+
+
+def has_left_unsaved(run: Run, launch: Launch) -> bool:
+    """Whether it has ended with a snapshot that a restart must wait for, or warn of."""
+    return launch.unsaved is not None and not why_fenced(run, launch)
+
+
+def warn_restore(run: Run, token: str, number: int, warning: str) -> None:
+    if launch := find_launch(run, token):
+        warned = (msgspec.structs.replace(pin, warning=warning) if pin.number == number else pin for pin in launch.pins)
+        launch.pins = list(warned)
 
 
 def outcomes(launch: Launch) -> list[SaveOutcome]:
@@ -304,17 +324,26 @@ def outcomes(launch: Launch) -> list[SaveOutcome]:
 
 
 def pin_restore(
-    run: Run, token: str, number: int, step: int | None, rewinds: bool = False, overwrite: bool = False
+    run: Run,
+    token: str,
+    number: int,
+    step: int | None,
+    rewinds: bool = False,
+    overwrite: bool = False,
+    store_refusal: str = "",
 ) -> None:
-    """Choose and pin the checkpoint for a launch's n-th restore. This happens once, even if the pin has since gone."""
+    """Choose and pin the checkpoint for a launch's n-th restore. This happens once, even if the pin has since gone.
+
+    `store_refusal` says why the store has just refused to record this restore's rewind.
+    """
     launch = find_launch(run, token)
     if launch is None or (number < launch.restores and number not in launch.unasked):
         return
     checkpoint = find_step(run, step)
-    refusal = _rewind_launch(run, launch, number, checkpoint, overwrite) if rewinds else ""
+    refusal = store_refusal or (_rewind_launch(run, launch, number, checkpoint, overwrite) if rewinds else "")
     found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
     point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
-    pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point)
+    pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point, bool(store_refusal))
     launch.pins = [*launch.pins, pin][-_PINS_MAX:]
     unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
@@ -323,6 +352,26 @@ def pin_restore(
     launch.fruitless = launch.restores - discarding
     if launch.open and launch.open.attempt.is_snapshot and why_undone(launch, launch.open.attempt):
         launch.open = None
+
+
+def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
+    """Make up for a rollback of the catalog that has undone pins, so that no rank gets another answer than the rest.
+
+    A pin need not reach the witnesses, so such a rollback can go unnoticed. If the answer cannot be given again, or no
+    rank remembers it, the restore counts as one whose pin has expired.
+    """
+    if (launch := find_launch(run, token)) is None:
+        return
+    for pin in given:
+        if pin.number < launch.restores and pin.number not in launch.unasked:
+            continue
+        checkpoint = readable(run).get(pin.point.serial)
+        if not pin.is_refused and (checkpoint or not pin.point.serial):
+            again = Pin(pin.number, pin.asked_step, checkpoint, pin.is_rewind, "", pin.point)
+            launch.pins = [*launch.pins, again][-_PINS_MAX:]
+        launch.unasked = [each for each in launch.unasked if each != pin.number]
+        added = max(pin.number + 1 - launch.restores, 0)
+        launch.restores, launch.fruitless = launch.restores + added, launch.fruitless + added
 
 
 def rewind(run: Run, step: int, overwrite: bool) -> None:
@@ -381,13 +430,16 @@ def _make_latest(run: Run, checkpoint: Checkpoint, job: int, overwrite: bool) ->
     run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]
     # A rewind to an abandoned checkpoint undoes an earlier one, so the steps that led up to it count again.
     before = set() if checkpoint.serial in run.abandoned else set(run.abandoned)
-    run.abandoned = [
-        each.serial
-        for each in run.checkpoints
-        if each.serial > checkpoint.serial or each.step > step or each.serial in before
-    ]
+    past = (
+        each for each in run.checkpoints if each.serial > checkpoint.serial or each.step > step or each.serial in before
+    )
+    _set_abandoned(run, [each.serial for each in past])
     others = [each for each in run.rewinds.items() if each[0] != step]
     run.rewinds = dict([*others, (step, run.next_serial)][-_REWINDS_KEPT:])
+
+
+def _set_abandoned(run: Run, serials: list[int]) -> None:
+    run.abandoned, run.kept_abandoned = serials, [each for each in serials if each in run.kept_abandoned]
 
 
 def _give_up_latest(run: Run, remaining: list[Checkpoint]) -> None:
@@ -409,6 +461,13 @@ def _take_over(run: Run, job: int, epoch: int) -> None:
     for launch in run.launches:
         if why_fenced(run, launch):
             launch.open, launch.failures = None, []
+
+
+def _drop_texts(launch: Launch) -> None:
+    """A host that was cut off may yet ask what became of a save. But the warnings of many restarts would fill etcd."""
+    launch.last_commit = launch.last_commit and launch.last_commit.in_brief()
+    launch.last_snapshot_commit = launch.last_snapshot_commit and launch.last_snapshot_commit.in_brief()
+    launch.failures = [each.in_brief() for each in launch.failures]
 
 
 def _require_not_undone(launch: Launch, attempt: Attempt) -> None:
@@ -452,14 +511,15 @@ def _is_stale(run: Run, launch: Launch, serial: int) -> bool:
 def is_protected(run: Run, step: int) -> bool:
     """Whether an operator has kept this step, so that only a job with `overwrite` may replace it."""
     old = find_step(run, step) if step in run.kept_steps and step not in run.periodic_steps else None
-    return old is not None and old.serial not in run.abandoned
+    return old is not None and (old.serial not in run.abandoned or old.serial in run.kept_abandoned)
 
 
 def _require_replaceable(run: Run, step: int, intent: Intent) -> None:
     if is_protected(run, step) and not intent.overwrite:
+        would_a_rewind_help = require_step(run, step).serial not in run.abandoned
         raise RefusedError(
-            f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. "
-            "To allow that, release it with `shardline keep --undo`, or rewind to an earlier step."
+            f"An operator has kept step {step} of run {run.name!r}, and this save would replace it. To allow that, "
+            f"release it with `shardline keep --undo`{', or rewind to an earlier step' * would_a_rewind_help}."
         )
 
 
