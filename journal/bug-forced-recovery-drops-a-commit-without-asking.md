@@ -9,3 +9,7 @@
 **Test.** `tests/simulation/cases/test_forced_recovery.py`, which also follows the runbook and gets the step back.
 
 **Cost.** If a node of a clone is about, `recover --force` now also asks about the clone's checkpoints.
+
+**Checks that were replaced.** Two tests in `test_cloned_store.py` required that `--force` lists no deletion when it leaves out a node that has a witness's name and an unknown step:
+`test_force_does_not_let_one_node_outvote_the_few_others_that_answer` and `test_force_does_not_let_a_copy_s_node_replace_an_intact_catalog_while_the_real_nodes_are_down`.
+A real witness that has moved to another address looks just the same, so that was this bug. They now require that exactly that step is listed, and that the plan still takes nothing from that node.

@@ -277,13 +277,14 @@ def test_a_tie_between_two_histories_goes_to_the_catalog_or_else_to_the_operator
 def test_force_does_not_let_one_node_outvote_the_few_others_that_answer() -> None:
     ours, theirs = [holder(name, [FIRST], [1], "abcde") for name in "ab"], holder("c", [FIRST, COPY], [9], "abcde")
     plan = recovery.plan({}, [theirs, *ours], False, force=True)
-    assert (plan.left_out, plan.deletions) == ([theirs], [])
+    assert (plan.left_out, plan.deletions) == ([theirs], [Deletion("run", 9)])
+    assert set(plan.changes) == set(ours[0].record_copies.values())
 
 
 def test_force_does_not_let_a_copy_s_node_replace_an_intact_catalog_while_the_real_nodes_are_down() -> None:
     catalog, theirs = holder("a", [FIRST, SECOND], [1], "abc").record_copies, holder("b", [FIRST, COPY], [9], "abc")
     plan = recovery.plan(catalog, [theirs], False, force=True)
-    assert (plan.left_out, plan.changes, plan.deletions) == ([theirs], [], [])
+    assert (plan.left_out, plan.changes, plan.deletions) == ([theirs], [], [Deletion("run", 9)])
 
 
 @pytest.mark.parametrize("steps", [[2, 3], [2]], ids=["trained", "removed a step"])

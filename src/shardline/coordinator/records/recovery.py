@@ -133,6 +133,8 @@ def _is_covered(record_copy: RecordCopy, newest: CopiesByKey) -> bool:
 
 def _known_only_to(holder: RecordHolder, newest: CopiesByKey) -> Iterator[Deletion]:
     """The checkpoints that are given up with a node that is left out. It may be a clone's, or a commit's witness."""
+    if STORE_KEY in holder.record_copies and not _lists_itself(holder):
+        return
     for key, record_copy in holder.record_copies.items():
         if record_copy.store_id == newest[STORE_KEY].store_id and not _is_covered(record_copy, newest):
             yield from _checkpoints_beyond(record_copy, newest.get(key))
@@ -147,8 +149,7 @@ def _checkpoints_beyond(record_copy: RecordCopy, other: RecordCopy | None) -> It
 def _choose_source(catalog: CopiesByKey, holders: Sequence[RecordHolder], force: bool) -> CopiesByKey | None:
     """Return the records, of one node or of the catalog, whose history agrees with the most nodes."""
     voters = [each for each in holders if STORE_KEY in each.record_copies]
-    # A node that its own store record does not list is no witness, so no commit relies on it. It may be from a clone.
-    listed = [each for each in voters if each.name in _store_of(each.record_copies[STORE_KEY]).nodes]
+    listed = list(filter(_lists_itself, voters))
     candidates = listed if listed or STORE_KEY in catalog else voters
     distinct = {frozenset(each.record_copies.values()): each.record_copies for each in candidates}.values()
     sources = [record_copies for record_copies in distinct if not _is_outvoted(record_copies[STORE_KEY], voters, force)]
@@ -171,6 +172,11 @@ def _choose_source(catalog: CopiesByKey, holders: Sequence[RecordHolder], force:
             raise _undecidable(voters)
     best = (source for source, each in zip(sources, backers, strict=True) if each == winners)
     return max(best, key=lambda source: source[STORE_KEY].version)
+
+
+def _lists_itself(holder: RecordHolder) -> bool:
+    """A node that its own store record does not list is no witness, so no commit relies on it. It may be a clone's."""
+    return holder.name in _store_of(holder.record_copies[STORE_KEY]).nodes
 
 
 def _may_replace(catalog: CopiesByKey, record_copies: CopiesByKey, voters: Sequence[RecordHolder]) -> bool:
