@@ -19,6 +19,8 @@ class _Agent:
     heard_until: float = -math.inf
     """It is in the future while the leader holds the agent's call."""
     is_cut_off_from_nodes: bool = False
+    is_replaced: bool = False
+    """Another agent has taken its workers over."""
 
 
 class Membership:
@@ -88,7 +90,13 @@ class Membership:
 
     def place(self, members: Iterable[LaunchMember], agent: int) -> None:
         """Note that this agent speaks for those of these workers that have been added."""
-        self._agent_of.update({each.rank: agent for each in members if self.members.get(each.rank) is each})
+        for rank in (each.rank for each in members if self.members.get(each.rank) is each):
+            for each in {self._agent_of.get(rank, agent), agent} & self._agents.keys():
+                self._agents[each].is_replaced = each != agent
+            self._agent_of[rank] = agent
+
+    def is_replaced(self, agent: int) -> bool:
+        return agent not in self._agents or self._agents[agent].is_replaced
 
     def hear_of_nodes(self, watch: Watch) -> None:
         self._agents[watch.agent].is_cut_off_from_nodes = watch.is_cut_off_from_nodes

@@ -138,7 +138,9 @@ class Schedule:
             opened.sequence >= self._requested or opened.state in (StateOnLeader.COMMITTING, StateOnLeader.RECORDING)
         ):
             return None
-        if now < self._retry_at or not (self._requested or now >= self.last_commit + self._membership.commit_every):
+        held = [each for each in uncommitted if each.outcome == "held"]
+        is_due = self._requested or now >= self.last_commit + self._membership.commit_every
+        if now < self._retry_at or not (is_due or (held and has_lost_a_mirror(held[-1], self._membership))):
             return None
         # A newer snapshot that was requested replaces a running upload, since there may be time for only one.
         newer = [each for each in uncommitted if opened is None or each.sequence > opened.sequence]
@@ -181,6 +183,19 @@ def parts_for_partners(snapshot: LeaderSave, membership: Membership, now: float)
             for each in barrier.able_holders(part, upload)
         )
     ]
+
+
+def has_lost_a_mirror(snapshot: LeaderSave, membership: Membership) -> bool:
+    """Whether a held snapshot has a part on one host only, as when the partner's agent has been replaced."""
+    barrier, parts = snapshot.barrier, snapshot.barrier.parts.values()
+    if len(parts) < 2 or not barrier.is_complete:
+        return False
+    if any(all(each.is_mirror for each in part.holders) for part in parts):
+        return False  # that part's host has yet to tell a new leader of the mirror that it holds
+    return not all(
+        any(each.is_mirror and not membership.is_replaced(each.agent) for each in barrier.able_holders(part))
+        for part in parts
+    )
 
 
 def is_lost(snapshot: LeaderSave, now: float) -> bool:

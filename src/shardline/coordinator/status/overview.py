@@ -5,6 +5,7 @@ from typing import get_args
 
 from shardline.coordinator.context import LeaderContext, RunMeasurements
 from shardline.coordinator.launch.save import LeaderSave
+from shardline.coordinator.launch.snapshots import has_lost_a_mirror
 from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
 from shardline.coordinator.records import quorum, rules
@@ -117,6 +118,8 @@ class Overview:
         for launch, session in self._launch_states.items():  # a newer launch's first snapshot ends those of the older
             if snapshots := [each for each in session.saves.uncommitted_snapshots() if each.outcome == "held"]:
                 held[launch.run] = snapshots[-1]
+                if has_lost_a_mirror(snapshots[-1], session.saves.membership):
+                    del held[launch.run]
         for name, run in sorted(self._records.runs.items()):
             if rules.is_removed(run):
                 continue
