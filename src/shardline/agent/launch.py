@@ -303,11 +303,7 @@ class HostLaunch:
 
     def _fail_stranded_saves(self) -> None:
         def reason(attempt: Attempt) -> str:
-            part = self.saves.own[attempt]
-            # The leader may have released the snapshot before this one in its favour, so dropping it could lose both.
-            if attempt.is_snapshot and part.may_be_whole and not (part.status or part.is_unusable):
-                return ""
-            is_overdue = clock.now() > part.deadline
+            is_overdue = clock.now() > self.saves.own[attempt].deadline
             return f"Step {attempt.step} passed its deadline. {self.trouble}" if is_overdue else ""
 
         if self.trouble:

@@ -164,6 +164,8 @@ class HostSaves:
                 continue
             if part.status:
                 part.learn(msgspec.structs.replace(part.status, outcome="staged"))
+            elif part.attempt.is_snapshot and part.may_be_whole and not part.is_unusable:
+                continue  # the leader may have released the one before in its favour, so dropping it could lose both
             elif part.attempt.is_snapshot or not part.may_have_reported:
                 self._refuse_and_conclude(part, SaveOutcome(part.attempt, "failed", why))
 
