@@ -96,9 +96,12 @@ class Agent:
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
-            self._context.peer_server.forget_idle()
-            self._context.warm_cache.forget_spent(idle_seconds)
-            self._context.client.close_unused()
+            try:
+                self._context.peer_server.forget_idle()
+                self._context.client.close_unused()
+                self._context.warm_cache.forget_spent(idle_seconds)
+            except Exception as error:  # this process may hold the only copy of a snapshot
+                log.warning("The agent could not tidy up, and will try again: %r", error)
         await self._background.close()
 
     def metrics(self) -> Iterator[Metric]:
@@ -128,7 +131,7 @@ class Agent:
         This also takes the usual one, once that is free.
         """
         while True:
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(UnavailableError, OSError):
                 await accept_forever(claim_host(self._store, self._context.host, self._token), self._serve)
             await asyncio.sleep(RETRY_SECONDS)
 
