@@ -13,6 +13,7 @@ from shardline.agent import calls, handover
 from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.restore.host_restore import Reader
+from shardline.agent.save import freeing
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import Call, Messages, WorkerChannel
 from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
@@ -161,6 +162,8 @@ class Agent:
         if (launch := self._launches.get(request.launch)) is None:
             raise NotFoundError("The partner has no workers of this launch.")
         mirrors = launch.saves.mirrors
+        if isinstance(request, BeginMirror):
+            await mirrors.make_room(request, connection)
         if await (mirrors.begin(request) if isinstance(request, BeginMirror) else mirrors.put(request, connection)):
             launch.report_status(urgently=True)
         return Done()
@@ -275,6 +278,7 @@ class Conversation:
                     await calls.list_contents(self._context, launch, ask.serial, call)
                 case api.EvictWarmCache():
                     self._context.warm_cache.forget_ended_launches()
+                    await freeing.until_freed()
                     call.answer(Done())
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))
@@ -284,10 +288,11 @@ class Conversation:
             raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
         if arena := next((each for each in self._arenas if each.inode == memory.inode), None):
             self._arenas.remove(arena)
+            os.close(memory.detach())  # or it could outlast the arena, and the pages would be freed on the loop
         elif self._arenas:  # a worker replaces an arena when the state outgrows it, and that memory must go
             size = os.fstat(memory.fd).st_size
             self._arenas = deque((each for each in self._arenas if len(each.view) >= size - _SAME_BYTES), ARENAS)
-        self._arenas.append(arena := arena or Arena.of(memory))
+        self._arenas.append(arena := arena or freeing.take_over(memory))
         return arena
 
     def _stop_answering(self) -> None:

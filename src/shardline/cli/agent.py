@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from shardline.agent.context import listen_for_peers
+from shardline.agent.save import freeing
 from shardline.agent.server import Agent, claim_host
 from shardline.cli.options import Store
 from shardline.cli.serving import LogFormat, Logs, Metrics, begin_logging, run_server
@@ -56,6 +57,7 @@ def agent(
             peer_listener = listen_for_peers(store, peer_ports)
         except UnavailableError as error:  # sharing only ever saves time
             logging.warning("This host will read everything from storage. %s", error)
+    freeing.start()
     role = Agent(store, token, peer_listener, warm, host)
 
     async def run() -> None:

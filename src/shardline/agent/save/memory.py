@@ -1,10 +1,17 @@
 """Checks for free memory before snapshots allocate it. The kernel would grant any size, and kill a process later."""
 
+from shardline.agent.save import freeing
 from shardline.errors import StagingError
 from shardline.limits import ARENAS, MIB
 from shardline.runtime.memory import available_bytes
 
 _RESERVE_BYTES = 64 * MIB
+
+
+async def until_room(size: int) -> None:
+    """Wait for memory that is being freed, if `size` more bytes do not fit without it."""
+    if freeing.pending_bytes() and size > available_bytes() - _RESERVE_BYTES:
+        await freeing.until_freed()
 
 
 def require_room(size: int, purpose: str) -> None:
@@ -18,7 +25,8 @@ def require_room(size: int, purpose: str) -> None:
 def require_room_for_snapshots(share: int, taken: int, is_mirrored: bool) -> None:
     """`share` is the size of this host's part of one snapshot, and `taken` is what its snapshots have so far."""
     copies = 2 * ARENAS if is_mirrored else ARENAS
-    if copies * share - taken > (room := available_bytes() - _RESERVE_BYTES):
+    # Memory that is being freed counts, since each arena and mirror is checked again as it is made.
+    if copies * share - taken > (room := freeing.pending_bytes() + available_bytes() - _RESERVE_BYTES):
         remedy = ", or turn the mirror off with `mirror=False`, which halves that" if is_mirrored else ""
         raise StagingError(
             f"Snapshots need {copies * share / MIB:,.0f} MiB of memory on this host, which is {copies} times what its "

@@ -8,8 +8,9 @@ from collections import Counter
 
 import msgspec
 
+from shardline.agent.save import freeing
 from shardline.agent.save.host_layout import HostLayout
-from shardline.agent.save.memory import require_room
+from shardline.agent.save.memory import require_room, until_room
 from shardline.agent.save.state import HostSaveState, Piece, Staging, StateOnHost
 from shardline.errors import DataLossError, NotFoundError, UnavailableError
 from shardline.limits import ARENAS, MIB, QUEUED_SECONDS
@@ -82,6 +83,16 @@ class Mirrors:
         held = [list(part.arenas.values()) for part in self.parts]
         return sum(arena.capacity for arenas in (*held, *self._spare) for arena in arenas)
 
+    async def make_room(self, request: BeginMirror, connection: Connection) -> None:
+        """If the part needs new arenas, wait for the memory of those that this agent has dropped."""
+        ranks, part = sorted(request.ranks), HostSaveState(request.status.attempt, is_mirror=True)
+        part.stagings = {rank: Staging(None, request.ranks[rank], None) for rank in ranks}
+        self._layout = layout = part.pack(self._layout)
+        self._drop_spare_unless_it_fits(layout.arena_sizes)
+        if not self._spare and freeing.pending_bytes():
+            async with sending_keepalives(connection):
+                await until_room(sum(layout.arena_sizes))
+
     async def begin(self, request: BeginMirror) -> bool:
         """Return whether the part is complete already, as one with no bytes is."""
         attempt, ranks = request.status.attempt, sorted(request.ranks)
@@ -152,14 +163,20 @@ class Mirrors:
             part.move(StateOnHost.PACKED)
         return is_complete
 
+    def _drop_spare_unless_it_fits(self, sizes: list[int]) -> None:
+        self._spare = [
+            spare
+            for spare in self._spare
+            if len(spare) == len(sizes) and all(each.capacity >= size for each, size in zip(spare, sizes, strict=True))
+        ]
+
     def _take_arenas(self, sizes: list[int]) -> list[Arena]:
         """Old arenas are used again, since the first write to a page costs several times what receiving it does."""
-        spare = self._spare.pop(0) if self._spare else []
-        if len(spare) == len(sizes) and all(each.capacity >= size for each, size in zip(spare, sizes, strict=True)):
-            return spare
-        del spare
+        self._drop_spare_unless_it_fits(sizes)
+        if self._spare:
+            return self._spare.pop(0)
         require_room(sum(sizes), "Holding another host's part of a snapshot")
-        return [Arena.create("mirror", size + _SPARE_BYTES) for size in sizes]
+        return [freeing.AgentArena.create("mirror", size + _SPARE_BYTES) for size in sizes]
 
 
 def _pieces(layout: HostLayout) -> list[Piece]:
