@@ -93,3 +93,21 @@ def test_a_slice_that_outlives_its_arena_stays_valid_and_frees_nothing(free_next
     assert not freeing._try_to_free(parcel := freeing._dropped.get_nowait()) and bytes(piece) == bytes(8)
     del piece
     assert is_open(inode) and freeing._try_to_free(parcel) and not is_open(inode)
+
+
+def saves_of_rank_0() -> HostSaves:
+    context = AgentContext("shardline://127.0.0.1:1", "job-token", "", is_warm=False)
+    return HostSaves(LAUNCH, context, lambda: [LaunchMember(0, 2, 1, False, epoch=1)], lambda _: None)
+
+
+def test_the_mirrors_of_a_launch_go_when_it_ends() -> None:
+    async def main() -> None:
+        saves = saves_of_rank_0()
+        for step in (1, 2):
+            await saves.mirrors.begin(mirror_of(step))
+        inodes = [part.arenas[0].inode for part in saves.mirrors.parts]
+        saves.mirrors.drop(saves.mirrors.parts[0])
+        await saves.close()
+        assert not any(map(is_open, inodes))
+
+    asyncio.run(main())

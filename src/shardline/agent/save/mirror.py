@@ -147,6 +147,11 @@ class Mirrors:
         self._recycle_if_idle(part)
         self._dropped.fire()
 
+    def close(self) -> None:
+        for part in list(self.parts):
+            self.drop(part)
+        self._spare.clear()
+
     def _recycle_if_idle(self, part: HostSaveState) -> None:
         """Keep a dropped part's arenas once no piece is landing in them, even if the part was never complete.
 

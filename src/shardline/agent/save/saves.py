@@ -80,6 +80,9 @@ class HostSaves:
         return sum(part.span_recorder.stats.total_bytes - part.bytes_before_upload for part in parts)
 
     async def close(self) -> None:
+        """The memory goes now. Left to the collection of garbage, it could keep the next launch from starting."""
+        self.mirrors.close()
+        self.own.clear()
         await self._background.close()
 
     def stage(self, rank: int, staging: Staging, trouble: Exception | None = None) -> None:
