@@ -58,8 +58,9 @@ def test_hosts_readers_and_repair_all_hear_of_a_node_that_was_blamed() -> None:
     registry.suspects._suspicions["a"] = Suspicion("Node a was outrun.", None, 4, 4)
     registry.nodes["b"].disk_fault, registry.nodes["c"].up = DiskFault("hung", "is hung"), False
     nodes = msgspec.msgpack.decode(msgspec.msgpack.encode(registry.node_set(5)), type=NodeSet)
-    assert [nodes.rows[node].use for node in "abde"] == [Use.LAST, Use.NO, Use.YES, Use.YES] and "c" not in nodes.rows
-    assert nodes.is_sick("b") and list(nodes.domains_by_node()) == ["a", "d", "e"]
+    uses = {node: row.use for node, row in nodes.rows.items()}
+    assert uses == {"a@a": Use.LAST, "b@b": Use.NO, "d@d": Use.YES, "e@e": Use.YES}
+    assert nodes.is_sick("b@b") and list(nodes.domains_by_node()) == ["a@a", "d@d", "e@e"]
     assert registry.read_last() == {registry.nodes["a"]} and registry.repair_avoids() == {"a", "b"}
 
 
@@ -68,4 +69,4 @@ def test_no_node_is_to_blame_where_most_answer_late(late: str, offered: str) -> 
     registry = registry_of("abcde")
     for name in late:
         registry.nodes[name].answer_seconds.extend([1.5, 0.1, 1.5])
-    assert list(registry.node_set(5).domains_by_node()) == list(offered)
+    assert list(registry.node_set(5).domains_by_node()) == [f"{name}@{name}" for name in offered]

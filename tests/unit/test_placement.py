@@ -82,4 +82,4 @@ def test_the_leader_says_nothing_of_nearly_full_disks_until_there_is_one() -> No
     registry.headroom = 0.1
     assert list(msgspec.msgpack.decode(msgspec.msgpack.encode(registry.node_set(3)))) == ["rows", "total"]
     reports["b"].free_bytes = 10**11
-    assert [registry.nodes["b"].address] == list(registry.node_set(3).nearly_full)
+    assert [registry.nodes["b"].named_address] == list(registry.node_set(3).nearly_full)

@@ -19,8 +19,6 @@ class _Agent:
     heard_until: float = -math.inf
     """It is in the future while the leader holds the agent's call."""
     is_cut_off_from_nodes: bool = False
-    is_replaced: bool = False
-    """Another agent has taken its workers over."""
     told_until: float = -math.inf
     """The leader has heard of all that happened on its host before this."""
     is_replaced: bool = False
