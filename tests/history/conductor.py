@@ -47,6 +47,8 @@ class Conductor:
         """The step of the last rewind by a launch, and how long its run's list of commits was then."""
         self._endings: set[int] = set()
         """Launches with snapshots that got as far as their ending. Each kind of ending is tried until one does."""
+        self.deaths = self.restarts = 0
+        """How many ranks that take snapshots have been about to die by their program, and have begun to resume."""
         self._joined: set[int] = set()
         self._ended: set[int] = set()
         """Launches of which a rank has gone, or will never come."""
@@ -75,6 +77,9 @@ class Conductor:
                     self._commits[self._launches[event.launch].run].append(event.step)
                 case record.Ending():
                     self._endings.add(event.launch)
+                    self.deaths += self._launches[event.launch].program in ("crashes", "loses a host", "is reclaimed")
+                case record.Restoring(number=0) if self._launches[event.launch].run.endswith(record.SNAP):
+                    self.restarts += not self._launches[event.launch].is_read_only
                 case record.Committed():
                     self._commits[self._launches[event.launch].run].append(event.step)
                 case record.Restored():
@@ -82,10 +87,6 @@ class Conductor:
                     launch = self._launches[event.launch]
                     if event.number == launch.rewind and event.step is not None:
                         self._rewound = event.step, len(self._commits[launch.run])
-
-    @property
-    def endings(self) -> int:
-        return len(self._endings)
 
     def expect(self, what: str, condition: Callable[[], object]) -> bool:
         if not (has_happened := happens(condition)):

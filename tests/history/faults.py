@@ -33,6 +33,7 @@ KINDS = [
 ]
 NEED_NAMESPACES = {"partition", "one-way partition", "full disk"}
 _AT_ONCE = 3
+_RESTART_SECONDS = 10.0
 _SORTS = record.WARM, record.SLIPS, record.SNAP
 _NOTICED_SECONDS = 3.0
 """`tolerates` is promised to be true 2 s after a node has come back."""
@@ -82,23 +83,30 @@ class Faults:
         return self._conductor.expect_progress()
 
     def outage(self, seed: str, seconds_max: float) -> bool:
-        """Take the store away for 15 s or more, just as a job with snapshots ends and is started again."""
-        draw, nodes, coordinators = random.Random(seed), self._roles.nodes, self._roles.named("coordinator")
+        """Take the store away for 15 s or more, while a job with snapshots has died and its restart waits."""
+        draw, nodes, conductor = random.Random(seed), self._roles.nodes, self._conductor
         seconds = 15 * (seconds_max / 15) ** (draw.random() ** 3)
         spared = self._roles.domain(draw.choice(nodes))[1]
-        victims = {"all nodes": nodes, "most nodes": [each for each in nodes if each not in spared]}
-        victims |= {"coordinators": coordinators} | ({"network": []} if self._isolation else {})
-        target, endings = draw.choice(sorted(victims)), self._conductor.endings
-        if not self._conductor.expect("a job with snapshots to end", lambda: self._conductor.endings > endings):
+        most = [each for each in nodes if each not in spared]
+        victims = {"all nodes": nodes, "most nodes": most, "coordinators": self._roles.named("coordinator")}
+        target = draw.choice([*victims, *["network"] * bool(self._isolation)])
+        deaths = conductor.deaths
+        if not conductor.expect("a job with snapshots to die", lambda: conductor.deaths > deaths):
             return False
-        time.sleep(draw.uniform(0, 0.3))
-        with self._fault("outage", target, victims[target], ["the store"]), contextlib.ExitStack() as undo:
-            undo.enter_context(self._supervisor.down(victims[target]))
+        with self._fault("outage", target, [], ["the store"]), contextlib.ExitStack() as undo:
+            # A small snapshot would be committed before the restart begins, so the nodes stand still until then.
+            restarts, pids = conductor.restarts, self._supervisor.pids(most)
+            send(pids, signal.SIGSTOP)
+            give_up = time.monotonic() + _RESTART_SECONDS
+            happens(lambda: conductor.restarts > restarts or time.monotonic() > give_up)
+            time.sleep(draw.uniform(0.2, 1))
+            undo.enter_context(self._supervisor.down(victims.get(target, [])))
             if target == "network" and self._isolation:
                 links = list(itertools.product(HOSTS, self._servers))
                 undo.enter_context(self._isolation.cut(links + [each[::-1] for each in links]))
+            send(self._supervisor.pids(most), signal.SIGCONT)
             time.sleep(seconds)
-        return self._conductor.expect_progress()
+        return conductor.expect_progress()
 
     def _try_damage(self, draw: random.Random) -> bool:
         """Each kind waits for its turn. Drawn freely, those that need a store with no damage would hardly ever come."""
