@@ -13,6 +13,7 @@ from shardline.agent import calls, handover
 from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.restore.host_restore import Reader
+from shardline.agent.save import freeing
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import Call, Messages, WorkerChannel
 from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
@@ -71,7 +72,9 @@ class Agent:
         self._stop_by: float | None = None
         self._stopping = Notifier()
         self._context.others_hold_memory = lambda own: any(
-            launch.saves.parts() for name, launch in self._launches.items() if name != own
+            launch.saves.parts() or (launch.saves.mirrors.size and not launch.present())
+            for name, launch in self._launches.items()
+            if name != own
         )
 
     def stop(self) -> None:
@@ -96,9 +99,12 @@ class Agent:
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
-            self._context.peer_server.forget_idle()
-            self._context.warm_cache.forget_spent(idle_seconds)
-            self._context.client.close_unused()
+            try:
+                self._context.peer_server.forget_idle()
+                self._context.client.close_unused()
+                self._context.warm_cache.forget_spent(idle_seconds)
+            except Exception as error:  # this process may hold the only copy of a snapshot
+                log.warning("The agent could not tidy up, and will try again: %r", error)
         await self._background.close()
 
     def metrics(self) -> Iterator[Metric]:
@@ -128,7 +134,7 @@ class Agent:
         This also takes the usual one, once that is free.
         """
         while True:
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(UnavailableError, OSError):
                 await accept_forever(claim_host(self._store, self._context.host, self._token), self._serve)
             await asyncio.sleep(RETRY_SECONDS)
 
@@ -158,6 +164,8 @@ class Agent:
         if (launch := self._launches.get(request.launch)) is None:
             raise NotFoundError("The partner has no workers of this launch.")
         mirrors = launch.saves.mirrors
+        if isinstance(request, BeginMirror):
+            await mirrors.make_room(request, connection)
         if await (mirrors.begin(request) if isinstance(request, BeginMirror) else mirrors.put(request, connection)):
             launch.report_status(urgently=True)
         return Done()
@@ -272,6 +280,7 @@ class Conversation:
                     await calls.list_contents(self._context, launch, ask.serial, call)
                 case api.EvictWarmCache():
                     self._context.warm_cache.forget_ended_launches()
+                    await freeing.until_freed()
                     call.answer(Done())
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))
@@ -281,10 +290,11 @@ class Conversation:
             raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
         if arena := next((each for each in self._arenas if each.inode == memory.inode), None):
             self._arenas.remove(arena)
+            os.close(memory.detach())  # or it could outlast the arena, and the pages would be freed on the loop
         elif self._arenas:  # a worker replaces an arena when the state outgrows it, and that memory must go
             size = os.fstat(memory.fd).st_size
             self._arenas = deque((each for each in self._arenas if len(each.view) >= size - _SAME_BYTES), ARENAS)
-        self._arenas.append(arena := arena or Arena.of(memory))
+        self._arenas.append(arena := arena or freeing.take_over(memory))
         return arena
 
     def _stop_answering(self) -> None:

@@ -80,6 +80,9 @@ class HostSaves:
         return sum(part.span_recorder.stats.total_bytes - part.bytes_before_upload for part in parts)
 
     async def close(self) -> None:
+        """The memory goes now. Left to the collection of garbage, it could keep the next launch from starting."""
+        self.mirrors.close()
+        self.own.clear()
         await self._background.close()
 
     def stage(self, rank: int, staging: Staging, trouble: Exception | None = None) -> None:
@@ -164,6 +167,8 @@ class HostSaves:
                 continue
             if part.status:
                 part.learn(msgspec.structs.replace(part.status, outcome="staged"))
+            elif part.attempt.is_snapshot and part.may_be_whole and not part.is_unusable:
+                continue  # the leader may have released the one before in its favour, so dropping it could lose both
             elif part.attempt.is_snapshot or not part.may_have_reported:
                 self._refuse_and_conclude(part, SaveOutcome(part.attempt, "failed", why))
 
