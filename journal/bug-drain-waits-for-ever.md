@@ -6,6 +6,6 @@
 
 **Fix.** For a segment with duplicates it counts the copies that repair itself takes to be in place. `drain` then gives the reason and exits with 6, as commands.md says.
 
-**Test.** `test_a_second_copy_on_a_full_disk_is_no_place_for_another_fragment` in `tests/unit/test_duplicates.py`.
+**Test.** `test_a_second_copy_on_a_full_disk_is_no_place_for_another_fragment` in `tests/unit/test_duplicates.py`. The oracle of `test_a_fragment_map_agrees_with_plain_lists` had the same mistake. For a segment with duplicates it now counts the copies that are in place, which that test checks by brute force, and it still demands equality.
 
 **Cost.** None.

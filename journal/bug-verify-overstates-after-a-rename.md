@@ -4,7 +4,7 @@
 
 **Cause.** `verify` took the address's domain from the old name, which was down.
 
-**Fix.** Nodes that are up come first.
+**Fix.** It looks a holder up by its name and address together.
 
 **Test.** `test_verify_counts_an_address_in_the_domain_of_the_node_that_is_up` in `tests/simulation/cases/test_verify.py`.
 

@@ -133,8 +133,11 @@ def test_a_fragment_map_agrees_with_plain_lists(listings: list[tuple[bool, dict[
         each.width - len(held) for each, held in zip(SEGMENTS, intact, strict=True)
     ]
     writable = nodes[::2]
-    for segment, rows, short in zip(SEGMENTS, ranked, fragment_map.unplaceable(writable), strict=True):
-        with_room = Counter(each.domain for each in {*writable, *(nodes[int(row[3])] for row in rows if not row[1])})
+    for segment, rows, chosen, short in zip(SEGMENTS, ranked, intact, fragment_map.unplaceable(writable), strict=True):
+        holders = [row[2:] for row in rows if not row[1]]
+        if len(dict(holders)) < len(holders):  # a second copy of a fragment fills no place
+            holders = list(chosen.items())
+        with_room = Counter(each.domain for each in {*writable, *(nodes[int(address)] for _, address in holders)})
         assert short == max(
             segment.width - sum(min(n, fragment_map.limits[segment.width]) for n in with_room.values()), 0
         )
