@@ -301,9 +301,13 @@ async def _until_drained(leader: LeaderClient, name: str, progress: Callable[[in
         elif not node.draining:
             raise RefusedError(f"Somebody has put {name} back in service.")
         lacking, homeless = status.repair.lacking, status.repair.homeless
-        if not homeless or lacking > homeless or lacking < said:
+        # A witness leaves only once the others can replace it, which may take the operator's word.
+        obstacles = [] if lacking else [each for each in status.problems if each.code == "too_few_witnesses"]
+        if not obstacles and (not homeless or lacking > homeless or lacking < said):
             last_hope = time.monotonic()
         elif time.monotonic() - last_hope > _STUCK_SECONDS:
+            if obstacles:
+                raise RefusedError(f"{name} cannot go yet, and goes by itself once this is mended. {obstacles[0]}")
             is_lost = (status.repair.tolerates or 0) < 0
             raise RefusedError(
                 f"{name} cannot go yet: {homeless} fragments have no other node to go to. It takes no new saves, and "
