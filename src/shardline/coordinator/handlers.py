@@ -166,7 +166,9 @@ class Handlers:
                 await self._records.update(run, lambda record: rules.set_kept(record, step, is_kept))
                 await self._records.require_witnessed(run)
             case operator_api.Rewind(run, step, overwrite):
-                await self._records.update(run, lambda record: rules.rewind(record, step, overwrite))
+                await self._records.update(
+                    run, lambda record: rules.rewind(record, step, overwrite), is_for_operator=True
+                )
                 await self._records.require_witnessed(run)
                 log.warning("An operator rewound run %r to step %d", run, step)
             case operator_api.Flush(run) if run in self._records.stuck:
@@ -198,7 +200,7 @@ class Handlers:
         if request.is_dry_run:
             remove(copy_of(self._records.run(name)))
         else:
-            await self._records.update(name, remove)
+            await self._records.update(name, remove, is_for_operator=True)
             await self._records.require_witnessed(name, frees_space=True)
             log.warning("An operator removed saves %s of run %r", serials, name)
 

@@ -239,7 +239,7 @@ class Records:
                 self._newest_store = store
                 await self._record(self._next_record_copy(STORE_KEY, msgspec.msgpack.encode(store)))
 
-    async def update(self, name: str, change: Callable[[Run], T]) -> T:
+    async def update(self, name: str, change: Callable[[Run], T], is_for_operator: bool = False) -> T:
         """Apply one of the `rules` to a run, durably. Whatever changes its latest checkpoint counts as a commit."""
         key = RUN_KEY_PREFIX + name
         while True:
@@ -250,7 +250,7 @@ class Records:
                 if run == before:
                     return result
                 if name not in self.stuck:
-                    await self._record_change(key, before, run)
+                    await self._record_change(key, before, run, is_for_operator)
                     break
                 if combined := rules.beside_commit(before, run, _run_in(self._record_copies[key].body)):
                     with contextlib.suppress(RefusedError):  # it is too large, and the settled record is half of that
@@ -374,12 +374,12 @@ class Records:
         store.domains = {node.name: node.domain for node in self._nodes if node.name in store.nodes}
         store.quorum, store.former_quorum = quorum.next_quorums(store, self._record_copies, self._nodes)
 
-    async def _require_witnesses_at_hand(self) -> None:
+    async def _require_witnesses_at_hand(self, seconds: float) -> None:
         """Fail a commit before it is written if no quorum is in reach.
 
         Once written, it blocks the run's saves until replicated.
         """
-        if not await self._registry.changed.until(lambda: not self.why_no_commit(), _COMMIT_PATIENCE_SECONDS):
+        if not await self._registry.changed.until(lambda: not self.why_no_commit(), seconds):
             raise RefusedError(str(self.why_no_commit()))
 
     def _next_record_copy(self, key: str, body: bytes, run: Run | None = None, is_commit: bool = False) -> RecordCopy:
@@ -413,12 +413,20 @@ class Records:
             settled_body=msgspec.msgpack.encode(settled),
         )
 
-    async def _record_change(self, key: str, before: Run, run: Run) -> None:
-        if is_commit := run.checkpoints[-1:] != before.checkpoints[-1:]:
-            await self._require_witnesses_at_hand()
+    async def _record_change(self, key: str, before: Run, run: Run, is_for_operator: bool) -> None:
+        is_commit = run.checkpoints[-1:] != before.checkpoints[-1:]
+        is_save = is_commit and bool(run.checkpoints) and run.checkpoints[-1] not in before.checkpoints
+        if is_commit and not is_save:
+            # A disk is known to be full only once it has refused a record copy. So try one that changes nothing.
+            await self._record(self._next_record_copy(key, msgspec.msgpack.encode(before), before))
+        if is_commit:
+            # A command that got no answer would ask again, and its requests would queue for the run's lock.
+            await self._require_witnesses_at_hand(
+                _OPERATOR_PATIENCE_SECONDS if is_for_operator else _COMMIT_PATIENCE_SECONDS
+            )
         record_copy = self._next_record_copy(key, msgspec.msgpack.encode(run), run, is_commit)
         # Restores wait for a rewind or a removal however long it takes, or they would resume from a step that it drops.
-        if is_commit and run.checkpoints and run.checkpoints[-1] not in before.checkpoints:
+        if is_save:
             record_copy = msgspec.structs.replace(record_copy, settled_body=msgspec.msgpack.encode(before))
         await self._record(record_copy, is_commit)
 
