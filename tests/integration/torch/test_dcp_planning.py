@@ -5,15 +5,18 @@ import secrets
 import signal
 import subprocess
 import sys
+import time
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
-from harness import Cluster
+from harness import PATIENCE, Cluster, in_background
 
 from shardline.torch import StorageReader
+from shardline.torch.dcp import storage
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
@@ -65,3 +68,17 @@ def test_a_commit_during_the_planning_fails_the_load_only_if_it_adds_a_wanted_na
         else:
             load(state, reader)
             assert (reader.step, state["w"].tolist()) == (2, [2] * 3)
+
+
+def test_a_load_waits_out_an_outage_for_its_timeout(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(storage, "_LISTING_SECONDS", 0.5)
+    with Cluster(tmp_path, nodes=3) as cluster:
+        with cluster.launch("run", 1) as job:
+            job.ranks[0].commit(1, {"w": np.ones(3, np.float32)})
+        cluster.local.kill("coordinator-0")
+        state, reader = {"w": torch.zeros(3)}, StorageReader(cluster.store, "run", host=cluster.host("host-0"))
+        loading = in_background(lambda: load(state, reader))
+        time.sleep(2)
+        cluster.local.start("coordinator-0")
+        loading.result(PATIENCE)
+    assert state["w"].tolist() == [1] * 3

@@ -4,6 +4,7 @@ import contextlib
 import io
 import os
 import secrets
+import time
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
@@ -138,11 +139,7 @@ class StorageReader(dcp.StorageReader):
 
     def read_metadata(self) -> dcp.Metadata:
         """Ranks may see different steps here, so this is only for planning. `read_data` picks one step for all."""
-        seconds = min(self._options.get("timeout", _LISTING_SECONDS), _LISTING_SECONDS)
-        admin = Admin(self._store, timeout=seconds)
-        # A job that has just failed may have left a newer step in its hosts' memory, which `read_data` would get.
-        admin.await_rescue(self._run, self._asked_step, self._options.get("timeout", 600))
-        found, tensors = admin.contents(self._run, self._asked_step)
+        found, tensors = self._list()
         self._planned_by = found
         self._planned_names = {tensor.name for tensor in tensors}
         self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
@@ -199,6 +196,19 @@ class StorageReader(dcp.StorageReader):
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return False
+
+    def _list(self) -> tuple[Any, list[Tensor]]:
+        """Wait out an outage as a restore does. Each try is short, so that a silent coordinator is soon passed over."""
+        deadline = time.monotonic() + (seconds := self._options.get("timeout", 600))
+        while True:
+            admin = Admin(self._store, timeout=min(seconds, _LISTING_SECONDS))
+            try:
+                # A job that has just failed may have left a newer step in its hosts' memory, which `read_data` gets.
+                admin.await_rescue(self._run, self._asked_step, seconds)
+                return admin.contents(self._run, self._asked_step)
+            except UnavailableError:
+                if (seconds := deadline - time.monotonic()) <= 0:
+                    raise
 
     def _refuse_unplanned(
         self, names: set[str], step: int, planner: dcp.LoadPlanner, branches: list[tuple[str, Any]]
