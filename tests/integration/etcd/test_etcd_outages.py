@@ -229,3 +229,16 @@ def test_a_member_exits_on_a_folder_that_is_somebody_else_s(tmp_path: Path, fold
     environment = os.environ | {"SHARDLINE_TOKEN": TOKEN}
     done = subprocess.run([sys.executable, "-m", "shardline", *words], env=environment, capture_output=True, timeout=60)
     assert (done.returncode, b"Choose another --dir" in done.stderr, theirs.exists()) == (2, True, True)
+
+
+def test_a_member_exits_on_the_directory_of_another_etcd(members: EtcdCluster, tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path / "other", 1) as other:
+        write(other, b"irreplaceable")
+    members.kill(B)
+    shutil.rmtree(disk := members.members[B].dir)
+    other.members[A].dir.rename(disk)
+    before = read_position(disk), (disk / "member/snap/db").read_bytes()
+    members.start(B)
+    wait_for(lambda: B in members.children.reap() or runs_etcd(members, B))
+    assert (read_position(disk), (disk / "member/snap/db").read_bytes()) == before
+    assert "Choose another --dir" in members.log(B)

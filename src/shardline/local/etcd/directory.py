@@ -1,13 +1,16 @@
 """Checks of a member's directory, before anything relies on it or deletes it."""
 
+import mmap
 import os
 import socket
 import subprocess
 import time
+from collections.abc import Collection
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from shardline.errors import InvalidInputError
+from shardline.local.etcd.wal import EMPTY, read_position
 
 _CLIENT_SOCKET, _PEER_SOCKET = "trial-client:0", "trial-peer:0"
 
@@ -20,11 +23,28 @@ _REPLAY_SECONDS = 0.5
 _POLL_SECONDS = 0.05
 
 
-def require_ours(data_dir: Path) -> None:
+def require_ours(data_dir: Path, peer_urls: Collection[str]) -> None:
     """A member that rejoins deletes these two folders, so a mistyped --dir must not lead to somebody else's."""
     for path in (*data_dir.glob("member/*"), *data_dir.glob("learner/*")):
         if not path.name.startswith(("snap", "wal", "member", "shardline-")):
             raise InvalidInputError(f"{data_dir} is not an etcd member's, since it has {path}. Choose another --dir.")
+    if read_position(data_dir) == EMPTY:
+        return
+    # Every etcd has the same files. But they list its members, or all but one that was rejoining.
+    files = [*data_dir.glob("member/snap/*.snap"), *data_dir.glob("member/wal/*.wal"), *data_dir.glob("member/snap/db")]
+    listed = [url for url in peer_urls if any(_contains(path, f'"{url}"'.encode()) for path in files)]
+    if 2 * len(listed) <= len(peer_urls):
+        raise InvalidInputError(
+            f"{data_dir} holds an etcd that has other members than --member names, or no TLS between them. Nothing in "
+            "it was changed. Choose another --dir, or empty this one if nobody needs that etcd."
+        )
+
+
+def _contains(path: Path, text: bytes) -> bool:
+    if not path.stat().st_size:
+        return False
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+        return data.find(text) >= 0
 
 
 def fails_to_start(trial: subprocess.Popen[bytes], workdir: Path) -> bool:

@@ -116,7 +116,7 @@ def become_member(binary: Path, data_dir: Path, name: str, members: Sequence[Etc
         raise InvalidInputError(f"The members must have distinct names, and {name!r} must be one of them.")
     me = next(member for member in members if member.name == name)
 
-    require_ours(data_dir)
+    require_ours(data_dir, [member.peer_url for member in members])
     await_free([parse_address(split_url(url)[1]) for url in (me.client_url, me.peer_url)], HANDOVER_SECONDS)
     workdir = start_gate(me.name, me.client_url, token)
     keys = _Keys(token, PeerTls(token, [member.peer_url for member in members]))
