@@ -111,3 +111,18 @@ def test_the_mirrors_of_a_launch_go_when_it_ends() -> None:
         assert not any(map(is_open, inodes))
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("arenas", "shares_free", "fits"), [(ARENAS, 3.5, True), (ARENAS, 2.5, False), (1, 3.5, False)]
+)
+def test_a_new_agent_counts_the_arenas_that_its_workers_have(arenas: int, shares_free: float, fits: bool) -> None:
+    async def main() -> None:
+        saves, (staged, arena) = saves_of_rank_0(), staged_of(9, MIB)
+        staged.arenas = arenas
+        saves.stage(0, Staging(None, staged, arena))
+        with mock.patch.object(memory, "available_bytes", lambda: memory._RESERVE_BYTES + shares_free * MIB):
+            await saves.pack(False)
+        assert (saves.own[staged.attempt].failure is None) == fits
+
+    asyncio.run(main())

@@ -46,6 +46,8 @@ class Staged(Message):
     """The arena's generation after the copy. It rises if a `save` finds no free arena and takes a snapshot's."""
     status: SnapshotStatus | None = None
     """What an earlier agent has said of this snapshot."""
+    arenas: Natural = 0
+    """How many arenas the rank has taken the memory for. An agent that has replaced another cannot know."""
     stall_seconds: float = 0
     """How long the call held the trainer up. With `overlap`, that leaves the copy out."""
     restore_by_another: RestoreMark | None = None

@@ -77,6 +77,9 @@ class Flights:
     def all(self) -> list[Flight]:
         return self._flights
 
+    def count_ready_arenas(self) -> int:
+        return sum(map(self._arenas.is_ready, range(ARENAS)))
+
     def undecided(self) -> list[Flight]:
         return [each for each in self._flights if each.state in (StateOnWorker.COPYING, StateOnWorker.STAGED)]
 

@@ -120,7 +120,7 @@ class WorkerProtocol:
             staged = api.Staged(flight.attempt, layout, samples, deadline, flight.is_late, points, copied=copied)
             staged.sequence, staged.generation = flight.sequence, arena.generation
             staged.stall_seconds, staged.restore_by_another = flight.stall_seconds, flight.restore_by_another
-            flight.staged = staged, arena
+            staged.arenas, flight.staged = self.flights.count_ready_arenas(), (staged, arena)
             self.flights.move(flight, StateOnWorker.STAGED)
             flight.is_sent = not self.no_agent and self._send(staged, arena)
 

@@ -246,7 +246,11 @@ class HostSaves:
             return
         members = self._members()
         is_mirrored = all(each.mirror and each.world_size > len(part.stagings) for each in members)
-        taken = max(share * len(self.own), ARENAS * self._share_with_room) + self.mirrors.size
+        taken = max(share * len(self.own), ARENAS * self._share_with_room)
+        if not self._share_with_room:
+            sizes = zip(part.stagings.values(), part.layout.arena_sizes, strict=True)
+            taken = max(taken, sum(each.staged.arenas * size for each, size in sizes))
+        taken += self.mirrors.size
         try:
             require_room_for_snapshots(share, taken, is_mirrored)
         except StagingError:
