@@ -23,7 +23,7 @@ class AgentContext:
         self.host = host
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
-        self.warm_address = peer_address if is_warm else ""
+        self._is_warm = is_warm
         self.warm_cache = WarmCache()
         self.client = Client(token)
         self.leader = LeaderClient(self.client, store)
@@ -34,6 +34,13 @@ class AgentContext:
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
         self._background = TaskScope()
+
+    @property
+    def warm_address(self) -> str:
+        return self.peer_address if self._is_warm else ""
+
+    def set_peer_address(self, address: str) -> None:
+        self.peer_address = self.peer_server.address = address
 
     def send_trace(self, put_trace: PutTrace) -> None:
         """Send this host's trace to the leader. If the message is lost, the timeline merely lacks this host."""

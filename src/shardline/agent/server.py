@@ -7,7 +7,7 @@ import logging
 import os
 import socket
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from shardline.agent import calls, handover
 from shardline.agent.context import AgentContext
@@ -38,6 +38,7 @@ Request = GetBlocks | IsWarm | BeginMirror | PutMirror
 
 _SAME_BYTES = 128 * KIB
 """Arenas whose sizes differ by less are for one state, whose plain values have changed."""
+_LISTEN_AGAIN_SECONDS = 1.0
 _STOP_SECONDS = 600.0
 """How long an agent that is told to stop waits at most for its saves and snapshots to commit."""
 
@@ -63,8 +64,7 @@ class Agent:
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
         self._name = f"agent-{clock.new_id():x}"
-        peer_address = named(self._name, "{}:{}".format(*peer_listener.getsockname())) if peer_listener else ""
-        self._context = AgentContext(store, token, peer_address, is_warm, host)
+        self._context = AgentContext(store, token, self._address_of(peer_listener), is_warm, host)
         self._batches = calls.Batches(self._context)
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = TaskScope()
@@ -91,11 +91,7 @@ class Agent:
             self._background.spawn(accept_forever(listener, self._serve))
             self._background.spawn(self._take_host() if stays else self._yield_to_service())
         if self._peer_listener:
-            self._background.spawn(
-                serve(
-                    self._peer_listener, self._token, Request, self._serve_peer, Request, role="agent", name=self._name
-                )
-            )
+            self._background.spawn(self._serve_peers(self._peer_listener))
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
@@ -106,6 +102,22 @@ class Agent:
             except Exception as error:  # this process may hold the only copy of a snapshot
                 log.warning("The agent could not tidy up, and will try again: %r", error)
         await self._background.close()
+
+    def listen_later(self, listen: Callable[[], socket.socket]) -> None:
+        """Keep trying to listen for peers. While one host does not, no snapshot of its jobs is held on any host."""
+
+        async def run() -> None:
+            while not self._peer_listener:
+                await asyncio.sleep(_LISTEN_AGAIN_SECONDS)
+                with contextlib.suppress(UnavailableError, OSError):
+                    self._peer_listener = await asyncio.to_thread(listen)
+            self._context.set_peer_address(self._address_of(self._peer_listener))
+            log.info("Listening for the other hosts now, as %s", self._context.peer_address)
+            for launch in self._launches.values():
+                launch.report_status(urgently=True)
+            await self._serve_peers(self._peer_listener)
+
+        self._background.spawn(run())
 
     def metrics(self) -> Iterator[Metric]:
         traffic, workers = self._context.traffic, sum(len(launch.present()) for launch in self._launches.values())
@@ -154,6 +166,12 @@ class Agent:
                 await asyncio.gather(*map(move, launches))
             else:
                 await asyncio.sleep(1)
+
+    def _address_of(self, peer_listener: socket.socket | None) -> str:
+        return named(self._name, "{}:{}".format(*peer_listener.getsockname())) if peer_listener else ""
+
+    async def _serve_peers(self, listener: socket.socket) -> None:
+        await serve(listener, self._token, Request, self._serve_peer, Request, role="agent", name=self._name)
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, IsWarm):

@@ -55,13 +55,15 @@ def agent(
     if peer_ports != "off":
         try:
             peer_listener = listen_for_peers(store, peer_ports)
-        except UnavailableError as error:  # sharing only ever saves time
-            logging.warning("This host will read everything from storage. %s", error)
+        except UnavailableError as error:  # saves and restores work without peers
+            logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
     freeing.start()
     role = Agent(store, token, peer_listener, warm, host)
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
+        if peer_ports != "off" and not peer_listener:
+            role.listen_later(lambda: listen_for_peers(store, peer_ports))
         await role.run(listener, idle_seconds, stay)
 
     run_server(run, metrics, role.metrics)

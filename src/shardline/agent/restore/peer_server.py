@@ -52,7 +52,7 @@ class PeerServer:
     def __init__(
         self, address: str, leader: LeaderClient, reader: SegmentReader, warm_cache: WarmCache, traffic: AgentTraffic
     ):
-        self._address = address
+        self.address = address
         self._leader, self._client = leader, leader.client
         self._reader = reader
         self._warm_cache = warm_cache
@@ -239,7 +239,7 @@ class PeerServer:
 
     async def _load_from_peer_warm_cache(self, request: GetBlocks, out: memoryview) -> bytes | None:
         placement, blocks = request.segments.find(request.wanted)
-        if placement.warm_address in ("", self._address) or placement.warm_address in self._failed_keepers:
+        if placement.warm_address in ("", self.address) or placement.warm_address in self._failed_keepers:
             return None
         try:
             async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2):

@@ -1,0 +1,25 @@
+"""How an agent is started, replaced and reached, with real processes."""
+
+import secrets
+import socket
+
+from commands import serving
+from harness import PATIENCE, Cluster, eventually, tensor_of
+
+from shardline.rpc.host_channel import agent_pid
+
+
+def test_an_agent_that_cannot_listen_for_peers_at_first_mirrors_once_it_can(healthy: Cluster) -> None:
+    """A port that is taken stands in for a store whose name does not resolve yet."""
+    site, steps = secrets.token_hex(4), iter(range(2, 1 << 30))
+    host, taken = healthy.host(f"{site}-0"), socket.create_server(("127.0.0.1", 0))
+    with taken, serving(healthy, "agent", "--host", host, "--peer-ports", taken.getsockname()[1]) as agent:
+        eventually(lambda: agent_pid(healthy.store, host) == agent.pid)
+        with healthy.launch(site, 2, 2, site=site) as job:
+
+            def snapshot(step: int) -> str:
+                return job.each(lambda ckpt: ckpt.snapshot(step, {"w": tensor_of(step)}).wait(PATIENCE).status)[0]
+
+            assert snapshot(1) == "staged"
+            taken.close()
+            eventually(lambda: snapshot(next(steps)) == "held")
