@@ -1,6 +1,6 @@
 # Agents that outlive the trainers' pods. Use an image with the trainers' release of Shardline, and first:
 #
-#     kubectl create secret generic shardline-job --from-env-file /etc/shardline/job.env
+#     kubectl create secret generic shardline-job --from-env-file job.env
 #
 # A trainer's pod needs the four settings marked "same" too, or it starts an agent of its own, which dies with it.
 # Give the trainers SHARDLINE_REQUIRE_SERVICE=1, so that they fail with the reason instead.

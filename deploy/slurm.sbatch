@@ -14,7 +14,7 @@
 set -eu
 
 set -a
-. "${JOB_ENV:-/etc/shardline/job.env}"
+. "${JOB_ENV:-/etc/shardline/job-$(id -un).env}"
 SHARDLINE_REQUIRE_SERVICE=1 # fail with the reason, instead of starting an agent that nobody waits for
 AGENTS=${AGENTS:-service}
 set +a

@@ -34,3 +34,12 @@ def test_a_slurm_task_replaces_its_agent_and_waits_for_the_last_one(tmp_path: Pa
         finally:
             if job.poll() is None:
                 os.killpg(job.pid, signal.SIGKILL)
+
+
+def test_no_user_s_agent_reads_a_file_of_another_user() -> None:
+    (setting,) = re.findall(
+        "^EnvironmentFile=(.*)", (ROOT / "deploy/systemd/shardline-agent@.service").read_text(), re.MULTILINE
+    )
+    assert "%i" in setting
+    assert f"-o alice job.env {setting.replace('%i', 'alice')}\n" in (ROOT / "docs/deployment.md").read_text()
+    assert setting.replace("%i", "$(id -un)") in (ROOT / "deploy/slurm.sbatch").read_text()
