@@ -4,13 +4,11 @@ One thread listens on the socket. It receives outcomes and replaces an agent tha
 """
 
 import contextlib
-import os
 import queue
 import select
 import socket
 import threading
 import time
-import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -68,7 +66,6 @@ class AgentClient:
         self._ask: api.Ask | None = None
         self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
         self._thread.start()
-        _links.add(self)
 
     def locked(self, job: Callable[[], C]) -> C:
         """Run the job under the lock, and never on the main thread.
@@ -261,16 +258,3 @@ class AgentClient:
                 self.protocol.no_agent = ""
                 return self._finder.greeted(message.is_service)
             return self.protocol.hear(message, time.time())
-
-
-_links: weakref.WeakSet[AgentClient] = weakref.WeakSet()
-
-
-def _let_go_in_child() -> None:
-    """Close the sockets in a forked child, such as a data loader, or the agent would not see the trainer die."""
-    for link in _links:
-        if link._channel:
-            link._channel.socket.close()
-
-
-os.register_at_fork(after_in_child=_let_go_in_child)

@@ -7,7 +7,9 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import quote
 
@@ -31,6 +33,10 @@ _OWN_AGENT = (
     f"uploading then fails. Set {REQUIRE_SERVICE_VARIABLE}=1 to forbid this."
 )
 
+_sockets: set[socket.socket] = set()
+_no_fork = threading.RLock()
+"""A fork waits for this. Nothing may be logged under it, since a fork takes the locks of `logging` too."""
+
 
 class AgentFinder:
     """Makes one worker's connections to its agent, and knows why they fail."""
@@ -46,19 +52,16 @@ class AgentFinder:
         self._had_service = self._is_greeted = False
         self._failures, self._lost_at = 0, time.monotonic()
 
-    def connect(self) -> socket.socket:
+    @contextlib.contextmanager
+    def connect(self) -> Iterator[socket.socket]:
         """Never waits for the agent: what is sent queues in the socket until it is up."""
         address = (service_address if self._requires_service else agent_address)(*self._agent)
         if not self._requires_service:
             self._start_if_absent(address)
-        sock = unix_socket()
-        try:
+        with _private_socket() as sock:
             sock.setblocking(False)
             sock.connect(address)
-        except OSError:
-            sock.close()
-            raise
-        return sock
+            yield sock
 
     def greeted(self, is_service: bool) -> None:
         self._is_greeted, self._had_service = True, is_service
@@ -87,7 +90,7 @@ class AgentFinder:
         return f"See {path}." if (path := agent_log(self._host)) else _NO_LOG
 
     def _start_if_absent(self, address: str) -> None:
-        with unix_socket() as listener:
+        with _private_socket() as listener:
             try:
                 listener.bind(address)
             except OSError as error:
@@ -118,6 +121,31 @@ def agent_log(host: str) -> Path | None:
     return Path(folder, f"agent-{quote(host, safe='')[:200]}.log")
 
 
+@contextlib.contextmanager
+def _private_socket() -> Iterator[socket.socket]:
+    """A socket that no forked child keeps, such as a data loader's.
+
+    With the connection, the agent would not see the trainer die. With the listener, no dead agent could be replaced.
+    """
+    with _no_fork:
+        _sockets.add(sock := unix_socket())
+    try:
+        yield sock
+    finally:
+        with _no_fork:
+            _sockets.discard(sock)
+            sock.close()
+
+
+def _let_go_in_child() -> None:
+    while _sockets:
+        _sockets.pop().close()
+    _no_fork.release()
+
+
+os.register_at_fork(before=_no_fork.acquire, after_in_parent=_no_fork.release, after_in_child=_let_go_in_child)
+
+
 def _requires_service() -> bool:
     value = os.environ.get(REQUIRE_SERVICE_VARIABLE, "")
     if value.lower() not in _YES + _NO:
@@ -139,7 +167,7 @@ def _start_agent(listener: socket.socket, store: str, host: str, token: str) -> 
     environment = os.environ | tls_environment() | {LISTENER_VARIABLE: str(listener.fileno()), "SHARDLINE_TOKEN": token}
     if search_path := os.environ.get("PYTHONPATH"):
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, search_path.split(os.pathsep)))
-    with open(_open_log(agent_log(host)), "wb") as output:
+    with open(_open_log(agent_log(host)), "wb") as output, _no_fork:  # a child would keep `run`'s pipe open
         # The shell exits at once, so the agent is nobody's child and outlives whatever ends the job.
         subprocess.run(
             ["/bin/sh", "-c", '"$@" &', "sh", *command],
