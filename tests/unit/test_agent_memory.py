@@ -12,13 +12,16 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from shardline.agent.context import AgentContext
 from shardline.agent.save import freeing, memory
 from shardline.agent.save.mirror import Mirrors
+from shardline.agent.save.saves import HostSaves
+from shardline.agent.save.state import Staging
 from shardline.agent.server import Conversation
 from shardline.format.records import Attempt
-from shardline.limits import MIB
+from shardline.limits import ARENAS, MIB
 from shardline.protocol.agent_api import Staged
-from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.protocol.peer_api import BeginMirror
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.copy_thread import CopyThread
