@@ -1,6 +1,7 @@
 """The files in deploy/, with stand-ins for the programs that they run."""
 
 import os
+import re
 import signal
 import subprocess
 from pathlib import Path
