@@ -197,7 +197,7 @@ class Worker:
             while packet := await channel.to_worker.get():
                 if isinstance(message := _FROM_AGENT.decode(packet[0]), api.Answer):
                     self._answers.put_nowait((message, packet[1], channel))
-                elif not isinstance(message, api.Greeting):
+                elif not isinstance(message, api.Greeting | api.Proof):
                     self.protocol.hear(message, clock.calendar_time())
                     self.on_news()
                     self._news.fire()

@@ -7,40 +7,45 @@ sent meanwhile waits in that socket. So no save is lost, even if the worker dies
 import asyncio
 import contextlib
 import os
-import socket
+from collections.abc import AsyncIterator
 
 import msgspec
 
 from shardline.agent.launch import HostLaunch
+from shardline.errors import AuthenticationError
 from shardline.limits import CONTROL_SECONDS
 from shardline.protocol import agent_api as api
+from shardline.rpc import host_proof
 from shardline.rpc.host_channel import Channel, SharedMemory, unix_socket
 
-_DECODER = msgspec.msgpack.Decoder(api.AgentTraffic)
+_DECODER = msgspec.msgpack.Decoder(api.Greeting)
 
 
-async def is_answering(address: str) -> bool:
-    """A service that is paused, or that dies as it starts, must not be given workers."""
-    with contextlib.suppress(OSError), unix_socket() as sock:
-        _connect(sock, address).send(api.GetTraffic())
-        async with asyncio.timeout(CONTROL_SECONDS):
-            return bool(await asyncio.get_running_loop().sock_recv(sock, 1))
-    return False
+@contextlib.asynccontextmanager
+async def connections(address: str, token: str, count: int) -> AsyncIterator[list[Channel[api.Greeting]]]:
+    """Yield that many connections to the service, or none.
+
+    A service that is paused, that dies as it starts or that lacks the token must not be given workers.
+    """
+    with contextlib.ExitStack() as sockets:
+        channels = []
+        try:
+            async with asyncio.timeout(CONTROL_SECONDS):
+                for _ in range(count):
+                    await host_proof.greet_agent(sock := sockets.enter_context(unix_socket()), address, token)
+                    channels.append(Channel(sock, _DECODER))  # which checks that the service is our own user's
+        except (OSError, AuthenticationError):
+            channels = []
+        yield channels
 
 
-def hand_over(launch: HostLaunch, address: str) -> None:
+def hand_over(launch: HostLaunch, channels: list[Channel[api.Greeting]]) -> None:
     """Move all the workers at once. If the service has just died, they see their sockets close, and connect again."""
     refusals = launch.saves.refusals
-    for worker in launch.present():
-        with contextlib.suppress(OSError), unix_socket() as sock:
+    for worker, channel in zip(launch.present(), channels, strict=False):
+        with contextlib.suppress(OSError):
             adopt = api.Adopt(api.Hello(launch.id, worker.member), refusals)
-            _connect(sock, address).send(adopt, SharedMemory(os.dup(worker.channel.fd)))
+            channel.send(adopt, SharedMemory(os.dup(worker.channel.fd)))
             refusals = []
         worker.channel.close()
     launch.workers.clear()  # or the coordinator would be told that they have left
-
-
-def _connect(sock: socket.socket, address: str) -> Channel[api.AgentTraffic]:
-    sock.setblocking(False)
-    sock.connect(address)
-    return Channel(sock, _DECODER)  # which checks that the service is our own user's

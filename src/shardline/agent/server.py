@@ -23,6 +23,7 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, RestoreId
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, PutMirror, Warm
+from shardline.rpc import host_proof
 from shardline.rpc.config import named
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_address import service_address
@@ -155,12 +156,16 @@ class Agent:
         address = service_address(self._store, self._context.host, self._token)
 
         async def move(launch: HostLaunch) -> None:
-            if await launch.changed.until(launch.is_at_rest, 1) and launch.present():
-                handover.hand_over(launch, address)
-                log.info("Handed the workers of run %r over to the host's service agent", launch.id.run)
+            async with handover.connections(address, self._token, len(launch.present())) as channels:
+                if not channels:
+                    await asyncio.sleep(1)
+                elif await launch.changed.until(launch.is_at_rest, 1) and 0 < len(launch.present()) <= len(channels):
+                    handover.hand_over(launch, channels)
+                    log.info("Handed the workers of run %r over to the host's service agent", launch.id.run)
 
         while True:
-            self._is_relieved = await handover.is_answering(address)
+            async with handover.connections(address, self._token, 1) as channels:
+                self._is_relieved = bool(channels)
             self._drain_if_leaving()  # the workers' sockets would not carry the snapshots in this agent's memory
             if self._is_relieved and (launches := [each for each in self._launches.values() if each.present()]):
                 await asyncio.gather(*map(move, launches))
@@ -190,8 +195,9 @@ class Agent:
 
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(WorkerChannel(sock)) as channel:
-            admit()  # the channel has checked that this is our own user
-            await self.attend(channel)
+            if await host_proof.is_caller_known(sock, self._token):  # the channel has checked the user
+                admit()
+                await self.attend(channel)
 
     async def attend(self, channel: WorkerChannel) -> None:
         """Serve one worker until it has gone."""

@@ -8,6 +8,12 @@ from shardline.protocol.coordinator_api import CommitFailure, LaunchId, LaunchMe
 from shardline.protocol.messages import Done, Failure, Message
 
 
+class Proof(Message):
+    """The first packet in each direction. It shows that its sender holds the job token."""
+
+    digest: bytes
+
+
 class Hello(Message):
     launch: LaunchId
     member: LaunchMember
@@ -231,4 +237,4 @@ class AgentTraffic(Message):
 Question = Join | Resolve | Read | AskSteps | AskContents | EvictWarmCache
 FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
 News = Decided | Whole | LaunchNews | Fenced
-FromAgent = Greeting | Answer | News
+FromAgent = Proof | Greeting | Answer | News

@@ -21,6 +21,7 @@ from shardline.limits import KIB, RETRY_SECONDS
 from shardline.native.library import pointer_to
 from shardline.protocol.agent_api import AgentTraffic, GetTraffic
 from shardline.protocol.messages import Message
+from shardline.rpc import host_proof
 from shardline.rpc.config import token_from_environment
 from shardline.rpc.host_address import agent_identity
 
@@ -92,7 +93,7 @@ class Channel(Generic[M]):
     """Never blocks: what the socket has no room for waits for `flush`. Failures are OSErrors."""
 
     def __init__(self, sock: socket.socket, decoder: msgspec.msgpack.Decoder[M]) -> None:
-        if _credentials(sock)[1] != os.geteuid():
+        if host_proof.credentials(sock)[1] != os.geteuid():
             raise AuthenticationError("Another user is at the other end of the agent's socket.")
         sock.setblocking(False)
         self.socket = sock
@@ -175,7 +176,7 @@ def agent_pid(store: str, host: str, token: str | None = None) -> int | None:
             sock.setblocking(False)
             if sock.connect_ex(agent_address(store, host, token or token_from_environment())):
                 return None
-            pid = _credentials(sock)[0]
+            pid = host_proof.credentials(sock)[0]
         # Until a new agent has taken the socket over, the kernel names the worker that made it.
         with contextlib.suppress(OSError):
             if b"\0agent\0" in Path(f"/proc/{pid}/cmdline").read_bytes():
@@ -188,7 +189,9 @@ def agent_traffic(store: str, host: str) -> AgentTraffic:
     """What this host's agent has moved for restores since it started."""
     with unix_socket() as sock:
         sock.settimeout(_AGENT_START_SECONDS)
-        sock.connect(agent_address(store, host, token_from_environment()))
+        host_proof.connect(sock, agent_address(store, host, token := token_from_environment()))
+        host_proof.check_agent(sock, token)
+        host_proof.prove_to_agent(sock, token)
         sock.send(msgspec.msgpack.encode(GetTraffic()))
         return msgspec.msgpack.decode(sock.recv(_PACKET_BYTES_MAX), type=AgentTraffic)
 
@@ -200,8 +203,3 @@ def stop_agent(store: str, host: str, token: str | None = None) -> None:
             exited = select.poll()
             exited.register(process, select.POLLIN)
             exited.poll(10_000)
-
-
-def _credentials(sock: socket.socket) -> tuple[int, ...]:
-    """The peer's process, user and group."""
-    return struct.unpack("3i", sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))

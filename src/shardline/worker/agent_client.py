@@ -196,7 +196,9 @@ class AgentClient:
             try:
                 with self._finder.connect() as sock:
                     try:
-                        self._converse(Channel(sock, _DECODER))
+                        channel = Channel(sock, _DECODER)
+                        self._finder.exchange_proofs(sock, lambda: self._closed.is_set)
+                        self._converse(channel)
                     finally:
                         with self.lock:
                             self._channel = None
@@ -246,6 +248,8 @@ class AgentClient:
                     last_heartbeat = time.monotonic()
 
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
+        if isinstance(message, api.Proof):  # from an agent that needed none
+            return None
         if isinstance(message, api.Answer):
             return self._answers.put(_Received(message, memory, self._channel))
         if isinstance(message, api.Decided) and self.protocol.awaits(message.outcome):

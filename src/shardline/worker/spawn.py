@@ -3,17 +3,20 @@
 import contextlib
 import errno
 import os
+import select
 import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from urllib.parse import quote
 
 from shardline.errors import InvalidInputError
+from shardline.limits import RETRY_SECONDS
+from shardline.rpc import host_proof
 from shardline.rpc.auth.tls import tls_environment
 from shardline.rpc.host_address import describe_nearest_service, service_address
 from shardline.rpc.host_channel import LISTENER_VARIABLE, agent_address, unix_socket
@@ -60,8 +63,19 @@ class AgentFinder:
             self._start_if_absent(address)
         with _private_socket() as sock:
             sock.setblocking(False)
-            sock.connect(address)
+            host_proof.connect(sock, address)
             yield sock
+
+    def exchange_proofs(self, sock: socket.socket, is_closed: Callable[[], bool]) -> None:
+        """Call this before sending anything. Only an agent in another PID namespace is waited for."""
+        token = self._agent[2]
+        if not host_proof.could_read_our_token(sock):
+            (readable := select.poll()).register(sock, select.POLLIN)
+            while not readable.poll(RETRY_SECONDS * 1000):
+                if is_closed():
+                    raise ConnectionAbortedError("the worker has closed")
+            host_proof.check_agent(sock, token)
+        host_proof.prove_to_agent(sock, token)
 
     def greeted(self, is_service: bool) -> None:
         self._is_greeted, self._had_service = True, is_service
