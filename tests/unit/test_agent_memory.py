@@ -65,7 +65,7 @@ def free_next(monkeypatch: pytest.MonkeyPatch) -> Iterator[Callable[[], bool]]:
 
 def test_the_loop_does_not_free_a_dead_worker_s_arena(free_next: Callable[[], bool]) -> None:
     """The conversation, the parts and the warm cache all hold this one object."""
-    (staged, arena), anything = staged_of(1), mock.Mock(stage=lambda *_: None)
+    (staged, arena), anything = staged_of(1), mock.Mock(stage=lambda *_: None, clock_offset=0)
     received = SharedMemory(os.dup(arena.fd))
     conversation = Conversation(anything, anything, anything, anything)
     conversation.hear(staged, received)

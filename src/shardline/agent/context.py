@@ -13,6 +13,7 @@ from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import family_of, parse_address, parse_store
 from shardline.rpc.server import listen
+from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 from shardline.storage.reader import SegmentReader
 from shardline.storage.writer import coding_buffers
@@ -21,6 +22,7 @@ from shardline.storage.writer import coding_buffers
 class AgentContext:
     def __init__(self, store: str, token: str, peer_address: str, is_warm: bool, host: str = "") -> None:
         self.host = host
+        self.clock_offset = clock.monotonic_offset()
         self.peer_address = peer_address
         """Where the other hosts reach this one. Empty if it takes no part in sharing."""
         self._is_warm = is_warm

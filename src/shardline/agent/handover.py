@@ -44,7 +44,7 @@ def hand_over(launch: HostLaunch, channels: list[Channel[api.Greeting]]) -> None
     refusals = launch.saves.refusals
     for worker, channel in zip(launch.present(), channels, strict=False):
         with contextlib.suppress(OSError):
-            adopt = api.Adopt(api.Hello(launch.id, worker.member), refusals)
+            adopt = api.Adopt(api.Hello(launch.id, worker.member, worker.clock_offset), refusals)
             channel.send(adopt, SharedMemory(os.dup(worker.channel.fd)))
             refusals = []
         worker.channel.close()

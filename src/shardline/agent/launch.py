@@ -40,6 +40,7 @@ _VIEWS_MISSED_MAX = 8
 class Worker:
     member: LaunchMember
     channel: WorkerChannel
+    clock_offset: float = 0
     refusal: Failure | None = None
     fenced: str = ""
     news: LaunchNews = field(default_factory=LaunchNews)

@@ -217,7 +217,9 @@ class Agent:
     async def _converse(self, channel: WorkerChannel, hello: api.Hello, messages: Messages) -> None:
         channel.send(api.Greeting(self._is_service))
         launch = self._launch(hello.launch)
-        conversation = Conversation(self._context, self._batches, launch, launch.add(hello.member, channel))
+        worker = launch.add(hello.member, channel)
+        worker.clock_offset = hello.clock_offset
+        conversation = Conversation(self._context, self._batches, launch, worker)
         with contextlib.closing(conversation):
             async for message, memory in messages:
                 conversation.hear(message, memory)
@@ -256,6 +258,9 @@ class Conversation:
         launch, worker = self._launch, self._worker
         match message:
             case api.Staged():
+                if shift := self._context.clock_offset - worker.clock_offset:
+                    message.deadline += shift
+                    message.copied = message.copied and (message.copied[0] + shift, message.copied[1] + shift)
                 try:
                     arena, trouble = self._map(memory), None
                 except Exception as error:

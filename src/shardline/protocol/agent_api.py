@@ -17,6 +17,8 @@ class Proof(Message):
 class Hello(Message):
     launch: LaunchId
     member: LaunchMember
+    clock_offset: float = 0
+    """The worker's `monotonic_offset`."""
 
 
 class Greeting(Message):
@@ -39,7 +41,7 @@ class Staged(Message):
     layout: bytes
     samples: bytes
     deadline: float
-    """The save's deadline, on the host's monotonic clock."""
+    """The save's deadline, on the worker's monotonic clock. The agent converts it to its own as it arrives."""
     late: bool
     resumed: tuple[ResumePoint, ...]
     repeated: bool = False

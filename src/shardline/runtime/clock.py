@@ -5,6 +5,7 @@ Coordinators, nodes and agents take these from here and never from `time`, `secr
 nonces of a handshake, do not come from here.
 """
 
+import contextlib
 import threading
 import time
 from contextlib import AbstractContextManager
@@ -65,3 +66,15 @@ def new_id() -> int:
 def new_name(size: int) -> str:
     """`size` random bytes, in hexadecimal."""
     return random().randbytes(size).hex()
+
+
+_last_offset = 0.0
+
+
+def monotonic_offset() -> float:
+    """How far this process's monotonic clock is ahead of its machine's. A time namespace can shift it."""
+    global _last_offset
+    with contextlib.suppress(OSError, ValueError), open("/proc/self/timens_offsets") as file:
+        _, seconds, nanoseconds = file.readline().split()
+        _last_offset = int(seconds) + int(nanoseconds) / 1e9
+    return _last_offset

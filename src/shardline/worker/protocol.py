@@ -15,6 +15,7 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.protocol.messages import Message
 from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.runtime import clock
 from shardline.worker.attempts import Attempts
 from shardline.worker.continuity import Continuity, ProcessMemory
 from shardline.worker.flights import Arenas, Flight, Flights, StateOnWorker
@@ -191,7 +192,7 @@ class WorkerProtocol:
 
     def repeat(self) -> None:
         """Tell a new agent all that its predecessor was told."""
-        self._send(api.Hello(self._launch, self.member), None)
+        self._send(api.Hello(self._launch, self.member, clock.monotonic_offset()), None)
         for flight in self.flights.all():
             if flight.staged:
                 flight.is_sent, (staged, arena) = True, flight.staged

@@ -2,10 +2,13 @@
 
 import secrets
 import socket
+import subprocess
 
-from commands import serving
+import pytest
+from commands import argv, serving
 from harness import PATIENCE, Cluster, eventually, tensor_of
 
+from shardline import Checkpointer
 from shardline.rpc.host_channel import agent_pid
 
 
@@ -23,3 +26,17 @@ def test_an_agent_that_cannot_listen_for_peers_at_first_mirrors_once_it_can(heal
             assert snapshot(1) == "staged"
             taken.close()
             eventually(lambda: snapshot(next(steps)) == "held")
+
+
+def test_a_worker_whose_clock_is_an_hour_behind_its_agent_s_can_save(healthy: Cluster) -> None:
+    ahead = ["unshare", "--time", "--monotonic=3600", "--kill-child"]
+    if subprocess.run([*ahead, "true"], capture_output=True).returncode:
+        pytest.skip("this machine gives us no time namespace")
+    host = healthy.host(run := secrets.token_hex(8))
+    with subprocess.Popen([*ahead, *argv(healthy, "agent", "--host", host)]) as agent:
+        try:
+            eventually(lambda: agent_pid(healthy.store, host))
+            with Checkpointer(healthy.store, run, rank=0, world_size=1, launch="a", host=host) as ckpt:
+                assert ckpt.save(1, {"w": tensor_of(1)}).wait(PATIENCE).status == "committed"
+        finally:
+            agent.kill()
