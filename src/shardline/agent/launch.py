@@ -11,7 +11,7 @@ from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import AuthenticationError, InternalError, ShardlineError, VersionError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
+from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
 from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -197,7 +197,10 @@ class HostLaunch:
 
     def _describe(self) -> HostStatus:
         members = [worker.member for worker in self.workers.values() if not worker.refusal]
-        layouts = [part.layout for part in self.saves.parts() if part.layout is not None]
+        known = (part.layout for part in self.saves.parts() if part.layout is not None)
+        layouts = {each.digest: each.layout for each in known if each.digest in self._told.unknown_layouts}
+        while len(layouts) > 1 and sum(map(len, layouts.values())) > MIB:  # the leader asks for the others again
+            layouts.popitem()
         restores = {each.restore.number: each.restore for each in self.workers.values() if each.restore}
         old_refusals = self._refusals_told if self._must_repeat_refusals else 0
         return HostStatus(
@@ -210,7 +213,7 @@ class HostLaunch:
             forgotten_until=self._forgotten_until,
             restores={number: each.step for number, each in restores.items()},
             rewinds={number for number, each in restores.items() if each.rewind},
-            layouts={each.digest: each.layout for each in layouts if each.digest in self._told.unknown_layouts},
+            layouts=layouts,
             asks_who_is_absent=self._asks_who_is_absent,
             host=self._context.host[:NAME_LENGTH_MAX],
             agent=self._agent_id,

@@ -1,5 +1,6 @@
 """How an agent is started, replaced and reached, with real processes."""
 
+import random
 import secrets
 import socket
 import subprocess
@@ -40,3 +41,12 @@ def test_a_worker_whose_clock_is_an_hour_behind_its_agent_s_can_save(healthy: Cl
                 assert ckpt.save(1, {"w": tensor_of(1)}).wait(PATIENCE).status == "committed"
         finally:
             agent.kill()
+
+
+def test_a_state_with_too_many_names_for_the_leader_fails_at_once_and_says_so(healthy: Cluster) -> None:
+    chance = random.Random(0)
+    seen = {chance.randbytes(900).hex(): 1 for _ in range(40_000)}
+    with healthy.launch(secrets.token_hex(8), 1, save_deadline=2 * PATIENCE, stall_limit=PATIENCE) as job:
+        outcome = job.ranks[0].save(1, {"seen": seen}).wait(PATIENCE)
+        assert outcome.status == "failed" and "too many names" in outcome.reason
+        job.commit(2)

@@ -69,6 +69,11 @@ class HostLayout:
     def __len__(self) -> int:
         return len(self._order)
 
+    @property
+    def fingerprint_bytes(self) -> int:
+        """About the size of what `report` returns."""
+        return 8 * (len(self) - int(np.count_nonzero(self.is_bundled)) + sum(length for _, length in self._bundles))
+
     def samples(self, by_worker: Sequence[bytes]) -> NDArray[np.uint64]:
         """Return the fingerprints that the workers have taken of all rows, and then their balances."""
         return np.frombuffer(b"".join(by_worker), np.uint64).take(self._sampled)

@@ -15,7 +15,7 @@ from shardline.agent.save.upload import Uploader, fingerprints
 from shardline.errors import DataLossError, ShardlineError, StagingError
 from shardline.format.records import Attempt, SaveId, SaveOutcome, Status
 from shardline.format.timeline import HostTrace
-from shardline.limits import ARENAS
+from shardline.limits import ARENAS, JOB_REQUEST_BYTES_MAX, MIB
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.agent_api import Decided
 from shardline.protocol.coordinator_api import (
@@ -36,6 +36,8 @@ log = logging.getLogger(__name__)
 
 _TAKEN = "A save found no free arena, and took that of this snapshot."
 _DESCRIBED_KEPT = 64
+_PARTS_BYTES_MAX = JOB_REQUEST_BYTES_MAX - MIB
+"""What a status may spend on layouts and fingerprints."""
 
 
 class HostSaves:
@@ -119,7 +121,11 @@ class HostSaves:
             if part.state is StateOnHost.STAGING and not part.is_unusable and self._has_everyone(part):
                 try:
                     self._layout = part.pack(self._layout)
+                    _require_reportable(part, self._layout)
                     self._require_room(part)
+                except _TooManyNamesError as error:
+                    part.layout = None
+                    self._give_up(part, str(error), is_invalid=True)
                 except StagingError as error:
                     self._give_up(part, str(error), is_invalid=not self._context.others_hold_memory(self._launch))
                 except Exception as error:
@@ -311,6 +317,21 @@ class HostSaves:
 
 class _CopyLostError(DataLossError):
     """This host's copy of a snapshot is of no more use, also for a later upload."""
+
+
+class _TooManyNamesError(Exception):
+    pass
+
+
+def _require_reportable(part: HostSaveState, layout: HostLayout) -> None:
+    """The leader hangs up on a larger request. A status may have the fingerprints of every snapshot that is kept."""
+    size = len(layout.layout) + layout.fingerprint_bytes * (ARENAS if part.attempt.is_snapshot else 1)
+    if size > _PARTS_BYTES_MAX:
+        raise _TooManyNamesError(
+            f"The state of {name_ranks(part.stagings)} has too many names. Describing it takes {size / MIB:,.0f} MiB, "
+            f"and a host may send {_PARTS_BYTES_MAX // MIB} MiB. Each key of a dict is a name, so store a large dict as "
+            "arrays or as bytes."
+        )
 
 
 def _explain(error: Exception) -> ShardlineError:
