@@ -100,7 +100,7 @@ def test_a_slice_that_outlives_its_arena_stays_valid_and_frees_nothing(free_next
 
 def saves_of_rank_0() -> HostSaves:
     context = AgentContext("shardline://127.0.0.1:1", "job-token", "", is_warm=False)
-    return HostSaves(LAUNCH, context, lambda: [LaunchMember(0, 2, 1, False, epoch=1, mirror=True)], lambda _: None)
+    return HostSaves(LAUNCH, context, lambda: [LaunchMember(1, 0, 2, False, epoch=1, mirror=True)], lambda _: None)
 
 
 def test_the_mirrors_of_a_launch_go_when_it_ends() -> None:

@@ -329,8 +329,8 @@ def _require_reportable(part: HostSaveState, layout: HostLayout) -> None:
     if size > _PARTS_BYTES_MAX:
         raise _TooManyNamesError(
             f"The state of {name_ranks(part.stagings)} has too many names. Describing it takes {size / MIB:,.0f} MiB, "
-            f"and a host may send {_PARTS_BYTES_MAX // MIB} MiB. Each key of a dict is a name, so store a large dict as "
-            "arrays or as bytes."
+            f"and a host may send {_PARTS_BYTES_MAX // MIB} MiB. Each key of a dict is a name, so store a large dict "
+            "as arrays or as bytes."
         )
 
 
