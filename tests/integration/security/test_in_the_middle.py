@@ -159,6 +159,22 @@ def test_a_changed_payload_is_refused_in_both_directions() -> None:
     assert swap_through(down=lambda data: data.replace(b"output", b"forged")) == (None, [b"first", b"intake"])
 
 
+@pytest.mark.parametrize("direction", ["up", "down"])
+def test_a_damaged_handshake_is_not_taken_for_another_token_or_release(direction: str) -> None:
+    def flipping(offset: int) -> Change:
+        passed = 0
+
+        def flip(data: bytes) -> bytes:
+            nonlocal passed
+            place, passed = offset - passed, passed + len(data)
+            return bytes(byte ^ (index == place) for index, byte in enumerate(data))
+
+        return flip
+
+    for offset in range(27 + 32):
+        assert swap_through(**{direction: flipping(offset)}) == (None, [])
+
+
 def test_a_request_cannot_be_sent_twice() -> None:
     first = list[bytes]()
 

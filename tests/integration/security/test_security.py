@@ -99,9 +99,9 @@ def test_a_job_cannot_claim_to_be_the_operator(healthy: Cluster, monkeypatch: py
 def test_a_proof_cannot_be_replayed(healthy: Cluster) -> None:
     address = "127.0.0.1", server_of(healthy, "node")[1]
     with socket.create_connection(address) as first, socket.create_connection(address) as second:
-        theirs, ours = first.recv(GREETING_BYTES, socket.MSG_WAITALL), handshake._greeting(False)
+        answer, _ = handshake._answer(healthy.token, first.recv(GREETING_BYTES, socket.MSG_WAITALL), b"")
         for sock in (first, second):
-            sock.sendall(ours + handshake._derive(healthy.token, b"client", theirs + ours))
+            sock.sendall(answer)
         assert any(everything_from(first))
         assert everything_from(second)[GREETING_BYTES:] == bytes(PROOF_BYTES)
 

@@ -11,6 +11,7 @@ first frame says who it is, so the client sends no request to another server tha
 import hmac
 import os
 import struct
+import zlib
 
 import msgspec
 
@@ -25,19 +26,25 @@ from shardline.rpc.config import split_named
 from shardline.rpc.connection import Connection
 
 _MAGIC = b"shardline"
-_GREETING = struct.Struct(f"<{len(_MAGIC)}sH?15s")  # magic, version, what the sender says of itself, nonce
+_GREETING = struct.Struct(f"<{len(_MAGIC)}sH?11s")  # magic, version, what the sender says of itself, nonce
+_CHECKED_BYTES = _GREETING.size + 4
+"""A CRC-32 follows each greeting. Without it, a damaged bit would look like another token or release, and end a job."""
 _PROOF_BYTES = 32
+_DAMAGED = "the handshake was damaged on its way"
 _IDENTITY_DECODER, _DONE_DECODER = msgspec.msgpack.Decoder(Identity), msgspec.msgpack.Decoder(Done)
 
 
 async def greet_server(connection: Connection, token: str, tls: Tls | None, address: str, role: str = "") -> None:
     """The server must have this role, and the name that is in the address, if any."""
     wanted, address = Identity(role, split_named(address)[0]), split_named(address)[1]
-    theirs, ours, certificate = bytes(await connection.read(_GREETING.size)), _greeting(is_job_token(token)), b""
-    magic, version, uses_tls, _ = _GREETING.unpack(theirs)
+    heard, certificate = bytes(await connection.read(_CHECKED_BYTES)), b""
+    magic, version, uses_tls, nonce = _GREETING.unpack_from(heard)
     if magic != _MAGIC:
         raise ConnectionError("that is not a Shardline server")
-    if version != PROTOCOL_VERSION:
+    is_ours = heard.endswith(_checksum(_GREETING.pack(magic, PROTOCOL_VERSION, uses_tls, nonce)))
+    if is_ours != (version == PROTOCOL_VERSION):
+        raise ConnectionError(_DAMAGED)
+    if not is_ours:
         raise VersionError(f"{address} speaks protocol {version}, and this release speaks {PROTOCOL_VERSION}.")
     if uses_tls and not tls:
         raise AuthenticationError(f"{address} uses TLS. Set {TLS_VARIABLE} to a folder of certificates.")
@@ -46,12 +53,14 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
     if tls:
         try:
             certificate = await connection.start_tls(tls.context, is_server=False)
-            theirs = bytes(await connection.read(_GREETING.size))
+            heard = bytes(await connection.read(_CHECKED_BYTES))
         except CertificateRefusedError as error:
             raise AuthenticationError(f"TLS with {address} failed over a certificate: {error}") from error
-    said = theirs + ours + certificate
-    await connection.write(memoryview(ours + _derive(token, b"client", said)))
-    if not hmac.compare_digest(await connection.read(_PROOF_BYTES), _derive(token, b"server", said)):
+    answer, said = _answer(token, heard, certificate)
+    await connection.write(memoryview(answer))
+    if not hmac.compare_digest(proof := await connection.read(_PROOF_BYTES), _derive(token, b"server", said)):
+        if any(proof):  # a server that refuses sends zeros
+            raise ConnectionError(_DAMAGED)
         raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
     connection.use_keys(_derive(token, b"to server", said), _derive(token, b"to client", said))
     require_identity(await connection.receive(_IDENTITY_DECODER, 4 * KIB), wanted)
@@ -66,12 +75,15 @@ def require_identity(found: Identity, wanted: Identity) -> None:
 
 async def greet_client(connection: Connection, token: str, tls: Tls | None, identity: Identity) -> None:
     ours = _greeting(tls is not None)
+    ours += _checksum(ours)
     await connection.write(memoryview(ours))
     if tls:
         await connection.start_tls(tls.context, is_server=True)
         await connection.write(memoryview(ours))
-    answer = bytes(await connection.read(_GREETING.size + _PROOF_BYTES))
-    theirs, proof = answer[: _GREETING.size], answer[_GREETING.size :]
+    answer = bytes(await connection.read(_CHECKED_BYTES + _PROOF_BYTES))
+    theirs, proof = answer[: _GREETING.size], answer[_CHECKED_BYTES:]
+    if answer[_GREETING.size : _CHECKED_BYTES] != _checksum(theirs + proof):
+        raise ConnectionError(_DAMAGED)
     _, _, is_job, _ = _GREETING.unpack(theirs)
     # With our certificate in it, a proof is no use to a man in the middle who has another from the same authority.
     token, said = job_token(token) if is_job else token, ours + theirs + (tls.certificate if tls else b"")
@@ -87,7 +99,18 @@ async def greet_client(connection: Connection, token: str, tls: Tls | None, iden
 
 
 def _greeting(flag: bool) -> bytes:
-    return _GREETING.pack(_MAGIC, PROTOCOL_VERSION, flag, os.urandom(15))
+    return _GREETING.pack(_MAGIC, PROTOCOL_VERSION, flag, os.urandom(11))
+
+
+def _answer(token: str, heard: bytes, certificate: bytes) -> tuple[bytes, bytes]:
+    """Return the client's greeting with its proof, and all that the proof covers."""
+    ours = _greeting(is_job_token(token))
+    proof = _derive(token, b"client", said := heard + ours + certificate)
+    return ours + _checksum(ours + proof) + proof, said
+
+
+def _checksum(data: bytes) -> bytes:
+    return zlib.crc32(data).to_bytes(4, "little")
 
 
 def _derive(token: str, purpose: bytes, said: bytes) -> bytes:
