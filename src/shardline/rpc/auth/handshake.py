@@ -70,7 +70,7 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
 def require_identity(found: Identity, wanted: Identity) -> None:
     """Every server of a store has a role. One without is part of a test or a benchmark, and stands in for any."""
     if found.role and (wanted.role not in ("", found.role) or wanted.name not in ("", found.name)):
-        raise ConnectionRefusedError(f"{found.name or f'a {found.role}'} answers at its address")
+        raise ConnectionError(f"{found.name or f'a {found.role}'} answers at its address")
 
 
 async def greet_client(connection: Connection, token: str, tls: Tls | None, identity: Identity) -> None:
