@@ -25,10 +25,17 @@ One rule replaces those timers: time counts against a snapshot only while the st
 
 `tests/simulation/cases/test_outages.py`, and the outages that the seeds draw (`tests/simulation/outages.py`).
 
-Two checks asserted the old behaviour, and were replaced:
+Both checkers had passed these bugs, because their excuses copied the product's rules. A lost snapshot is now excused only if its copies were lost, were out of reach for 5 s of a restore's wait,
+or met disks that took no writes for five minutes. In the simulator, a lost catalog and a restore of a missing step excuse nothing any more. In the history checker, a newer launch's save that fenced nobody does not.
+
+On 9c4015d, 33 of the 39 scripted cases fail, and 2 of 40 seeds with drills alone break the fifth promise. The history checker with `--outages 8` finds three lost snapshots there.
+`make faults` gives one of its runs three outages for each store. An outage of most nodes is a true cause for the store to refuse a rewind, so the checker accepts that refusal while it lasts.
+
+These checks asserted the old behaviour, and were replaced:
 
 - `test_stuck_commits.py` had a restart go back 35 s after a dead job's snapshot got stuck. It now requires that the restart waits for five minutes and then goes on, also under a new leader.
 - The drill "host and partner" gave a restart 15 s from the loss, and at least 5 s of its own. Silence before the restore must no longer count, so the 15 s now run from the restart.
+- Two stories of `test_history_snapshots.py` had a pause of 3 s excuse a lost snapshot. Paused hosts now need 5 s, and paused nodes excuse nothing.
 
 ## What it costs
 

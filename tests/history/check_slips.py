@@ -99,14 +99,16 @@ def _of_failed_command(model: Model, rewind: Rewind, end: record.Rewound) -> Ite
         if save := next((each for each in confirmed if not model.may_be_retired(each, end.at)), None):
             yield Violation("kept", f"{rewind} found nothing, though {save} was committed")
     elif end.exit_code == EXIT_REFUSED:
-        if not _may_be_refused(model, rewind, end.at):
+        if not _may_be_refused(model, rewind, end.at, end.text):
             yield Violation("rewind", f"{rewind} was refused for no cause: {end.text}")
     elif not (end.exit_code in excuses and excuses[end.exit_code](rewind.began, end.at)):
         yield Violation("errors", f"{rewind} exited with {end.exit_code}: {end.text}")
 
 
-def _may_be_refused(model: Model, rewind: Rewind, at: float) -> bool:
+def _may_be_refused(model: Model, rewind: Rewind, at: float, text: str) -> bool:
     """That takes an earlier rewind to the same step, and a commit since. A command may meet its own first try."""
+    if model.excuses.too_few_witnesses(text, rewind.began, at):
+        return True
     firsts = (each for each in model.rewinds_of[rewind.run] if each.step == rewind.step and each.possible < at)
     return not rewind.overwrite and any(
         save.possible < at and not model.precedes(save, first)
@@ -213,7 +215,7 @@ class _Rank:
             return
         if event.error == "LaunchError":
             yield from self._of_fence(event, event.text)
-        elif event.error in REFUSALS and not _may_be_refused(self._model, rewind, event.at):
+        elif event.error in REFUSALS and not _may_be_refused(self._model, rewind, event.at, event.text):
             yield "rewind", f"{rewind} was refused for no cause: {event.text}"
 
     def _of_fence(self, event: record.OfRank, text: str) -> Iterator[tuple[str, str]]:

@@ -26,6 +26,9 @@ class Excuses:
     def __init__(self, history: Sequence[Entry]) -> None:
         self.used = Counter[str]()
         self._troubles = _find_troubles(history)
+        faults = (each for each in history if isinstance(each, record.Fault | record.Lifted))
+        self._outage_edges = [each.at for each in faults if each.kind == "outage"]
+        """The beginnings and ends in turn, since those faults never overlap."""
         self._first: float = history[0].at if history else 0
         self._last: float = history[-1].at if history else 0
 
@@ -37,6 +40,12 @@ class Excuses:
     def outage(self, began: float, ended: float) -> bool:
         """Whether a call that lasted from `began` to `ended` may have got no answer."""
         return self.allow("outage", any(each.began < ended and began < each.ended for each in self._troubles))
+
+    def too_few_witnesses(self, text: str, began: float, ended: float) -> bool:
+        """Whether such a call was refused for lack of witnesses while most nodes were taken away."""
+        spans = zip(self._outage_edges[::2], [*self._outage_edges[1::2], inf], strict=False)
+        holds = "needs a record copy on witnesses" in text and any(a < ended and began < b for a, b in spans)
+        return self.allow("rewind with too few witnesses", holds)
 
     def lost_catalog(self, began: float, ended: float) -> bool:
         """Whether such a call may have been told that the catalog is lost."""

@@ -102,6 +102,8 @@ class Restore:
     ended: float = math.inf
     """Infinite unless it has returned."""
     version: Version | None = None
+    has_found_nothing: bool = False
+    """Whether it has raised because its step is not there."""
 
 
 @dataclass

@@ -172,9 +172,8 @@ class SnapshotChecks:
         """The fifth promise. A snapshot that is only staged must be resumed from too, as long as no host is lost."""
         if self._fenced.get(old, math.inf) < restore.ended:
             return
-        rollbacks = [
-            each.number for each in self._history.restores if each.launch is old and each.began < restore.ended
-        ]
+        own = (each for each in self._history.restores if each.launch is old and each.began < restore.ended)
+        rollbacks = [each.number for each in own if not each.has_found_nothing]
         heard = [
             each for each in calls if each[1].heard < restore.began and each[0].restores > max(rollbacks, default=-1)
         ]
