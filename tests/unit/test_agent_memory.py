@@ -12,13 +12,16 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from shardline.agent.context import AgentContext
 from shardline.agent.save import freeing, memory
 from shardline.agent.save.mirror import Mirrors
+from shardline.agent.save.saves import HostSaves
+from shardline.agent.save.state import Staging
 from shardline.agent.server import Conversation
 from shardline.format.records import Attempt
-from shardline.limits import MIB
+from shardline.limits import ARENAS, MIB
 from shardline.protocol.agent_api import Staged
-from shardline.protocol.coordinator_api import LaunchId, SnapshotStatus
+from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotStatus
 from shardline.protocol.peer_api import BeginMirror
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.copy_thread import CopyThread
@@ -62,7 +65,7 @@ def free_next(monkeypatch: pytest.MonkeyPatch) -> Iterator[Callable[[], bool]]:
 
 def test_the_loop_does_not_free_a_dead_worker_s_arena(free_next: Callable[[], bool]) -> None:
     """The conversation, the parts and the warm cache all hold this one object."""
-    (staged, arena), anything = staged_of(1), mock.Mock(stage=lambda *_: None)
+    (staged, arena), anything = staged_of(1), mock.Mock(stage=lambda *_: None, clock_offset=0)
     received = SharedMemory(os.dup(arena.fd))
     conversation = Conversation(anything, anything, anything, anything)
     conversation.hear(staged, received)
@@ -97,7 +100,7 @@ def test_a_slice_that_outlives_its_arena_stays_valid_and_frees_nothing(free_next
 
 def saves_of_rank_0() -> HostSaves:
     context = AgentContext("shardline://127.0.0.1:1", "job-token", "", is_warm=False)
-    return HostSaves(LAUNCH, context, lambda: [LaunchMember(0, 2, 1, False, epoch=1)], lambda _: None)
+    return HostSaves(LAUNCH, context, lambda: [LaunchMember(1, 0, 2, False, epoch=1, mirror=True)], lambda _: None)
 
 
 def test_the_mirrors_of_a_launch_go_when_it_ends() -> None:
@@ -109,5 +112,20 @@ def test_the_mirrors_of_a_launch_go_when_it_ends() -> None:
         saves.mirrors.drop(saves.mirrors.parts[0])
         await saves.close()
         assert not any(map(is_open, inodes))
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("arenas", "shares_free", "fits"), [(ARENAS, 3.5, True), (ARENAS, 2.5, False), (1, 3.5, False)]
+)
+def test_a_new_agent_counts_the_arenas_that_its_workers_have(arenas: int, shares_free: float, fits: bool) -> None:
+    async def main() -> None:
+        saves, (staged, arena) = saves_of_rank_0(), staged_of(9, MIB)
+        staged.arenas = arenas
+        saves.stage(0, Staging(None, staged, arena))
+        with mock.patch.object(memory, "available_bytes", lambda: memory._RESERVE_BYTES + shares_free * MIB):
+            await saves.pack(False)
+        assert (saves.own[staged.attempt].failure is None) == fits
 
     asyncio.run(main())
