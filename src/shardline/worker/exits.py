@@ -1,16 +1,21 @@
 """Tells a program that is crashing from one that is ending, so that `close` knows whether to wait for its last save."""
 
+import dis
 import math
 import sys
 import threading
 
 _FIRST_SEEN = "_shardline_first_seen"
 """Set on the exception itself. Holding on to the exception would keep its frames alive, and all of their tensors."""
+_LEAVES_UNCAUGHT = "RAISE", "RERAISE", "RETURN"
+"""A `return` in the block comes after the end of the handling. One that comes first shows that it is no such block."""
 
 
 def exception_on_its_way() -> BaseException | None:
-    """Return the exception being handled or, under `atexit`, the one that has ended the main thread."""
-    return sys.exception() or (None if threading.main_thread().is_alive() else _uncaught())
+    """Return the exception that may yet end the program or, under `atexit`, the one that has ended the main thread."""
+    if (error := sys.exception()) is not None:
+        return None if _is_caught_for_good(error) else error
+    return None if threading.main_thread().is_alive() else _uncaught()
 
 
 def note_exceptions_in_progress(now: float) -> None:
@@ -27,6 +32,30 @@ def is_crash(error: BaseException | None, last_save_began: float) -> bool:
     if error is None or (isinstance(error, SystemExit) and error.code in (None, 0)):
         return False
     return bool(vars(error).get(_FIRST_SEEN, math.inf) > last_save_began)
+
+
+def _is_caught_for_good(error: BaseException) -> bool:
+    """Whether the block that handles the exception has no `raise` ahead of it, as a `finally` or a `with` always has.
+
+    Python says only that an exception is being handled, so this follows the block's instructions to its end.
+    """
+    if (traceback := error.__traceback__) is None:
+        return False
+    frame = traceback.tb_frame
+    instructions = list(dis.get_instructions(frame.f_code))
+    positions = {each.offset: position for position, each in enumerate(instructions)}
+    ahead, seen = [sum(offset <= frame.f_lasti for offset in positions)], set[int]()
+    while ahead:
+        if (position := ahead.pop()) in seen:
+            continue
+        seen.add(position)
+        if position == len(instructions) or (each := instructions[position]).opname.startswith(_LEAVES_UNCAUGHT):
+            return False
+        if each.opcode in dis.hasjrel:
+            ahead.append(positions[each.argval])
+        if each.opname != "POP_EXCEPT" and not each.opname.startswith(("JUMP_FORWARD", "JUMP_BACKWARD")):
+            ahead.append(position + 1)
+    return True
 
 
 def _uncaught() -> BaseException | None:
