@@ -18,5 +18,7 @@ So once a rank has skipped a save for this reason, its snapshots leave the last 
 
 - `test_a_save_is_not_skipped_when_snapshots_have_all_three_arenas` (simulator) and `test_a_save_is_not_skipped_when_snapshots_have_every_arena` keep their scenes.
   They now demand the skip, that the snapshots survive it, and that the next save, or a `commit` at the same moment, commits.
+- Two cases of `flush` had a save take the arena of the only snapshot that could be flushed. That scene now demands the skip, and the flush of that snapshot.
+  In a new scene a save takes the arena of a flushed snapshot that a held one has replaced, and the flush must end with the save's step or, while that is copying, with its own from the mirrors.
 - Both checkers allow a save to be skipped if two of the rank's snapshots had no outcome, or its last mirror had failed. Any other skip still fails them.
 - The simulator's excuse "arena taken by a save" is gone, so such a loss now fails a seed.

@@ -390,37 +390,61 @@ async def flushed_step(cluster: Cluster) -> int | None:
     return (await until_committed(LeaderClient(Client(TOKEN), cluster.store, 45), MODEL.run)).step
 
 
-async def fill_the_arenas_before_a_save(cluster: Cluster, history: History) -> None:
-    """No mirror ends, so three snapshots fill the arenas. This returns shortly before the job saves step 4."""
+async def flush_a_snapshot_whose_arena_a_save_takes(cluster: Cluster, history: History) -> asyncio.Task[int | None]:
+    """Step 1 is flushed slowly, step 2 is held and step 3 gets no mirror. This returns just before step 4 is saved."""
+
+    def let_the_upload_go_on() -> None:
+        del cluster.network.cuts[0]
+        cluster.network.retransmit()
+
+    later = [Action("snapshot", 0.5), Action("snapshot", 0.1, waits=False), Action("save", 0.3)]
+    job = start(cluster, history, [Action("snapshot"), *later, FOR_GOOD])
+    await outcomes(job, 1)
+    flushing = cluster.new_process("flush", "laptop").spawn(flushed_step(cluster))
+    assert await next_message(cluster, "GetUploadAssignment", 0.4)
+    cluster.network.cuts.append((set(cluster.hosts), set(cluster.nodes.values())))
+    assert await outcomes(job, 2) == ["held", "held"]
     cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
-    cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
-    snapshots = [Action("snapshot", after_seconds=0.1, waits=False) for _ in range(3)]
-    job = start(cluster, history, [*snapshots, Action("save", after_seconds=0.5), FOR_GOOD])
     await job.changed.until(lambda: job.action == 3, 10)
-    await asyncio.sleep(0.2)
+    await asyncio.sleep(0.1)
+    cluster.loop.call_later(0.5, let_the_upload_go_on)
+    return flushing
 
 
 def test_a_flush_waits_for_the_save_that_has_taken_its_snapshot_s_arena() -> None:
-    """The save takes the arena of the third snapshot during its slow upload."""
-
     async def script(cluster: Cluster, history: History) -> None:
-        await fill_the_arenas_before_a_save(cluster, history)
-        assert await cluster.new_process("flush", "laptop").spawn(flushed_step(cluster)) == 4
+        assert await (await flush_a_snapshot_whose_arena_a_save_takes(cluster, history)) == 4
+        assert [each.attempt.step for each in history.commits] == [4]
 
     play(script, Shape(domains=3, hosts=2))
 
 
-def test_a_flush_waits_for_a_save_that_has_taken_the_arena_and_is_still_copying(
+def test_a_flush_commits_from_the_mirrors_if_a_save_has_taken_the_arena_and_is_still_copying(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """The upload finds the arena overwritten before the leader can know of the save."""
 
     async def script(cluster: Cluster, history: History) -> None:
-        await fill_the_arenas_before_a_save(cluster, history)
-        flushing = cluster.new_process("flush", "laptop").spawn(flushed_step(cluster))
+        flushing = await flush_a_snapshot_whose_arena_a_save_takes(cluster, history)
         stage = WorkerProtocol.stage
-        monkeypatch.setattr(WorkerProtocol, "stage", lambda *arguments: cluster.loop.call_later(4, stage, *arguments))
-        assert await flushing == 4
+        monkeypatch.setattr(WorkerProtocol, "stage", lambda *arguments: cluster.loop.call_later(60, stage, *arguments))
+        assert await flushing == 1
+        reader = Job(cluster, history, MODEL, Program([Action("restore", step=1)], 1, read_only=True))
+        assert await reader.changed.until(lambda: reader.is_over, 30) and history.restores[-1].version
+
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_a_flush_gets_its_own_step_if_a_save_finds_only_snapshots_without_an_outcome() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.hosts)))
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
+        snapshots = [Action("snapshot", after_seconds=0.1, waits=False) for _ in range(3)]
+        job = start(cluster, history, [*snapshots, Action("save", after_seconds=0.5), FOR_GOOD])
+        await job.changed.until(lambda: job.action == 3, 10)
+        await asyncio.sleep(0.2)
+        assert await cluster.new_process("flush", "laptop").spawn(flushed_step(cluster)) == 3
+        assert job.outcomes[0].startswith("skipped")
 
     play(script, Shape(domains=3, hosts=2))
 
