@@ -24,9 +24,11 @@ from shardline.protocol.coordinator_api import (
     Watched,
 )
 from shardline.protocol.messages import Failure, as_shardline_error
+from shardline.rpc.host_channel import clock_offset
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 
+_CLOCK_OFFSET = clock_offset() or 0.0
 _LINGER_SECONDS = 0.25
 """How long the agent delays one worker's news, so that the others' can go in the same `HostStatus`."""
 _HOLD_SECONDS = 1.5
@@ -125,6 +127,10 @@ class HostLaunch:
         self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
+        if (offset := worker.member.clock_offset) is not None and (ahead := offset - _CLOCK_OFFSET):
+            staged = staging.staged
+            staged.deadline -= ahead
+            staged.copied = staged.copied and (staged.copied[0] - ahead, staged.copied[1] - ahead)
         self.saves.stage(worker.member.rank, staging, trouble)
         self.act()
 

@@ -54,8 +54,7 @@ class Checkpointer(shardline.Checkpointer):
         with self.pin(step, rewind=rewind) as pinned:
             if pinned:
                 tree = jax.tree.unflatten(jax.tree.structure(like), read_leaves(pinned, leaves, **options))
-                if self.rank == 0:
-                    _warn_of_passed_over(pinned, like, leaves, **options)
+                _warn_of_passed_over(pinned, like, leaves, **options)
         self.prepare_adapted(self.adapt(tree, False))
         return pinned.step if pinned else None, tree
 

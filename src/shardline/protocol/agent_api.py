@@ -33,7 +33,7 @@ class Staged(Message):
     layout: bytes
     samples: bytes
     deadline: float
-    """The save's deadline, on the host's monotonic clock."""
+    """The save's deadline, on the worker's monotonic clock. The agent moves it to its own."""
     late: bool
     resumed: tuple[ResumePoint, ...]
     repeated: bool = False

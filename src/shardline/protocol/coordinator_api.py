@@ -50,6 +50,8 @@ class LaunchMember(msgspec.Struct, omit_defaults=True):
     """Like the other options of retention, it is None if the launch follows the run."""
     epoch: int = 0
     """Zero until the worker is admitted."""
+    clock_offset: Seconds | None = None
+    """How far the worker's monotonic clock is ahead of its host's, if it knows."""
     restores_done: int = 0
     rolled_back: Natural = 0
     """How many restores the rank had made when one last returned. That discards the snapshots from before it."""

@@ -163,6 +163,14 @@ def agent_address(store: str, host: str, token: str) -> str:
     return f"\0shardline-{hashlib.sha256(identity).hexdigest()[:32]}"
 
 
+def clock_offset() -> float | None:
+    """How far this process's monotonic clock is ahead of the host's. A container may have a clock of its own."""
+    with contextlib.suppress(OSError, ValueError):
+        _, seconds, nanoseconds = Path("/proc/self/timens_offsets").read_text().split()[:3]
+        return int(seconds) + int(nanoseconds) / 1e9
+    return None
+
+
 def unix_socket() -> socket.socket:
     return socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 

@@ -24,7 +24,7 @@ from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS, WORKER_HEARTBEAT_SE
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.protocol.messages import Failure, Message
-from shardline.rpc.host_channel import Channel, SharedMemory
+from shardline.rpc.host_channel import Channel, SharedMemory, clock_offset
 from shardline.worker.continuity import memory_of
 from shardline.worker.copy_thread import CopyThread, Latch
 from shardline.worker.flights import Arenas
@@ -230,6 +230,8 @@ class AgentClient:
         with self.lock:
             self._channel = channel
             self._held_back.clear()
+            if (offset := clock_offset()) is not None:
+                self.protocol.member.clock_offset = offset
             self.protocol.repeat()
             if self._ask:
                 self.send(self._ask)

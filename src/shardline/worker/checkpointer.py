@@ -293,7 +293,7 @@ class Checkpointer:
         check_restore_options(**options)
         with self.pin(step, rewind=rewind) as pinned:
             if pinned:
-                passed_over = pinned.passed_over(state, **options) if self.rank == 0 else []
+                passed_over = pinned.passed_over(state, **options)
                 pinned.fill(state, **options)
                 warn_of_passed_over(passed_over)
         self.prepare_adapted(state)

@@ -135,7 +135,7 @@ def warn_of_passed_over(names: list[str]) -> None:
     """This is no error, since a restore may ask for any subset, as the first stage of a pipeline does."""
     if names:
         log.warning(
-            "%r and %d more were saved, but their object, list or dict has no place for them on rank 0. "
+            "%r and %d more were saved, but their object, list or dict has no place for them on this rank. "
             "Unless another rank holds them, they have not been restored.",
             names[0],
             len(names) - 1,
