@@ -1,13 +1,11 @@
-# A worker whose clock differed from its agent's could not save
+# A worker whose clock differed from its agent's could never save
 
-**How it showed.** A tester who recorded the clients ran a trainer in a time namespace, as a container that was restored from an image has (`worker_clock_fails_every_save`).
-An hour behind its service agent, every save "passed its deadline" at once. An hour ahead, a save that lacked a rank stayed open.
+**How it showed.** A trainer in a time namespace that was an hour behind its service agent's failed every save at once, for having passed its deadline. One that was ahead had no deadline (`worker_clock_fails_every_save`). The tester who records what clients see found it.
 
-**Cause.** A worker sent its deadline as a time on its own monotonic clock, and the agent read it on its own.
+**Cause.** A worker sends its deadline on its own monotonic clock, and the agent took that for its own.
 
-**Fix.** Each process reads how far its clock is from the host's in `/proc/self/timens_offsets`. The worker tells its agent when it connects, and the agent moves the times of each staged save to its own clock.
-Sending the seconds that are left would not do, since a message can wait long for a paused agent.
+**Fix.** A worker says with each connection how far its time namespace shifts its clock, and the agent converts the deadline and the times of the copy. A relative deadline would not do, since a message can wait in the socket.
 
-**Test.** `tests/integration/save/test_worker_clock.py`. It is skipped where the process may not make a time namespace.
+**Test.** `test_a_worker_whose_clock_is_an_hour_behind_its_agent_s_can_save` in `tests/integration/save/test_agent_process.py`. It is skipped where no time namespace can be made.
 
-**Cost.** `LaunchMember` has a new field.
+**Cost.** `Hello` has a new field.
