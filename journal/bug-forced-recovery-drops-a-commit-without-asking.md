@@ -1,6 +1,6 @@
 # `recover --force` dropped a commit that it had not listed
 
-**How it showed.** The review of 9c4015d committed a step on three of six nodes, rolled the catalog back and emptied one of the three. The other two were up, but refused. `recover --force` listed no deletion, and the step was gone.
+**How it showed.** The review of 9c4015d committed a step on three of six nodes, rolled the catalog back and emptied one of the three. The other two were up, but refused. `recover --force` listed no deletion, and the step was gone. A tester later met the same with drained nodes that had booted again and outvoted the real ones (`drained_nodes_outvote_the_real_ones`).
 
 **Cause.** `recovery.plan` worked the deletions out only from the catalog and from the nodes that it believed.
 

@@ -36,7 +36,8 @@ def require_ours(data_dir: Path, peer_urls: Collection[str]) -> None:
     if 2 * len(listed) <= len(peer_urls):
         raise InvalidInputError(
             f"{data_dir} holds an etcd that has other members than --member names, or no TLS between them. Nothing in "
-            "it was changed. Choose another --dir, or empty this one if nobody needs that etcd."
+            "it was changed. Choose another --dir. If that etcd was this store's, stop all members, empty their "
+            "directories, start them, and run `shardline recover`."
         )
 
 
