@@ -94,3 +94,26 @@ def test_an_internal_error_spares_a_snapshot_for_which_the_leader_has_released_t
         assert await restored_step(cluster, history) == 2
 
     play(script, Shape(domains=3, hosts=1))
+
+
+def test_an_agent_can_stop_after_a_job_has_lost_a_host_and_its_leader_during_a_rollback() -> None:
+    """The new leader never heard of that host's rank, and waited for it to say whether its restore had raised."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(
+            cluster, history, [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
+        )
+        await outcomes(job, 2)
+        cluster.network.cuts.append((set(cluster.hosts), set(cluster.nodes.values())))  # so that the restore lasts
+        await asyncio.sleep(2)
+        cluster.kill("coordinator0")
+        cluster.power_off("host0")
+        job.kill()
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        cluster.start("coordinator0")
+        agent = cluster.stop_agent("host1")
+        await asyncio.sleep(30)
+        assert not agent.is_alive
+
+    play(script, Shape(domains=3, hosts=2, is_warm=False))

@@ -537,7 +537,11 @@ class Saves:
         if save.state is StateOnLeader.COLLECTING:
             return False
         is_possible = rules.may_be_given_back(self.record, save.attempt, self.membership.rolled_back)
-        return is_possible and not self.membership.has_lost_a_host(clock.now())
+        # A new leader knows nothing of the ranks whose host was lost before it came.
+        lacks_a_host = (
+            self.membership.departed and self.membership.digest is None and not self.awaits_hosts(clock.now())
+        )
+        return is_possible and not (lacks_a_host or self.membership.has_lost_a_host(clock.now()))
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save
