@@ -38,7 +38,8 @@ def import_(
     timeout: Timeout = 30,
 ) -> None:
     """Commit a DCP folder or safetensors as a step of a run. This fences a job that is still saving to that run."""
-    found = _read(source, trust_pickle, exclude or [])
+    if not (found := _read(source, trust_pickle, exclude or [])):
+        raise InvalidInputError(f"{source} has no tensor and no value.")
     boxes = [each._replace(box=each.box._replace(name=prefix + each.box.name)) for each in found]
     importer = Importer(boxes)
     with progress_bar("Importing", importer.size) as bar:
@@ -52,11 +53,7 @@ def _read(source: Path, trust_pickle: bool, exclude: list[str]) -> list[Incoming
     if not source.exists():
         raise InvalidInputError(f"{source} does not exist.")
     if not (source / ".metadata").is_file():
-        if files := safetensors.find_files(source):
-            found = safetensors.read_files(files)
-            kept = _without(exclude, [each.box.name for each in found])
-            return [each for each in found if each.box.name in kept]
-        raise InvalidInputError(f"{source} has neither DCP's .metadata nor any .safetensors file.")
+        return safetensors.read_source(source, partial(_without, exclude))
     if not trust_pickle:
         raise InvalidInputError(
             f"{source} holds pickles, which are not safe to read. If you trust it, add --trust-pickle."

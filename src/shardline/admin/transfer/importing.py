@@ -1,8 +1,10 @@
 """Streams boxes into a new checkpoint. It does an agent's work itself, since a worker would stage everything first."""
 
 import hashlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import os
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +30,9 @@ _READERS = 3
 _SILENCE_SECONDS = 600.0
 """The store gives up an import that is silent for this long, since a killed one's open save would hold up drains."""
 
+Choose = Callable[[Collection[str]], Container[str]]
+"""Gets all the names in a source, and returns those to read."""
+
 
 class Incoming(NamedTuple):
     box: Box
@@ -38,6 +43,16 @@ class Incoming(NamedTuple):
 def incoming_value(name: str, value: object) -> Incoming:
     data = pack_plain(name, value, "Leave it out with --exclude.")
     return Incoming(Box(name, VALUE, (), (), (), len(data)), lambda: [data])
+
+
+def file_in(folder: Path, name: str) -> Path:
+    """Return the file that a source names. Neither that name nor a link may lead to some other model of the user's."""
+    homes = [home := Path(os.path.realpath(folder))]
+    # In Hugging Face's cache, each file in `snapshots/<revision>` is a link into `blobs`.
+    homes += [each.parent / "blobs" for each in home.parents if each.name == "snapshots"][:1]
+    if "\0" in name or not any(map(Path(os.path.realpath(folder / name)).is_relative_to, homes)):
+        raise InvalidInputError(f"{name!r} leads out of {folder}. If that is meant, put the file itself there.")
+    return folder / name
 
 
 class Importer:

@@ -7,7 +7,9 @@ import contextlib
 import json
 import math
 import os
+import re
 import struct
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -16,7 +18,7 @@ from typing import BinaryIO
 import msgspec
 
 from shardline.admin.transfer.exporting import Exporter
-from shardline.admin.transfer.importing import READ_BYTES, Incoming
+from shardline.admin.transfer.importing import READ_BYTES, Choose, Incoming, file_in
 from shardline.errors import InvalidInputError
 from shardline.limits import MIB
 from shardline.plan.batches import batched_by_size
@@ -26,6 +28,7 @@ from shardline.worker.state import Box
 INDEX_NAME = "model.safetensors.index.json"
 _HEADER_SIZE = struct.Struct("<Q")
 _HEADER_BYTES_MAX = 100 * MIB
+_NUMBERED = re.compile(r"(?P<stem>.*)[-_](?P<number>\d+)-of-(?P<count>\d+)(?P<ending>\D.*)")
 
 _TYPES = {
     "bool": ("BOOL", 1),
@@ -54,33 +57,66 @@ class _Index(msgspec.Struct):
     weight_map: dict[str, str]
 
 
-def find_files(source: Path) -> list[Path]:
+def read_source(source: Path, choose: Choose = set) -> list[Incoming]:
     """Take a file, an index, or a folder with an index or with nothing but the files that belong together."""
-    index = source if source.suffix == ".json" else next(source.glob("*.safetensors.index.json"), None)
-    if index is None:
-        return sorted(source.glob("*.safetensors")) if source.is_dir() else [source]
-    try:
-        names = msgspec.json.decode(index.read_bytes(), type=_Index).weight_map.values()
-    except msgspec.DecodeError as error:
-        raise InvalidInputError(f"{index} is not an index of safetensors: {error}.") from None
-    return [index.parent / name for name in sorted(set(names))]
-
-
-def read_files(paths: Sequence[Path]) -> list[Incoming]:
-    found: dict[str, Incoming] = {}
+    paths, listed = _find_files(source)
+    found: dict[str, tuple[Path, int, _Entry]] = {}
     for path in paths:
         start, entries = _read_header(path)
         for name, entry in entries.items():
             if name in found:
                 raise InvalidInputError(f"{name!r} is in {path.name} and in another file too.")
-            if entry.dtype not in _OUR_TYPES:
-                raise InvalidInputError(f"{name!r} in {path.name} is of type {entry.dtype}, which cannot be imported.")
-            (dtype, itemsize), (first, stop) = _OUR_TYPES[entry.dtype], entry.data_offsets
-            if first < 0 or stop - first != math.prod(entry.shape) * itemsize or start + stop > path.stat().st_size:
-                raise InvalidInputError(f"{path.name} is cut short or damaged: it lacks the bytes of {name!r}.")
-            box = Box(name, dtype, entry.shape, (0,) * len(entry.shape), entry.shape, itemsize)
-            found[name] = Incoming(box, partial(_read_range, path, start + first, start + stop))
-    return list(found.values())
+            found[name] = path, start, entry
+    chosen = choose(found.keys() | listed)
+    if lacking := sorted(name for name in listed - found.keys() if name in chosen):
+        raise InvalidInputError(f"{source} is incomplete: its index lists {lacking[0]!r}, which none of its files has.")
+    return [_incoming(name, *place) for name, place in found.items() if name in chosen]
+
+
+def _find_files(source: Path) -> tuple[list[Path], set[str]]:
+    """Return the files, and the names that their index lists."""
+    if not source.is_dir():
+        return _read_index(source) if source.suffix == ".json" else ([source], set())
+    if not (indexes := sorted(source.glob("*.safetensors.index.json"))):
+        return [file_in(source, name) for name in _whole_set(source)], set()
+    paths, listed = _read_index(file_in(source, indexes[0].name))
+    unsharded = source / INDEX_NAME.removesuffix(".index.json")
+    if others := indexes[1:] + [unsharded] * (unsharded.exists() and unsharded not in paths):
+        raise InvalidInputError(f"{source} has both {indexes[0].name} and {others[0].name}. Name the one to import.")
+    return paths, listed
+
+
+def _read_index(index: Path) -> tuple[list[Path], set[str]]:
+    try:
+        files = msgspec.json.decode(index.read_bytes(), type=_Index).weight_map
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"{index} is not an index of safetensors: {error}.") from None
+    return [file_in(index.parent, name) for name in sorted(set(files.values()))], set(files)
+
+
+def _whole_set(folder: Path) -> list[str]:
+    """An index is written last, so a copy that was interrupted has none. The files' names then tell what is missing."""
+    if not (names := sorted(path.name for path in folder.glob("*.safetensors"))):
+        raise InvalidInputError(f"{folder} has neither DCP's .metadata nor any .safetensors file.")
+    sets = defaultdict[tuple[str, int, str], set[int]](set)
+    for match in filter(None, map(_NUMBERED.fullmatch, names)):
+        sets[match["stem"], int(match["count"]), match["ending"]].add(int(match["number"]))
+    for (stem, count, _), numbers in sets.items():
+        if len(numbers) < count or max(numbers) - min(numbers) >= len(numbers):
+            raise InvalidInputError(f"{folder} is incomplete: it has {len(numbers)} of the {count} files of {stem!r}.")
+    return names
+
+
+def _incoming(name: str, path: Path, start: int, entry: _Entry) -> Incoming:
+    if entry.dtype not in _OUR_TYPES:
+        raise InvalidInputError(
+            f"{name!r} in {path.name} is of type {entry.dtype}, which cannot be imported. Leave it out with --exclude."
+        )
+    (dtype, itemsize), (first, stop) = _OUR_TYPES[entry.dtype], entry.data_offsets
+    if first < 0 or stop - first != math.prod(entry.shape) * itemsize or start + stop > path.stat().st_size:
+        raise InvalidInputError(f"{path.name} is cut short or damaged: it lacks the bytes of {name!r}.")
+    box = Box(name, dtype, entry.shape, (0,) * len(entry.shape), entry.shape, itemsize)
+    return Incoming(box, partial(_read_range, path, start + first, start + stop))
 
 
 def _read_header(path: Path) -> tuple[int, dict[str, _Entry]]:

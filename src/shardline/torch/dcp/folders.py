@@ -3,9 +3,10 @@
 import contextlib
 import io
 import os
+import sys
 import zipfile
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence
-from functools import partial
+from collections.abc import Iterator, Sequence
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.planner import TensorWriteData, WriteItemType
 
 from shardline.admin.transfer.exporting import Exporter, Slab
-from shardline.admin.transfer.importing import READ_BYTES, Incoming, incoming_value
+from shardline.admin.transfer.importing import READ_BYTES, Choose, Incoming, file_in, incoming_value
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.dcp import unpickling
@@ -25,30 +26,32 @@ from shardline.worker.state import Box
 _MEGATRON_COMMON = "common_state/shard_0_1"
 
 
-def read_folder(folder: Path, choose: Callable[[Iterable[str]], Container[str]] = set) -> list[Incoming]:
-    """List the contents of a DCP folder. `choose` gets all its names, and returns those to read."""
-    with _naming_damage(str(folder / ".metadata")), (folder / ".metadata").open("rb") as file:
+def read_folder(folder: Path, choose: Choose = set) -> list[Incoming]:
+    """List the contents of a DCP folder."""
+    path_of = cache(partial(file_in, folder))
+    with _naming_damage(str(folder / ".metadata")), path_of(".metadata").open("rb") as file:
         metadata = unpickling.load(file)
     # Megatron Core 0.16 keeps what is not sharded in a file of its own. It gets the name that later versions give it.
     beside = [_MEGATRON_COMMON] if (folder / "common.pt").is_file() else []
     found, chosen = [], choose([*metadata.state_dict_metadata, *beside])
     if beside and _MEGATRON_COMMON in chosen:
         with _naming_damage(str(folder / "common.pt")):
-            value = torch.load(folder / "common.pt", "cpu", pickle_module=unpickling, weights_only=False)
+            value = _load_value(path_of("common.pt").read_bytes())
         found.append(incoming_value(_MEGATRON_COMMON, to_plain(_MEGATRON_COMMON, [value])))
     for name, saved in metadata.state_dict_metadata.items():
         if name not in chosen:
             continue
         if isinstance(saved, dcp.BytesStorageMetadata):
-            with _open(folder, metadata.storage_data[dcp.metadata.MetadataIndex(name)], name) as part:
-                value = torch.load(part, "cpu", pickle_module=unpickling, weights_only=False)
+            place = metadata.storage_data[dcp.metadata.MetadataIndex(name)]
+            with _open(path_of(place.relative_path), place, name) as part:
+                value = _load_value(part.readall())
             found.append(incoming_value(name, to_plain(name, value)))
             continue
         dtype, shape = saved.properties.dtype, tuple(saved.size)
         for chunk in saved.chunks:
             box = Box(name, name_of(dtype), shape, tuple(chunk.offsets), tuple(chunk.sizes), dtype.itemsize)
             place = metadata.storage_data[dcp.metadata.MetadataIndex(name, chunk.offsets)]
-            found.append(Incoming(box, partial(_read_chunk, folder, place, box)))
+            found.append(Incoming(box, partial(_read_chunk, path_of(place.relative_path), place, box)))
     return found
 
 
@@ -66,10 +69,11 @@ class _Window(io.RawIOBase):
         return self._position
 
     def readinto(self, buffer: Any, /) -> int:
-        room = memoryview(buffer)[: max(0, self._length - self._position)]
-        count = os.preadv(self._descriptor, [room], self._start + self._position)
-        self._position += count
-        return count
+        """PyTorch takes a short read for damage, and Linux reads less than 2 GiB in one call."""
+        room, start = memoryview(buffer)[: max(0, self._length - self._position)], self._position
+        while room and (count := os.preadv(self._descriptor, [room], self._start + self._position)):
+            room, self._position = room[count:], self._position + count
+        return self._position - start
 
 
 @contextlib.contextmanager
@@ -83,26 +87,49 @@ def _naming_damage(what: str) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _open(folder: Path, place: Any, name: str) -> Iterator[Any]:
+def _open(path: Path, place: Any, name: str) -> Iterator[Any]:
     if place.transform_descriptors:
-        raise InvalidInputError(f"{folder} was written with {place.transform_descriptors}, which cannot be imported.")
-    with (folder / place.relative_path).open("rb") as file, _naming_damage(f"{name!r} in {place.relative_path}"):
+        raise InvalidInputError(f"{path} was written with {place.transform_descriptors}, which cannot be imported.")
+    with path.open("rb") as file, _naming_damage(f"{name!r} in {place.relative_path}"):
         yield _Window(file.fileno(), place.offset, place.length)
 
 
-def _read_chunk(folder: Path, place: Any, box: Box) -> Iterator[bytes]:
+def _load_value(data: bytes) -> Any:
+    _check_members(_archive_in(io.BytesIO(data)))
+    return unpickling.load_archive(data)
+
+
+def _read_chunk(path: Path, place: Any, box: Box) -> Iterator[bytes]:
     """A chunk is a zip archive. Reading its member as one checks the CRC, and needs no room for all of it."""
-    with _open(folder, place, box.name) as file:
-        outline = torch.load(file, "meta", weights_only=True)
+    with _open(path, place, box.name) as file:
+        outline, archive = torch.load(file, "meta", weights_only=True), _archive_in(file)
         if (name_of(outline.dtype), outline.shape) != (box.dtype, box.shape):
             raise ValueError("it is not what the metadata says")
-        file.seek(0)
-        if not outline.is_contiguous() or outline.untyped_storage().nbytes() != outline.nbytes:
-            yield bytes_of(torch.load(file, "cpu", weights_only=True)).numpy().tobytes()
+        members = {name.partition("/")[2]: name for name in archive.namelist()}
+        is_dense = outline.is_contiguous() and outline.untyped_storage().nbytes() == outline.nbytes
+        is_swapped = "byteorder" in members and archive.read(members["byteorder"]).decode() != sys.byteorder
+        if is_dense and not (is_swapped or outline.is_conj() or outline.is_neg()):
+            with archive.open(members["data/0"]) as member:
+                yield from iter(partial(member.read, READ_BYTES), b"")
             return
-        archive = zipfile.ZipFile(file)
-        with archive.open(next(name for name in archive.namelist() if name.endswith("/data/0"))) as member:
-            yield from iter(partial(member.read, READ_BYTES), b"")
+        _check_members(archive)
+        file.seek(0)
+        yield bytes_of(torch.load(file, "cpu", weights_only=True).resolve_conj().resolve_neg()).numpy().tobytes()
+
+
+def _archive_in(file: Any) -> zipfile.ZipFile:
+    """After `set_crc32_options(False)`, PyTorch writes 0 for the CRC of every member, so there is none to check."""
+    archive = zipfile.ZipFile(file)
+    if not any(member.CRC for member in archive.infolist()):
+        for member in archive.infolist():
+            del member.CRC
+    return archive
+
+
+def _check_members(archive: zipfile.ZipFile) -> None:
+    """`torch.load` checks no CRC."""
+    if damaged := archive.testzip():
+        raise ValueError(f"{damaged} does not match its CRC")
 
 
 def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) -> list[str]:

@@ -3,9 +3,12 @@
 This module has the shape that `torch.load` wants of a `pickle_module`.
 """
 
+import io
 import pickle
+import sys
 from typing import Any
 
+import numpy as np
 import torch
 
 from shardline.format.values import registered_enums
@@ -17,9 +20,9 @@ _ALLOWED = {
     "builtins": "bool bytearray bytes complex dict float frozenset int list set str tuple",
     "__builtin__": "bool bytearray bytes complex dict float frozenset int list long set tuple unicode",
     "collections": "Counter OrderedDict defaultdict deque",
-    "numpy": "dtype ndarray",
-    "numpy._core.multiarray": "_reconstruct scalar",
-    "numpy.core.multiarray": "_reconstruct scalar",
+    "numpy": "dtype",
+    "numpy._core.multiarray": "scalar",
+    "numpy.core.multiarray": "scalar",
     "ml_dtypes": "bfloat16 float8_e4m3fn float8_e5m2",
     "pathlib": "PosixPath",
     "types": "SimpleNamespace",
@@ -46,10 +49,17 @@ class _Unknown:
     __call__ = __setstate__ = __setitem__ = append = extend = __init__
 
 
+def _blank_array(kind: type, *_: object) -> Any:
+    """A pickle fills this array next. With NumPy's own constructor, it could have any bytes taken for pointers."""
+    return np.empty(0, np.int8) if kind.__name__ == "numpy.ndarray" else _Unknown()
+
+
 class Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         if name in _ALLOWED.get(module, "").split():
             return super().find_class(module, name)
+        if module in ("numpy._core.multiarray", "numpy.core.multiarray") and name == "_reconstruct":
+            return _blank_array
         if module == "torch" and isinstance(dtype := vars(torch).get(name), torch.dtype):
             return dtype
         for kind in registered_enums():  # Calling an enum only looks up one of its members.
@@ -60,3 +70,12 @@ class Unpickler(pickle.Unpickler):
 
 def load(file: Any, **options: Any) -> Any:
     return Unpickler(file, **options).load()
+
+
+def load_archive(data: bytes) -> Any:
+    """Read what `torch.save` wrote. For TorchScript or a tar file, `torch.load` would go round the list above."""
+    if not data.startswith(b"PK\x03\x04"):
+        raise ValueError("it is not a zip archive")
+    if "constants.pkl" in torch._C.PyTorchFileReader(io.BytesIO(data)).get_all_records():
+        raise ValueError("it is a TorchScript program, which is never run")
+    return torch.load(io.BytesIO(data), "cpu", pickle_module=sys.modules[__name__], weights_only=False)
