@@ -1,11 +1,14 @@
-# `drain` of one of two dead servers waited in silence
+# Open: a store of two domains needs `recover --force` after losing one
 
-**How it showed.** One of two nodes died. The operator added a node in a new domain and drained the dead one. Repair finished, but `drain` never ended and said nothing (`replacing_one_of_two_servers_hangs`). A tester of the runbooks found it.
+**How it showed.** A reader who followed the runbooks found it. One of two nodes died, a new one was added, and the dead one was drained. `drain`
+never ended, and saves failed.
 
-**Cause.** A quorum of two witnesses cannot be replaced by one of them, so the dead node stays a witness. `drain` looked only at fragments that had no node to go to.
+**Cause.** Both nodes are witnesses, and a change of the witnesses needs two of them.
 
-**Fix.** Once nothing is lacking, `drain` passes on the problem and the remedy that `status` gives, and exits with 6. The rule for quorums is unchanged, so saves still fail until the operator runs `recover --force`, or starts a node under the dead one's name as the runbook says.
+**Fix.** Only half: `drain` now ends, and names `recover --force`. Saves still wait for that, or for a node on an empty disk under the dead one's
+name. Letting `drain` force the change would weaken the argument in witnesses.md, and was not tried.
 
-**Test.** `tests/unit/test_drain_verb.py`.
+**Test.** `tests/simulation/cases/test_told_the_truth.py::test_a_store_of_two_domains_saves_again_once_its_dead_node_is_replaced_and_drained`, which
+is expected to fail.
 
 **Cost.** None.

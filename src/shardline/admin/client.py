@@ -184,8 +184,10 @@ class Admin:
 
         async def remove(leader: LeaderClient) -> list[Checkpoint]:
             found = [(await leader.call(Find(run, step), Found)).checkpoint for step in steps]
-            request = Remove(run, [each.serial for each in found], dry_run, "lost" if lost else None)
-            await leader.call(request, Done, self._held_seconds)
+            serials = [each.serial for each in found]
+            if lost and not dry_run:  # a removal may be repeated, so it would pass for a step that was just retired
+                await leader.call(Remove(run, serials, True, "lost"), Done, self._held_seconds)
+            await leader.call(Remove(run, serials, dry_run, "lost" if lost else None), Done, self._held_seconds)
             return found
 
         return self.converse(remove)

@@ -41,8 +41,11 @@ async def join(launch: HostLaunch, worker: Worker, call: Call, timeout: float) -
         if clock.now() >= ask_at:
             launch.report_status(urgently=False, asking_who_is_absent=True)
             ask_at = clock.now() + min(_ABSENT_SECONDS_MAX, timeout / 8)
-        absent = f"Launch {launch.id.token!r} is missing {launch.absent or 'some ranks'}, which did not join in time."
-        why = _passing_trouble(launch) or LaunchError(absent)
+        why = _passing_trouble(launch) or (
+            LaunchError(f"Launch {launch.id.token!r} is missing {launch.absent}, which did not join in time.")
+            if launch.absent
+            else UnavailableError(f"The store has yet to record launch {launch.id.token!r}. See `shardline status`.")
+        )
         if str(why) != last_said:
             call.still_waiting(why)
             last_said = str(why)

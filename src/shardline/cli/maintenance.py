@@ -31,6 +31,10 @@ def maintenance(
     if bool(duration) == undo or (duration and not parts):
         raise InvalidInputError("Give either --for with a number and its unit, such as 90s, 30m or 2h, or --undo.")
     seconds = float(parts[1]) * _UNITS[parts[2]] if parts else None
-    Admin(store, timeout=timeout).maintenance(domain, seconds=seconds, undo=undo)
+    admin = Admin(store, timeout=timeout)
+    stops_saves = not undo and len({n.domain for n in admin.status().nodes if n.up and not n.draining} - {domain}) < 2
+    admin.maintenance(domain, seconds=seconds, undo=undo)
     state = "is not under maintenance" if undo else f"is under maintenance for {duration}, and can be stopped"
+    if stops_saves:
+        state += ". Saves fail while it is away, since they need two other domains"
     say(json, {"domain": domain, "seconds": seconds}, f"Domain {domain} {state}.")

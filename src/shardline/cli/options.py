@@ -29,4 +29,4 @@ def parse_size(text: str) -> int:
     match = re.fullmatch(r"(\d+(?:\.\d+)?) ?([KMG]i?B|)", text)
     if not match:
         raise typer.BadParameter(f"A size is like 500MB or 2GiB, not {text!r}.")
-    return int(float(match[1]) * _UNITS[match[2]])
+    return int(min(float(match[1]) * _UNITS[match[2]], 1 << 62))

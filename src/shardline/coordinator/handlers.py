@@ -21,7 +21,7 @@ from shardline.coordinator.upkeep.drain import set_draining
 from shardline.coordinator.upkeep.losses import require_lost
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.errors import NotFoundError, PinExpiredError, RefusedError, UnavailableError
-from shardline.format.records import Attempt, Launch, Run, check_run_name
+from shardline.format.records import Attempt, Launch, Run, SaveId, check_run_name
 from shardline.format.timeline import pack_timeline
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import operator_api
@@ -197,6 +197,11 @@ class Handlers:
         if request.gives_up == "lost":
             for checkpoint in [each for each in self._records.run(name).checkpoints if each.serial in serials]:
                 await require_lost(self._registry, self._manifest_store, name, checkpoint)
+            # Only the dry run, which `Admin.remove` makes first, can tell a retired step from a repeated request.
+            listed = {each.serial for each in self._records.run(name).checkpoints}
+            is_gone = any(each not in listed or self._registry.is_dead(SaveId(name, each)) for each in serials)
+            if request.is_dry_run and is_gone:
+                raise NotFoundError(f"Nothing was removed: run {name!r} has just ceased to have one of those steps.")
         if request.is_dry_run:
             remove(copy_of(self._records.run(name)))
         else:

@@ -160,7 +160,8 @@ class Leader:
         return self._is_loaded and (self._is_lost or not self.store_id)
 
     def metrics(self) -> Iterator[Metric]:
-        yield Metric("serving", "Whether the leader serves, and does not wait for nodes.", self._is_serving)
+        serves = self._is_serving and self._reaches_a_node()
+        yield Metric("serving", "Whether the leader serves, and does not wait for nodes.", serves)
         yield Metric("catalog_lost", "Whether the store waits for `shardline recover`.", self._is_lost)
         yield Metric("catalog_writes_total", "Transactions of this leader.", self._leadership.writes)
         if self._is_serving:

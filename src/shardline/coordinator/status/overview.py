@@ -156,8 +156,9 @@ class Overview:
             yield problem
         elif latest and not is_saving:  # a save in flight has taken some of its room already
             checkpoint, run = max(latest, key=lambda each: each[0].committed_at)
-            if (room := sum(max(size, 0) for size in free.values())) < checkpoint.size:
-                yield problems.no_room_for_another(run, checkpoint.size, room)
+            code = checkpoint.manifest[0]
+            if (room := sum(max(size, 0) for size in free.values())) < (took := checkpoint.size * code.width // code.k):
+                yield problems.no_room_for_another(run, checkpoint.size, took, room)
 
     def _large_records(self) -> Iterator[Problem]:
         if most := self._records.write_bytes_max:

@@ -174,10 +174,11 @@ def unissued_folders(size: int, nodes: Sequence[str], saves: Sequence[SaveId]) -
     )
 
 
-def no_room_for_another(run: str, size: int, free: int) -> Problem:
+def no_room_for_another(run: str, size: int, with_parity: int, free: int) -> Problem:
     cause = (
-        f"The nodes have {free // MIB:,} MiB free, and the last checkpoint of run {run!r} has {size // MIB:,} MiB "
-        "without its parity. Retention makes room only after a commit, so the next save will fail."
+        f"The nodes have {free // MIB:,} MiB free, and the last checkpoint of run {run!r} has {size // MIB:,} MiB, "
+        f"or {with_parity // MIB:,} MiB with its parity. Retention makes room only after a commit, so the next save "
+        "will fail, or have less redundancy."
     )
     return Problem("disks_full", cause, _MAKE_ROOM)
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, consult
-from shardline.errors import RefusedError
+from shardline.errors import RefusedError, ShardlineError
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
 
@@ -14,6 +14,7 @@ async def require_lost(registry: NodeRegistry, manifest_store: ManifestStore, ru
     """Raise unless some segment has too few fragments on all the nodes, each of which has said what it holds.
 
     A node that is down may have the missing ones. By draining it, the operator says that it will not come back.
+    If a record has the save deleted meanwhile, its fragments say nothing, and this returns.
     """
     save, what = SaveId(run, checkpoint.serial), f"Nothing was removed: step {checkpoint.step} of run {run!r}"
 
@@ -24,16 +25,21 @@ async def require_lost(registry: NodeRegistry, manifest_store: ManifestStore, ru
         if unheard:
             raise RefusedError(
                 f"{what} may only be out of reach, on {', '.join(sorted(node.name for node in unheard))}. "
-                "Start those nodes, or if they are gone for good, `shardline drain` each of them first."
+                "Start those nodes. If their disks are gone for good, start each on an empty disk under its --name, "
+                "or `shardline drain` it where enough failure domains would be left."
             )
         return True
 
-    await registry.learn(save)
-    if not (await lacks_one_of(checkpoint.manifest) or await lacks_one_of(await manifest_store.segments(save))):
-        raise RefusedError(
-            f"{what} is not known to be lost, since the nodes have enough fragments, if perhaps damaged ones. "
-            "To remove it anyway, `shardline rewind` to another step and leave out --lost, or remove the whole run."
-        )
+    try:
+        await registry.learn(save)
+        if not (await lacks_one_of(checkpoint.manifest) or await lacks_one_of(await manifest_store.segments(save))):
+            raise RefusedError(
+                f"{what} is not known to be lost, since the nodes have enough fragments, if perhaps damaged ones. "
+                "To remove it anyway, `shardline rewind` to another step and leave out --lost, or remove the whole run."
+            )
+    except ShardlineError:
+        if not registry.is_dead(save):
+            raise
 
 
 def _has_lost_segment(fragment_map: FragmentMap) -> bool:
