@@ -1,16 +1,25 @@
 """The embedded catalog: one SQLite file beside a lone coordinator."""
 
+import os
+import shutil
 import sqlite3
 import threading
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
 from shardline.catalog.interface import ABSENT, Entry
 from shardline.errors import UnavailableError
+from shardline.limits import KIB, MIB
 from shardline.runtime.files import make_durable_directory, sync_directory
 
+T = TypeVar("T")
+
 LOCK_WAIT_SECONDS = 3.0
+_RESERVE_BYTES, _RELEASE_BYTES = 4 * MIB, 256 * KIB
+_NO_ROOM = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE
+_IF_DAMAGED = ". Move it and its -wal and -shm files away, start the coordinator again, and run `shardline recover`."
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -29,10 +38,11 @@ class SqliteCatalog:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._lock = threading.Lock()
+        self._reserve = _Reserve(path.with_name(f"{path.name}-reserve"))
         with self._access():
             make_durable_directory(path.parent)
             self._db = sqlite3.connect(path, LOCK_WAIT_SECONDS, isolation_level=None, check_same_thread=False)
-            self._db.executescript(SCHEMA)
+            self._with_room(lambda: self._db.executescript(SCHEMA))
             sync_directory(path.parent)
 
     def get(self, key: str) -> Entry | None:
@@ -49,7 +59,30 @@ class SqliteCatalog:
             return {key.decode(): Entry(value, revision) for key, value, revision in rows}
 
     def transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
-        with self._access(), self._db:  # commits on leaving, or rolls back
+        with self._access():
+            return self._with_room(lambda: self._transact(expect, write))
+
+    def _with_room(self, change: Callable[[], T]) -> T:
+        """Restores and `rm` need writes, so a full disk must not stop those. A write that found no room did nothing."""
+        has_failed = False
+        while True:
+            try:
+                result = change()
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode not in _NO_ROOM:
+                    raise
+                self._db.rollback()
+                if has_failed and not self._reserve.release_some():
+                    raise
+                has_failed = True
+                with suppress(sqlite3.OperationalError):  # the log then starts again from the front of its file
+                    self._db.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+            else:
+                self._reserve.refill()
+                return result
+
+    def _transact(self, expect: Mapping[str, int | Entry], write: Mapping[str, bytes | None]) -> int | None:
+        with self._db:  # commits on leaving, or rolls back
             self._db.execute("BEGIN IMMEDIATE")
             if not all(self._is_as(key, expected) for key, expected in expect.items()):
                 return None
@@ -70,7 +103,8 @@ class SqliteCatalog:
             try:
                 yield
             except (sqlite3.Error, OSError) as error:
-                raise UnavailableError(f"The catalog {self._path} failed: {error}") from error
+                is_damaged = getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CORRUPT)
+                raise UnavailableError(f"The catalog {self._path} failed: {error}{_IF_DAMAGED * is_damaged}") from error
 
     def _get(self, key: str) -> Entry | None:
         rows = self._db.execute("SELECT value, revision FROM entries WHERE key = ?", (key.encode(),))
@@ -86,3 +120,26 @@ class SqliteCatalog:
         if value is None:
             return self._db.execute("DELETE FROM entries WHERE key = ?", (key.encode(),)).rowcount
         return self._db.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key.encode(), value, revision)).rowcount
+
+
+class _Reserve:
+    """A file that keeps room for the catalog. It shrinks in steps, since whoever fills the disk takes what is freed."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._is_whole = False
+
+    def refill(self) -> None:
+        with suppress(OSError):
+            if not self._is_whole and shutil.disk_usage(self._path.parent).free > 2 * _RESERVE_BYTES:
+                with self._path.open("ab") as file:
+                    os.posix_fallocate(file.fileno(), 0, _RESERVE_BYTES)
+                self._is_whole = True
+
+    def release_some(self) -> bool:
+        self._is_whole = False
+        with suppress(OSError):
+            if size := self._path.stat().st_size:
+                os.truncate(self._path, max(size - _RELEASE_BYTES, 0))
+                return True
+        return False

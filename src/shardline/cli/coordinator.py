@@ -12,6 +12,7 @@ from shardline.coordinator.leader import LeaderSettings
 from shardline.coordinator.server import Coordinator
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import server_token_from_environment
+from shardline.runtime.files import close_to_others
 
 
 def coordinator(
@@ -30,6 +31,7 @@ def coordinator(
     begin_logging(log_format)
     token, listener = server_token_from_environment(), server.listen(listen)
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    close_to_others(dir)
     catalog: Catalog = EtcdCatalog(etcd.split(","), token) if etcd else SqliteCatalog(dir / "catalog.sqlite")
     where = tuple(etcd.split(",")) if etcd else (f"the SQLite file in {dir.absolute()} on {socket.gethostname()}",)
     settings = LeaderSettings(advertised(listen, advertise), nodes, pin_seconds, where, is_catalog_embedded=not etcd)

@@ -9,7 +9,8 @@ from typing import Literal, Self
 from shardline.local.ports import HOST
 from shardline.local.processes import Process
 
-SHARDLINE = (sys.executable, "-m", "shardline")
+SHARDLINE = (sys.executable, "-P", "-m", "shardline")
+"""Without -P, Python would import whatever another user has left in the current folder."""
 
 
 @dataclass(frozen=True)

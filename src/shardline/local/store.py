@@ -3,12 +3,16 @@
 import fcntl
 import json
 import os
+import re
 import secrets
+import stat
 from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any, Self
+
+import msgspec
 
 from shardline.admin.client import Admin
 from shardline.errors import CatalogLostError, InvalidInputError, UnavailableError
@@ -18,10 +22,11 @@ from shardline.local.ports import HOST, Ports, await_free
 from shardline.local.processes import Children, Process
 from shardline.rpc.auth.tls import tls_environment
 from shardline.rpc.auth.tokens import job_token
-from shardline.runtime.files import sync_directory
+from shardline.runtime.files import close_to_others, sync_directory
 
 STATUS_SECONDS = 1.0
 GATE_END_SECONDS = 2.0
+_OUR_NAMES = re.compile(r"lock|logs|(identity|cluster)\.json|(node|coordinator|etcd)-\d+")
 
 
 class LocalStore:
@@ -68,8 +73,8 @@ class LocalStore:
         etcd_binary = find_etcd() if self._etcd else None
         with ExitStack() as undo:
             self._lock_directory(undo)
-            self.cluster_file.unlink(missing_ok=True)
             layout, self._token = self._settle_identity(undo)
+            self.cluster_file.unlink(missing_ok=True)  # only now is it sure that no server of that file still runs
             self.store = layout.store
             self.env = {"SHARDLINE_TOKEN": self._token} | tls_environment()
             self.processes = [
@@ -116,8 +121,11 @@ class LocalStore:
         return self._children.reap()
 
     def _lock_directory(self, undo: ExitStack) -> None:
-        self.dir.mkdir(parents=True, exist_ok=True)
-        lock = undo.enter_context((self.dir / "lock").open("a"))
+        self.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _require_trusted(self.dir)
+        (path := self.dir / "lock").touch(0o600)
+        close_to_others(path)
+        lock = undo.enter_context(path.open("a"))
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -128,7 +136,7 @@ class LocalStore:
         path = self.dir / "identity.json"
         known: dict[str, Any] = {"token": secrets.token_hex(32), "nodes": 0, "etcd": self._etcd, "ports": {}}
         if path.exists():
-            known = json.loads(path.read_text())
+            known = _read_identity(path)
         if self._etcd != known["etcd"] or self._nodes < known["nodes"]:
             raise InvalidInputError(f"{self.dir} needs --nodes {known['nodes']} (or more) and --etcd {known['etcd']}.")
         scheme = member_scheme()
@@ -151,7 +159,8 @@ class LocalStore:
         except CatalogLostError:
             self.needs_recovery = True
             return True
-        return sum(node.up for node in status.nodes) >= self._nodes
+        settled = {node.name for node in status.nodes if node.up} | set(status.drained)
+        return all(process.name in settled for process in self.processes if process.role == "node")
 
     def _describe(self) -> None:
         processes = [
@@ -159,6 +168,39 @@ class LocalStore:
         ]
         secret = {"env": self.env, "job_token": job_token(self._token)}
         _write_secret(self.cluster_file, {"store": self.store, **secret, "processes": processes})
+
+
+def _require_trusted(folder: Path) -> None:
+    """Whoever can put files into the store's folder can choose its token, or its catalog."""
+    _require_ours(folder, folder.lstat())
+    _require_ours(folder, status := folder.stat())
+    if status.st_mode & stat.S_IWOTH:
+        raise InvalidInputError(
+            f"Every user can write to {folder}. Give --dir a folder of your own, or `chmod o-w` it."
+        )
+    for path in folder.iterdir():
+        if _OUR_NAMES.fullmatch(path.name):
+            _require_ours(path, path.lstat())
+
+
+def _require_ours(path: Path, status: os.stat_result) -> None:
+    if status.st_uid not in (0, os.geteuid()):
+        raise InvalidInputError(f"{path} belongs to another user ({status.st_uid}). Give --dir a folder of your own.")
+
+
+def _read_identity(path: Path) -> dict[str, Any]:
+    with path.open("rb") as file:
+        _require_ours(path, os.fstat(file.fileno()))
+        try:
+            known: dict[str, Any] = msgspec.json.decode(file.read(), type=dict[str, Any])
+            for key, kind in {"token": str, "nodes": int, "etcd": int, "ports": dict[str, int]}.items():
+                msgspec.convert(known.get(key), kind)
+        except msgspec.DecodeError as error:
+            raise InvalidInputError(
+                f"{path} is damaged: {error}. Put a copy back. Without etcd, you can also move it away and give the "
+                "same --nodes, and the store gets a new token and new ports."
+            ) from None
+    return known
 
 
 def _write_secret(path: Path, content: dict[str, Any]) -> None:

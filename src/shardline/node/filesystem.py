@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from shardline.node.direct_io import read_ranges, write_all
-from shardline.runtime.files import sync_directory
+from shardline.runtime.files import close_to_others, sync_directory
 
 SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN
 """These errors say nothing about a file. After any other failed read, the fragment counts as damaged and is rebuilt.
@@ -62,6 +62,7 @@ class NewFile:
 class FileSystem:
     def claim(self, folder: Path) -> None:
         """Lock the folder until this process ends. Raise BlockingIOError if it is locked already."""
+        close_to_others(folder)
         descriptor = os.open(folder, os.O_RDONLY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
