@@ -16,7 +16,9 @@ from typing import Any
 
 from shardline.native.library import kernels, pointer_to
 
-_SET_MODE, _CLEAR_MODE, _SET_LOWEST_VERSION = 33, 78, 123
+_SET_MODE, _SET_CHAIN_BYTES_MAX, _CLEAR_MODE, _SET_LOWEST_VERSION = 33, 51, 78, 123
+_CHAIN_BYTES_MAX = 32 << 10  # OpenSSL takes memory for the size that a stranger claims for its certificates.
+_READING_CLIENT_HELLO = b"TRCH"
 _PARTIAL_WRITES, _MOVING_WRITE_BUFFER, _AUTO_RETRY, _RELEASE_IDLE_BUFFERS = 0x1, 0x2, 0x4, 0x10
 _IGNORE_UNEXPECTED_EOF = 0x80
 _SECURITY_LEVEL_MIN = 2  # It refuses RSA keys below 2,048 bits, which OpenSSL 3.0 allows by default.
@@ -50,6 +52,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the argument
     "SSL_set_accept_state": (None, c_void_p),
     "SSL_set_connect_state": (None, c_void_p),
     "SSL_set_fd": (c_int, c_void_p, c_int),
+    "SSL_state_string": (c_char_p, c_void_p),
     "TLS_method": (c_void_p,),
     "X509_verify_cert_error_string": (c_char_p, c_long),
     "i2d_X509": (c_int, c_void_p, c_void_p),
@@ -80,6 +83,7 @@ class Context:
         self.handle = handle = _require(library.SSL_CTX_new(library.TLS_method()))
         _require(library.SSL_CTX_ctrl(handle, _SET_LOWEST_VERSION, ssl.TLSVersion.TLSv1_3, None))
         library.SSL_CTX_set_security_level(handle, max(library.SSL_CTX_get_security_level(handle), _SECURITY_LEVEL_MIN))
+        library.SSL_CTX_ctrl(handle, _SET_CHAIN_BYTES_MAX, _CHAIN_BYTES_MAX, None)
         library.SSL_CTX_set_verify(handle, _VERIFY_PEER | _REQUIRE_CERTIFICATE, None)
         library.SSL_CTX_ctrl(handle, _SET_MODE, _PARTIAL_WRITES | _MOVING_WRITE_BUFFER | _RELEASE_IDLE_BUFFERS, None)
         # A peer that sent only key updates would otherwise keep one read, and so the event loop, busy for ever.
@@ -122,7 +126,11 @@ class Session:
         library = self._library
         library.ERR_clear_error()
         if (result := library.SSL_do_handshake(self._handle)) != 1:
-            raise self._error_for(library.SSL_get_error(self._handle, result))
+            code = library.SSL_get_error(self._handle, result)
+            # OpenSSL has by now taken memory for the size that the ClientHello claims. An honest one fills one record.
+            if code == ssl.SSL_ERROR_WANT_READ and library.SSL_state_string(self._handle) == _READING_CLIENT_HELLO:
+                raise ConnectionResetError("a ClientHello does not end with its record")
+            raise self._error_for(code)
         self.has_pending = bool(library.SSL_has_pending(self._handle))
         certificate = _require(library.SSL_get0_peer_certificate(self._handle))
         encoded = ctypes.create_string_buffer(library.i2d_X509(certificate, None))

@@ -10,7 +10,7 @@ import statistics
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 
-from shardline.limits import MIB
+from shardline.limits import KIB, MIB
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import sending_keepalives
 from shardline.runtime import clock
@@ -22,6 +22,8 @@ _START_SECONDS = 0.05
 """What even the smallest transfer may take."""
 _PERMIT_SECONDS_MIN = 0.5
 _TIMES_TYPICAL = 4
+_CRAWL_BYTES_PER_SECOND, _CRAWL_SECONDS = 16 * KIB, 10.0
+"""A transfer that is slower says nothing about the link, and is sure of its buffer only for this long."""
 
 
 class AdmissionControl:
@@ -42,7 +44,8 @@ class AdmissionControl:
     async def enter(self, connection: Connection) -> AsyncIterator[tuple[memoryview, Callable[[int], None]]]:
         """Wait for a permit. Yield a buffer, and a function that releases the permit and is given the bytes moved.
 
-        The permit also expires, so that a stalled client does not keep others out.
+        The permit also expires, so that a stalled client does not keep others out. A client that crawls loses its
+        buffer too, once all are lent.
         """
         async with contextlib.AsyncExitStack() as stack:
             must_wait = self._permits.locked() or self._buffers.are_all_lent
@@ -55,6 +58,8 @@ class AdmissionControl:
                 buffer = await stack.enter_async_context(self._buffers.borrow())
             if must_wait and connection.is_stale():
                 raise ConnectionResetError("the client has turned to another node")
+            permit.watch(lambda: self._buffers.are_all_lent and not self._is_stuck())
+            stack.callback(permit.stop_watching)
             yield buffer, lambda size: self._adapt(size, permit.end())
 
     def _adapt(self, size: int, seconds: float) -> None:
@@ -77,6 +82,8 @@ class AdmissionControl:
 class _Permit:
     def __init__(self, connection: Connection, pass_on: Callable[[], None], durations: deque[float]) -> None:
         self._began = clock.now()
+        self._connection, self._moved_before = connection, connection.bytes_moved()
+        self._watching: asyncio.TimerHandle | None = None
         self._pass_on = pass_on
         self._durations = durations
         seconds = max(_PERMIT_SECONDS_MIN, _TIMES_TYPICAL * statistics.median(durations))
@@ -85,12 +92,31 @@ class _Permit:
     def end(self) -> float:
         self._durations.append(seconds := clock.now() - self._began)
         self.release()
+        self.stop_watching()
         return seconds
+
+    def watch(self, is_buffer_needed: Callable[[], bool]) -> None:
+        def look() -> None:
+            if is_buffer_needed() and self._crawls():
+                self._connection.cut()
+            else:
+                self._watching = loop.call_later(_PERMIT_SECONDS_MIN, look)
+
+        loop = asyncio.get_running_loop()
+        self._watching = loop.call_later(_CRAWL_SECONDS, look)
+
+    def stop_watching(self) -> None:
+        if self._watching:
+            self._watching.cancel()
+
+    def _crawls(self) -> bool:
+        moved = self._connection.bytes_moved() - self._moved_before
+        return moved < _CRAWL_BYTES_PER_SECOND * (clock.now() - self._began)
 
     def _run_out(self, connection: Connection, seconds: float) -> None:
         """Expire the permit. If its bytes were still moving, the link is slow, so let later permits last longer."""
         self.release()
-        if connection.idle_seconds() < seconds / 2:
+        if connection.idle_seconds() < seconds / 2 and not self._crawls():
             self._durations.append(seconds)
 
     def release(self) -> None:

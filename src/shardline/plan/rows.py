@@ -6,16 +6,20 @@ the first host that has it, and the neighbouring slices of a tensor that one hos
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import replace
+from dataclasses import fields, replace
 from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline.errors import DataLossError
-from shardline.plan.boxes import Mask, shapes_of
+from shardline.errors import DataLossError, InvalidInputError
+from shardline.plan.boxes import Mask, Tensor, shapes_of
 from shardline.plan.bundles import Bundle, BundledLayout, Contents
 from shardline.plan.layout import Holdings, Layout, continues_previous
+
+PLAN_BYTES_MAX = 1 << 30
+"""The limit on a save's planned rows and names. It allows 13 million boxes of two axes."""
+_OBJECT_BYTES = 200
 
 Deviations = Mapping[int, Mapping[int, bytes]]
 """By the number of a host's bundle and by rank, the fingerprints that differ from those of the bundle's first rank."""
@@ -32,6 +36,9 @@ class PlannedRows:
         self._by_host: list[Sequence[Bundle]] = []
         self._planned = 0
         self._joins = joins
+        self._tensors: set[Tensor] = set()
+        self._last_tensors: list[Tensor] | None = None
+        self._dimensions, self._other_bytes = 1, 0
 
     def add(self, host: Layout) -> Iterable[Layout]:
         """Return the parts of the next host's layout that have to be planned."""
@@ -52,7 +59,26 @@ class PlannedRows:
         self.is_planned.append(np.concatenate([~is_joined, is_new_content]))
         self.is_joined.append(np.concatenate([is_joined, np.zeros_like(is_new_content)]))
         new = [bundle for bundle, is_new in zip(bundles, are_new, strict=True) if is_new]
-        return [host, _as_boxes(new)] if new else [host]
+        parts = [host, _as_boxes(new)] if new else [host]
+        self._charge(parts, bundles)
+        return parts
+
+    def _charge(self, parts: Sequence[Layout], bundles: Sequence[Bundle]) -> None:
+        """Count what stays in memory of a host. Layouts compress so well that a small request could fill any leader."""
+        for part in parts:
+            self._dimensions = max(self._dimensions, part.boxes.dimensions)
+            if part.tensors is not self._last_tensors:
+                unseen = set(part.tensors) - self._tensors
+                self._tensors |= unseen
+                self._other_bytes += sum(_OBJECT_BYTES + len(each.name) + len(each.dtype) for each in unseen)
+        self._last_tensors = parts[0].tensors
+        self._other_bytes += 2 * len(self.is_planned[-1]) + sum(_OBJECT_BYTES + 8 * len(ranks) for ranks, _ in bundles)
+        row_bytes = 8 * (len(fields(Holdings)) + len(Holdings.BY_AXIS) * (self._dimensions - 1))
+        if self._planned * row_bytes + self._other_bytes > PLAN_BYTES_MAX:
+            raise InvalidInputError(
+                f"The state has too many pieces to plan: {self._planned:,} boxes of {len(self._tensors):,} tensors on "
+                f"its first {len(self._by_host)} hosts. Save fewer and larger shards."
+            )
 
     def are_joined(self) -> Mask:
         """Mark the planned rows that stand for several boxes."""

@@ -64,6 +64,7 @@ class Connection:
         self._ahead = bytearray()
         self._reading: asyncio.Future[None] | None = None
         self._is_listening = False
+        self._pumped = 0
         self.use_keys(_NO_KEY, _NO_KEY)
         self.silence_seconds = silence_seconds
         self.unread = 0
@@ -179,6 +180,16 @@ class Connection:
         info = self._stream.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
         return float(min(_LAST_DATA.unpack(info))) / 1000
 
+    def bytes_moved(self) -> int:
+        """About how many bytes of payloads have arrived, at either end. Only the difference of two calls matters."""
+        (undelivered,) = struct.unpack("i", fcntl.ioctl(self._fd, termios.TIOCOUTQ, bytes(4)))
+        return self._pumped - int(undelivered)
+
+    def cut(self) -> None:
+        """Make the task that uses this connection fail. That task closes it."""
+        with contextlib.suppress(OSError):
+            self._stream.socket.shutdown(socket.SHUT_RDWR)
+
     def close(self) -> None:
         self._stop_listening()
         self._stream.socket.close()
@@ -223,6 +234,7 @@ class Connection:
             if not moved:
                 raise ConnectionResetError("the connection was closed")
             done += moved
+            self._pumped += moved
 
     async def _until_read_ahead(self) -> None:
         if self._stream.pending:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple, NoReturn
 
@@ -10,6 +11,8 @@ from shardline.limits import CONTROL_SECONDS, KIB
 from shardline.rpc.server import accept_forever
 
 _REQUEST_BYTES_MAX = 8 * KIB
+_RESTING_RATIO, _RESTING_SECONDS_MAX = 9, CONTROL_SECONDS / 3
+"""The pause after a rendering, against the time that it took. The next request must not time out meanwhile."""
 
 
 class Metric(NamedTuple):
@@ -42,8 +45,35 @@ def render(metrics: Iterable[Metric]) -> bytes:
     return generate_latest(registry)
 
 
+def _reply(status: str, body: bytes) -> bytes:
+    head = f"HTTP/1.0 {status}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {len(body)}"
+    return f"{head}\r\n\r\n".encode() + body
+
+
+class _Page:
+    """Anybody may ask, so all who wait share one rendering, and rendering gets only a share of the event loop."""
+
+    def __init__(self, describe: Callable[[], Iterable[Metric]]) -> None:
+        self._describe = describe
+        self._turn = asyncio.Lock()
+        self._reply, self._renderings, self._rests_until = b"", 0, 0.0
+
+    async def fresh(self) -> bytes:
+        """Return a reply that was rendered after this call began."""
+        seen = self._renderings
+        async with self._turn:
+            if self._renderings == seen:
+                await asyncio.sleep(self._rests_until - time.monotonic())
+                began = time.monotonic()
+                self._reply, self._renderings = _reply("200 OK", render(self._describe())), seen + 1
+                ended = time.monotonic()
+                self._rests_until = ended + min(_RESTING_RATIO * (ended - began), _RESTING_SECONDS_MAX)
+            return self._reply
+
+
 async def serve_metrics(listener: socket.socket, describe: Callable[[], Iterable[Metric]]) -> NoReturn:
     """We serve HTTP ourselves, since prometheus_client would give each idle connection a thread, for ever."""
+    page = _Page(describe)
 
     async def serve_one(sock: socket.socket) -> None:
         loop, request = asyncio.get_running_loop(), b""
@@ -54,8 +84,7 @@ async def serve_metrics(listener: socket.socket, describe: Callable[[], Iterable
                     if not more or len(request) > _REQUEST_BYTES_MAX:
                         return
                 is_known = request.startswith((b"GET /metrics ", b"GET /metrics?"))
-                status, body = ("200 OK", render(describe())) if is_known else ("404 Not Found", b"Try /metrics.\n")
-                head = f"HTTP/1.0 {status}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {len(body)}"
-                await loop.sock_sendall(sock, f"{head}\r\n\r\n".encode() + body)
+                reply = await page.fresh() if is_known else _reply("404 Not Found", b"Try /metrics.\n")
+                await loop.sock_sendall(sock, reply)
 
     await accept_forever(listener, serve_one)

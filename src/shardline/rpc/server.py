@@ -5,8 +5,10 @@ import contextlib
 import logging
 import resource
 import socket
+import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from typing import Any, NoReturn
 
 import msgspec
@@ -33,9 +35,16 @@ _ACCEPTS_PER_TURN = 64
 _STRANGER_SECONDS = TRANSFER_SECONDS
 _UNAUTHENTICATED_MAX = 8192
 """Well above the 3,072 honest hosts that may connect at once."""
+_SPARE_DESCRIPTORS = 1024
+"""Clients leave so many for files and for our own calls, or three eighths of the limit if that is less."""
+_UNUSED_SECONDS = 0.1
+"""A connection that was used so recently probably has its next request on the way."""
 
 _unauthenticated: OrderedDict[asyncio.Task[Any] | None, asyncio.Timeout] = OrderedDict()
 """The connections that are not authenticated yet. All listeners count together, as they share the descriptors."""
+_accepted: set[socket.socket] = set()
+_idle: dict[Connection, float] = {}
+"""The jobs' connections that wait for a request, and since when. The oldest comes first."""
 
 
 def listen(address: str) -> socket.socket:
@@ -51,11 +60,8 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
     unauthenticated_max = min(_UNAUTHENTICATED_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
 
     async def serve_and_close(sock: socket.socket) -> None:
-        if (
-            len(_unauthenticated) >= unauthenticated_max
-            and not (oldest := _unauthenticated.popitem(last=False)[1]).expired()
-        ):
-            oldest.reschedule(0)
+        if len(_unauthenticated) >= unauthenticated_max:
+            _evict_a_stranger()
         with sock, contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_STRANGER_SECONDS) as _unauthenticated[asyncio.current_task()]:
                 try:
@@ -73,11 +79,39 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                 log.warning("Cannot accept a connection: %s", error)
                 await asyncio.sleep(RETRY_SECONDS)
             else:
-                connections.spawn(serve_and_close(sock))
+                try:
+                    await _make_room()
+                except BaseException:
+                    sock.close()
+                    raise
+                _accepted.add(sock)
+                connections.spawn(serve_and_close(sock)).add_done_callback(partial(_forget, sock))
                 if (accepted := accepted + 1) % _ACCEPTS_PER_TURN == 0:
                     await asyncio.sleep(0)  # a flood of new clients must not starve the work already under way
     finally:
         await connections.close()
+
+
+def _forget(sock: socket.socket, _: object) -> None:
+    _accepted.discard(sock)
+
+
+def _evict_a_stranger() -> None:
+    if not (oldest := _unauthenticated.popitem(last=False)[1]).expired():
+        oldest.reschedule(0)
+
+
+async def _make_room() -> None:
+    """Wait until one more client would leave the descriptors that its requests need. A client reconnects by itself."""
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    most = max(limit * 5 // 8, limit - _SPARE_DESCRIPTORS)
+    while len(_accepted) >= most:
+        unused = (each for each, since in _idle.items() if time.monotonic() - since > _UNUSED_SECONDS)
+        if len(_unauthenticated) > most // 2:
+            _evict_a_stranger()
+        elif connection := next((each for each in unused if not each.is_stale()), None):
+            connection.cut()
+        await asyncio.sleep(0.001)
 
 
 def admit() -> None:
@@ -103,7 +137,12 @@ async def serve(
         most_bytes = MESSAGE_BYTES_MAX if connection.is_operator else JOB_REQUEST_BYTES_MAX
         while True:
             connection.silence_seconds = IDLE_SECONDS
-            request = await connection.receive(decoder, most_bytes)
+            if not (connection.is_operator or transport):  # without its connection, a leader would take a node for down
+                _idle[connection] = time.monotonic()
+            try:
+                request = await connection.receive(decoder, most_bytes)
+            finally:
+                _idle.pop(connection, None)
             if connection.unread:
                 raise ConnectionError("a client has sent a payload that was not asked for")
             connection.silence_seconds = TRANSFER_SECONDS

@@ -79,6 +79,9 @@ class Waiter:
     def is_stale(self) -> bool:
         return False
 
+    def bytes_moved(self) -> int:
+        return int(min(self.moves_from - time.monotonic(), 0) * -MIB / 16) if self.moves_from else 0
+
     def idle_seconds(self) -> float:
         return 0 if time.monotonic() > self.moves_from else time.monotonic() - self.let_in_at
 
