@@ -41,6 +41,8 @@ _RANKS_LOOKED_OVER_PER_SECOND = 100_000
 """A large launch pauses between rounds. Otherwise each host's status would make the leader scan all the ranks."""
 _IDLE_SECONDS = 60.0
 _HOLD_SECONDS_MAX = 30.0
+_PIN_DOUBT_SECONDS = 30.0
+"""The wait for a launch's other hosts is longer once a new pin would be of another step than a lost one."""
 _RANKS_LISTED_PER_SECOND = 10_000
 
 
@@ -75,6 +77,7 @@ class LaunchState:
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
+        self._awaits_rescue = False
         self._began = self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
@@ -220,7 +223,11 @@ class LaunchState:
         token = self._id.token
         while self._asked_restores:
             number = min(self._asked_restores)
-            if self._awaits_members() or self._must_wait(number) or not await self._is_latest_known():
+            self._awaits_rescue = False
+            if self._awaits_members():
+                break
+            self._awaits_rescue = self._must_wait(number)
+            if self._awaits_rescue or not await self._is_latest_known():
                 break
             if given := self._membership.given_pins():
                 await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
@@ -248,7 +255,8 @@ class LaunchState:
     def _awaits_members(self) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
         now = clock.now()
-        is_early = now < self._began + LOST_HOST_SECONDS + self._membership.stalled_seconds(now)
+        seconds = _PIN_DOUBT_SECONDS if self._records.has_committed_in_this_term(self._id.run) else LOST_HOST_SECONDS
+        is_early = now < self._began + seconds + self._membership.stalled_seconds(now)
         return is_early and self._membership.digest is None
 
     async def _is_latest_known(self) -> bool:
@@ -305,7 +313,7 @@ class LaunchState:
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
-            awaits_upload=self._rescue is not None or self.only_listens,
+            awaits_upload=self._awaits_rescue or self.only_listens,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
             fallbacks=parts_for_partners(opened, self._membership, clock.now())

@@ -104,6 +104,10 @@ class Records:
                 self._apply(msgspec.msgpack.decode(body, type=RecordCopy))
         self._admission.inherited = self._record_copies
 
+    def has_committed_in_this_term(self, name: str) -> bool:
+        record_copy = self._record_copies.get(RUN_KEY_PREFIX + name)
+        return record_copy is not None and record_copy.commit_term == self._term
+
     def commit_bytes(self, name: str) -> int:
         """About how large the write of the run's next commit is. It holds the run twice, unlike other writes."""
         return 2 * len(self._record_copies[RUN_KEY_PREFIX + name].body)
