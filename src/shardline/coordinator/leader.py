@@ -228,13 +228,16 @@ class Leader:
     def _require_cause_to_change(self, plan: recovery.RecoveryPlan, force: bool) -> None:
         """While most nodes are down, one node of a clone can look like the continuation of an intact catalog.
 
-        Even `force` therefore believes only nodes that answer at the addresses which the catalog has for them.
+        Even `force` therefore believes only nodes that answer at the addresses which the catalog has for them,
+        and the newer nodes that those list.
         """
         waiting = "the leader is waiting for more storage nodes, to learn if the catalog is lost"
         if not force:
             raise UnavailableError(waiting)
+        known = set(self._records.store.nodes.items())
+        known.update(*(each.nodes().items() for each in plan.believed if (each.name, each.address) in known))
         for node in plan.believed:
-            if node.record_copies and self._records.store.nodes.get(node.name) != node.address:
+            if node.record_copies and (node.name, node.address) not in known:
                 raise UnavailableError(
                     f"{waiting}. It does not know {node.name} at {node.address}. Stop that node if it comes from a "
                     "clone, or else recover into an empty catalog"

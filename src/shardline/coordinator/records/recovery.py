@@ -27,6 +27,10 @@ class RecordHolder(NamedTuple):
     address: str
     record_copies: CopiesByKey
 
+    def nodes(self) -> dict[str, str]:
+        """The addresses by name in its copy of the store's record."""
+        return _store_of(self.record_copies[STORE_KEY]).nodes if STORE_KEY in self.record_copies else {}
+
 
 @dataclass(frozen=True)
 class RecoveryPlan:
@@ -176,7 +180,7 @@ def _choose_source(catalog: CopiesByKey, holders: Sequence[RecordHolder], force:
 
 def _lists_itself(holder: RecordHolder) -> bool:
     """A node that its own store record does not list is no witness, so no commit relies on it. It may be a clone's."""
-    return holder.name in _store_of(holder.record_copies[STORE_KEY]).nodes
+    return holder.name in holder.nodes()
 
 
 def _may_replace(catalog: CopiesByKey, record_copies: CopiesByKey, voters: Sequence[RecordHolder]) -> bool:
