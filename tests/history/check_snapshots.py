@@ -198,6 +198,8 @@ class _Snapshots:
                     if event.step < before or all(each.step != event.step for each in self.of_launch[event.launch]):
                         yield Violation("order", f"`last_commit` gave {who} step {event.step} after step {before}")
                     last_commits[event.launch, event.rank] = event.step
+                case record.Finished() if self._tells_of_a_skip(event):
+                    pass
                 case record.Finished() if event.error and not self._may_fail(launch, event.at):
                     yield Violation("errors", f"`close` raised on {who} for no cause: {event.error}")
                 case record.Looked() if event.error and not self._may_fail_to_look(launch, event):
@@ -207,6 +209,13 @@ class _Snapshots:
                         continue
                     if event.exit_code == EXIT_CATALOG_LOST or not self._may_fail(launch, event.at):
                         yield Violation("errors", f"`flush` exited with {event.exit_code} on {who}: {event.text}")
+
+    def _tells_of_a_skip(self, event: record.Finished) -> bool:
+        """Whether `close` has raised for the rank's last snapshot, and that was indeed skipped."""
+        own = [each for each in self.of_launch[event.launch] if each.is_snapshot and event.rank in each.calls]
+        last = max(own, key=lambda each: each.order, default=None)
+        said = f"of step {last.step}, did not commit (skipped)" if last and "skipped" in last.statuses else None
+        return said is not None and said in event.error
 
     def _may_fail_to_look(self, launch: Launch, event: record.Looked) -> bool:
         """`describe` needs every rank, and some may have stopped for the fence or been lost with their host."""

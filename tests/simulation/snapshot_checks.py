@@ -53,6 +53,8 @@ def check_close(cluster: Cluster, calls: Sequence[SaveCall], restores: int, erro
 
     whole = [each for each in calls if each.status in _WHOLE and each.attempt and each.attempt.restores == restores]
     needed = [*whole[-1:], *[each for each in calls if not each.is_snapshot][-1:]]
+    last = [each for each in calls if each.is_snapshot][-1:]
+    needed += [each for each in last if each.status == "skipped" and each.attempt and each.attempt.restores == restores]
     if error is None and (unsaved := [each for each in needed if not is_covered(each)]):
         cluster.violate("safety", "close", f"closing is not an error after {unsaved[0]}")
     elif error and all(map(is_covered, [*needed, calls[-1]])):

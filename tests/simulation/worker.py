@@ -129,7 +129,7 @@ class Worker:
     async def commit_last_snapshot(self, seconds: float) -> None:
         """Do what `close` does once no save is in flight."""
         if closing := self.protocol.begin_closing():
-            await self._news.until(lambda: closing._outcome is not None, seconds)
+            await self._news.until(lambda: closing._is_over.is_set, seconds)
 
     async def restore(self, state: State, step: int | None, rewind: bool) -> int | None:
         number, member, point = self.protocol.begin_restore(), self.protocol.member, None

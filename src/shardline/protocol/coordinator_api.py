@@ -268,6 +268,8 @@ class CommitFailure(msgspec.Struct, frozen=True):
     id: int
     """Random, since one snapshot can fail twice."""
     outcome: SaveOutcome
+    needs_operator: bool = False
+    """Further tries will fail too until an operator acts, so `close` does not wait for them."""
 
 
 class Successor(msgspec.Struct, frozen=True):

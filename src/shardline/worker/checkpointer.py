@@ -36,7 +36,7 @@ from shardline.worker.agent_client import AgentClient
 from shardline.worker.choosing import Chooser
 from shardline.worker.continuity import InvalidSaveError
 from shardline.worker.copy_thread import CopyThread
-from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress
+from shardline.worker.exits import exception_on_its_way, is_crash, note_exceptions_in_progress, note_failed_close
 from shardline.worker.fitting import RestoreOptions, RestoreReport, check_restore_options
 from shardline.worker.flights import Flight
 from shardline.worker.outcome import Commit, Outcome, Save, log_trouble, require_process
@@ -328,14 +328,19 @@ class Checkpointer:
     def close(self) -> None:
         """Wait for a save in flight, up to its deadline, and commit the newest snapshot if the last commit is older.
 
-        Raise `NotSavedError` if that commit fails, or if the last save's step is not committed and the program has not
-        read its `status`. If the last snapshot was skipped, or some ranks stopped before it, this only logs a warning,
-        since the snapshot before it is committed instead.
+        Raise `NotSavedError` unless that commit succeeds within `save_deadline`, or if the step of the last save or
+        snapshot is not committed and the program has not read its `status`. If some ranks stopped before the last
+        snapshot, this only logs a warning, since the snapshot before it is committed instead. Python ignores an error
+        under `atexit`, so there the process is made to exit with 1.
 
         If the program is leaving with an exception other than `sys.exit(0)`, this waits only for a local copy, so that
         the job can restart, and the agent finishes the upload. But a save made after the exception is waited for.
         """
-        self._finish(exception_on_its_way())
+        try:
+            self._finish(exception_on_its_way())
+        except NotSavedError:
+            note_failed_close(sys._getframe().f_back)
+            raise
 
     def __enter__(self) -> Self:
         return self

@@ -1,14 +1,21 @@
 """Tells a program that is crashing from one that is ending, so that `close` knows whether to wait for its last save."""
 
+import atexit
+import contextlib
 import dis
+import logging
 import math
+import os
 import sys
 import threading
+from types import FrameType
 
 _FIRST_SEEN = "_shardline_first_seen"
 """Set on the exception itself. Holding on to the exception would keep its frames alive, and all of their tensors."""
 _LEAVES_UNCAUGHT = "RAISE", "RERAISE", "RETURN"
 """A `return` in the block comes after the end of the handling. One that comes first shows that it is no such block."""
+
+_failed_at_exit: list[int] = []
 
 
 def exception_on_its_way() -> BaseException | None:
@@ -32,6 +39,22 @@ def is_crash(error: BaseException | None, last_save_began: float) -> bool:
     if error is None or (isinstance(error, SystemExit) and error.code in (None, 0)):
         return False
     return bool(vars(error).get(_FIRST_SEEN, math.inf) > last_save_began)
+
+
+def note_failed_close(caller: FrameType | None) -> None:
+    """If `atexit` itself has called `close`, nobody can catch the error, and Python would still exit with 0."""
+    if caller is None and not threading.main_thread().is_alive():
+        _failed_at_exit.append(os.getpid())
+
+
+@atexit.register
+def _exit_with_an_error() -> None:
+    """This runs after all that the program has registered since it imported the library."""
+    if os.getpid() in _failed_at_exit:
+        for flush in (logging.shutdown, lambda: sys.stdout.flush(), lambda: sys.stderr.flush()):
+            with contextlib.suppress(Exception):
+                flush()
+        os._exit(1)
 
 
 def _is_caught_for_good(error: BaseException) -> bool:

@@ -154,9 +154,9 @@ class WorkerProtocol:
             case api.Whole(status):
                 self._hear_status(status)
             case api.LaunchNews():
-                for outcome in self.unheard_commits(news):
+                unheard, self._news = self.unheard_commits(news), news
+                for outcome in unheard:
                     self._hear_background_commit(outcome, wall_time)
-                self._news = news
                 self.flights.expect_successor(news.successor)
             case api.Decided(outcome) if self.awaits(outcome):
                 if outcome.status == "committed":
@@ -221,10 +221,14 @@ class WorkerProtocol:
         if self._closing:
             self._closing._settle(None)
         if self._closing and (why := self._closing._why_not_committed()):
+            failure = self._news.commit_failure
+            if failure and failure.outcome.attempt.step == self._closing.step and not self._closing._outcome:
+                why += f" The last try failed: {failure.outcome.reason}"
             return NotSavedError(f"The last snapshot, of step {self._closing.step}, {why}")
-        # A snapshot that was skipped is no loss worth an error. The one before it has been committed in its place.
         snapshots = [each for each in (self._last_not_skipped, *undecided) if each and each.attempt.is_snapshot]
-        for flight in filter(None, [self._last_save, *snapshots[-1:]]):
+        last = self._last_snapshot
+        skipped = [last] if last and last.save._outcome and last.save._outcome._status == "skipped" else []
+        for flight in filter(None, [self._last_save, *snapshots[-1:], *skipped]):
             save, kind = flight.save, "snapshot" if flight.attempt.is_snapshot else "save"
             is_covered = flight.sequence <= self._committed_sequence or save.step in self._committed_steps
             is_rolled_back = flight.attempt.is_snapshot and flight.attempt.restores < self.member.rolled_back
@@ -338,12 +342,14 @@ class WorkerProtocol:
     def _settle_closing(self, news: SaveOutcome | None = None) -> None:
         if (closing := self._closing) is None or closing._outcome or (newest := self._last_whole) is None:
             return
+        failure = self._news.commit_failure
         if newest.sequence <= self._committed_sequence:
             closing._settle(SaveOutcome(newest.attempt, "committed"))
-        elif news and news.attempt == newest.attempt:
-            closing._settle(news)
+        elif news and news.attempt == newest.attempt and (news.status == "committed" or news.is_invalid):
+            closing._settle(news)  # after any other failure the leader tries again
+        elif news and news.attempt == newest.attempt and failure and failure.needs_operator:
+            closing._settle(None)
         elif newest.state is StateOnWorker.ENDED:
-            failure = self._news.commit_failure
             reason = failure.outcome.reason if failure and failure.outcome.attempt == newest.attempt else self.fenced
             if not reason and newest.attempt.restores < self.member.restores_done:
                 reason = "A restore that returned on another rank has discarded it, or a part of it has been lost."

@@ -183,6 +183,24 @@ def test_close_under_atexit_knows_of_the_exception_that_ended_the_program(
     assert "ZeroDivisionError" in said and ("NotSavedError" in said) == waits
 
 
+_CLOSE_AT_EXIT = """
+import atexit, sys, numpy, shardline
+ckpt = shardline.Checkpointer(sys.argv[1], sys.argv[2], rank=0, world_size=1, launch="a", host=sys.argv[3])
+atexit.register(print, "tidied up")
+atexit.register(ckpt.close)
+ckpt.save(1, {"w": shardline.Shard(numpy.ones(2), (int(sys.argv[4]),), (0,))})
+"""
+
+
+@pytest.mark.parametrize(("length", "code"), [(2, 0), (9, 1)])
+def test_a_job_that_closes_under_atexit_exits_with_0_only_if_its_last_save_commits(
+    healthy: Cluster, length: int, code: int
+) -> None:
+    argv = [sys.executable, "-c", _CLOSE_AT_EXIT, healthy.store, f"atexit-{code}", healthy.host("host-0"), str(length)]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE, check=False)
+    assert (done.returncode, done.stdout) == (code, "tidied up\n")
+
+
 _CLOSE_IN_A_FINALIZER = """
 import sys, numpy, shardline
 class Manager:

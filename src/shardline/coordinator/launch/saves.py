@@ -496,6 +496,8 @@ class Saves:
         self._figures.saves["failed"] += 1
         self.schedule.note_failure(clock.now())
         self.commit_failure, self._patience.is_failing = CommitFailure(clock.new_id(), outcome), True
+        if self.barred_sequence():
+            self.commit_failure = msgspec.structs.replace(self.commit_failure, needs_operator=True)
         if outcome.is_invalid:  # the same bytes would fail in the same way
             self.give_up([save], outcome.reason)
 
