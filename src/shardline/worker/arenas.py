@@ -72,9 +72,10 @@ class ArenaSlot:
     def reserve(self, size: int, locker: PageLocker | None) -> None:
         """Prepare an empty slot on a thread of its own, since the copies into other slots would queue behind it."""
         if self._arena is None:
-            if not self._has_own_copy_thread:
-                self._copy_thread, self._has_own_copy_thread = CopyThread(), True
-            with contextlib.suppress(StagingError):
+            # Without a thread, a descriptor or memory, the slot's first copy gets it ready, or says what is lacking.
+            with contextlib.suppress(StagingError, OSError, RuntimeError):
+                if not self._has_own_copy_thread:
+                    self._copy_thread, self._has_own_copy_thread = CopyThread(), True
                 self._begin_touching(self._arena_of(size), locker=locker)
 
     def arena_for_copy(self, size: int, deadline: float) -> Arena:
