@@ -23,7 +23,7 @@ from shardline.errors import (
     StagingError,
     UnavailableError,
 )
-from shardline.format.records import SaveOutcome, check_run_name
+from shardline.format.records import SaveOutcome, check_run_name, describer_of
 from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
@@ -268,8 +268,11 @@ class Checkpointer:
         if self._protocol.has_taken_snapshots:
             # This launch's own pin would roll its snapshots back, so a read-only launch of the same ranks looks.
             self._readers_opened += 1
-            with self._open_reader(launch=f"describe-{self.epoch}-{self._readers_opened}") as reader:
-                self._chooser.remember(description := reader.describe(step))
+            with contextlib.ExitStack() as stack:
+                reader = self._open_reader(launch=f"{describer_of(self.epoch)}{self._readers_opened}")
+                stack.callback(reader.close)
+                if description := reader.describe(step):
+                    self._chooser.remember(description, stack.pop_all().close)
             return description
         return self._chooser.describe(step, partial(self._before_choosing, step, False))
 
@@ -563,6 +566,7 @@ class Checkpointer:
         finally:
             error, undecided = self._link.locked(self._end)
             self._link.close()
+            self._chooser.forget_description()
             self._stager.release()
             self._copy_thread.close()
             for flight in undecided:

@@ -23,6 +23,8 @@ class _Described(NamedTuple):
     step: int | None
     pin: Pin | None
     """The pin of a restore that has not ended yet, or None if another launch has described the step."""
+    release: Callable[[], None] = lambda: None
+    """Closes that other launch, whose pin keeps the step until then."""
 
 
 class Chooser:
@@ -40,14 +42,16 @@ class Chooser:
         self._described = _Described(pinned.step if pinned else None, pin)
         return description
 
-    def remember(self, description: Description | None) -> None:
-        """Have the next restore name the step that another launch has described."""
-        self._described = _Described(description.step, None) if description else None
+    def remember(self, description: Description, release: Callable[[], None]) -> None:
+        """Have the next restore name the step that another launch has described, and then release that."""
+        self._described = _Described(description.step, None, release)
 
     def forget_description(self) -> None:
         described, self._described = self._described, None
         if described and described.pin:
             self._link.locked(self._link.protocol.end_description)
+        elif described:
+            described.release()
 
     @contextlib.contextmanager
     def pin(
@@ -57,7 +61,7 @@ class Chooser:
         pin, point = None, None
         if (described := self._described) and step in (None, described.step):
             step, pin = described.step, None if rewind else described.pin
-        if pin:
+        if pin or (described and not described.pin):
             self._described = None
         self.forget_description()
         try:
@@ -66,6 +70,8 @@ class Chooser:
             point = pin.point
         finally:
             self._link.locked(partial(self._link.protocol.end_restore, point))
+            if described:
+                described.release()
 
     def _resolve(self, step: int | None, rewind: bool, check: Callable[[], None]) -> Pin:
         """`check` runs once the restore has begun, since a call that raises must count on every rank alike."""

@@ -51,9 +51,10 @@ def note_failed_close(caller: FrameType | None) -> None:
 def _exit_with_an_error() -> None:
     """This runs after all that the program has registered since it imported the library."""
     if os.getpid() in _failed_at_exit:
-        for flush in (logging.shutdown, lambda: sys.stdout.flush(), lambda: sys.stderr.flush()):
+        logging.shutdown()
+        for stream in (sys.stdout, sys.stderr):
             with contextlib.suppress(Exception):
-                flush()
+                stream.flush()
         os._exit(1)
 
 

@@ -5,7 +5,7 @@ from concurrent.futures import wait
 from typing import Any
 
 import pytest
-from harness import PATIENCE, Cluster, Job, in_background, outcome_of, split, tensor_of
+from harness import PATIENCE, Cluster, Job, eventually, in_background, outcome_of, split, tensor_of
 
 from integration.save.test_snapshots import crash, crashing, snapshot
 from shardline import Admin, Checkpointer, NotFoundError
@@ -78,3 +78,15 @@ def test_no_snapshot_is_committed_while_its_launch_restores(healthy: Cluster) ->
         with job.ranks[0].pin():
             assert Admin(healthy.store, healthy.token, PATIENCE).flush(run).step == 1
     assert healthy.steps(run) == [1]
+
+
+def test_a_restore_reads_the_described_step_though_a_commit_has_retired_it(healthy: Cluster) -> None:
+    with healthy.launch(run := secrets.token_hex(8), 2, keep_last=1) as job:
+        job.commit(1)
+        assert snapshot(job, 2) == {"held"}
+        assert [each and each.step for each in job.each(Checkpointer.describe)] == [1, 1]
+        assert Admin(healthy.store, healthy.token, PATIENCE).flush(run).step == 2
+        assert healthy.steps(run) == [2]
+        step, restored = job.restore_tensor(tensor_of(0))
+        assert step == 1 and (restored == tensor_of(1)).all()
+        eventually(lambda: len(healthy.stored_serials(run)) == 1)

@@ -305,8 +305,8 @@ def test_close_says_which_step_is_saved_if_the_last_snapshot_was_skipped(
     cluster: Cluster, caplog: pytest.LogCaptureFixture
 ) -> None:
     with cluster.launch("run", 1) as job, cluster.frozen(cluster.processes("coordinator")[0].name):
-        for step in range(1, 6):
-            begin(job, step)
+        saves = [begin(job, step) for step in range(1, 6)]
+        assert outcome_of(saves[-1]).status == "skipped"
     assert cluster.steps("run") == [3]
     assert "without its last snapshot, of step 5. Its last commit is step 3" in caplog.text
 

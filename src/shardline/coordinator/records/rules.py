@@ -30,6 +30,7 @@ from shardline.format.records import (
     SaveOutcome,
     Turn,
     Unsaved,
+    describer_of,
 )
 from shardline.format.resuming import STALE_COMMITS, why_not_continuing
 
@@ -345,7 +346,7 @@ def pin_restore(
     launch = find_launch(run, token)
     if launch is None or (number < launch.restores and number not in launch.unasked):
         return
-    checkpoint = find_step(run, step)
+    checkpoint = find_step(run, step) or (None if rewinds else _find_described(run, launch, step))
     refusal = store_refusal or (_rewind_launch(run, launch, number, checkpoint, overwrite) if rewinds else "")
     found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
     point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
@@ -407,6 +408,12 @@ def open_serials(run: Run) -> list[int]:
 
 def live_serials(run: Run) -> tuple[int, ...]:
     return (*readable(run), *open_serials(run))
+
+
+def _find_described(run: Run, launch: Launch, step: int | None) -> Checkpoint | None:
+    """A checkpoint that the launch has described stays pinned for its next restore, even if it has been retired."""
+    pins = (pin for each in run.launches if each.token.startswith(describer_of(launch.epoch)) for pin in each.pins)
+    return next((pin.checkpoint for pin in pins if pin.checkpoint and pin.checkpoint.step == step), None)
 
 
 def _rewind_launch(run: Run, launch: Launch, number: int, checkpoint: Checkpoint | None, overwrite: bool) -> str:
