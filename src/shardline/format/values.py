@@ -4,6 +4,7 @@ import struct
 from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
+from contextvars import ContextVar
 from enum import Enum
 from typing import Any, NamedTuple, TypeVar
 
@@ -22,6 +23,10 @@ _FACTORIES: dict[str | None, Any] = {None: None} | {
     kind.__name__: kind for kind in (bool, int, float, str, list, tuple, set, dict, Counter, OrderedDict, deque)
 }
 """What a defaultdict may call. A name that is read from a checkpoint is only ever looked up here."""
+
+
+check_time: ContextVar[Callable[[], None]] = ContextVar("check_time", default=lambda: None)
+"""It is called for each item of a value, and may raise. So a save can keep to its `stall_limit` within a long list."""
 
 
 class _Registered(NamedTuple):
@@ -85,6 +90,7 @@ def _to_tree(value: Any) -> object:
 
     Types must match exactly, or a subclass such as a namedtuple or an IntEnum would come back as its base.
     """
+    check_time.get()()
     kind = type(value)
     if value is None or kind in (bool, float, str, bytes):
         return value

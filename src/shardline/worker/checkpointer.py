@@ -10,10 +10,10 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import NamedTuple, Self, Unpack
+from typing import NamedTuple, Self, TypeVar, Unpack
 
 from shardline.errors import (
     InvalidInputError,
@@ -24,6 +24,7 @@ from shardline.errors import (
     UnavailableError,
 )
 from shardline.format.records import SaveOutcome, check_run_name, describer_of
+from shardline.format.values import check_time
 from shardline.limits import ARENAS, CONTROL_SECONDS, LAUNCH_CHARACTERS_MAX, WORLD_SIZE_MAX
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
@@ -44,6 +45,8 @@ from shardline.worker.patterns import Patterns
 from shardline.worker.pinned import Description, Pinned, warn_of_passed_over
 from shardline.worker.staging import Copy, Stager
 from shardline.worker.state import State
+
+T = TypeVar("T")
 
 log = logging.getLogger("shardline")
 
@@ -70,6 +73,10 @@ class _Copying:
     @property
     def can_be_waited_for(self) -> bool:
         return self.has_returned or self.copier.locked()
+
+
+class _OverrunError(Exception):
+    """The `stall_limit` has passed while plain values were encoded."""
 
 
 class _Ending(NamedTuple):
@@ -440,7 +447,9 @@ class Checkpointer:
         note_exceptions_in_progress(self._called_at)
         self._require_writer("save")
         self._chooser.forget_description()
-        state = self._adapt_or_decline(step := _integer("step", step, _INT64), state, overlap, is_snapshot)
+        step = _integer("step", step, _INT64)
+        # A signal handler's save must not be held to the limit of the save that it has interrupted.
+        state = _checking_time(lambda: None, partial(self._adapt_or_decline, step, state, overlap, is_snapshot))
         copying = _Copying(save := Save(step), started := time.monotonic())
         try:
             earlier, flight = self._link.locked(partial(self._begin_save, copying, is_snapshot))
@@ -451,7 +460,12 @@ class Checkpointer:
                 if running := [each for each in earlier if each.has_returned]:
                     save._copy_is_over = running[-1].save._copy_is_over
                 return save
-            copy = self._plan(state, flight, started + self._stall_limit)
+            try:
+                copy = self._plan(state, flight, started + self._stall_limit)
+            except _OverrunError:
+                self._fail_copy(flight, self._overrun())
+                save._copy_is_over.set()
+                return save
             flight.stall_seconds = time.monotonic() - self._called_at if overlap else 0
             self._copy_thread.run(partial(self._stage, copying, flight, copy))
             if not overlap:
@@ -468,8 +482,14 @@ class Checkpointer:
         return earlier, self._protocol.begin_save(copying.save, is_snapshot)
 
     def _plan(self, state: State, flight: Flight, deadline: float) -> Copy:
+        def require_time() -> None:
+            if time.monotonic() > deadline:
+                raise _OverrunError
+
         try:
-            return self._stager.plan(state, flight.attempt.step, deadline, flight.slot)
+            return _checking_time(
+                require_time, partial(self._stager.plan, state, flight.attempt.step, deadline, flight.slot)
+            )
         except StagingError as error:
             if not flight.attempt.is_snapshot:
                 raise
@@ -487,7 +507,7 @@ class Checkpointer:
             return
         try:
             if (samples := copy.make(copying.started + self._stall_limit)) is None:
-                raise TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
+                raise self._overrun()
             deadline, copied = copying.started + self._save_deadline, (copying.started, time.monotonic())
             flight.stall_seconds = flight.stall_seconds or copied[1] - self._called_at
             with self._link.lock:
@@ -496,11 +516,16 @@ class Checkpointer:
             for outcome in outcomes:
                 log_trouble(outcome)
         except Exception as error:
-            # The store cannot cause this failure, so count it against the program. Repeats then raise.
-            reason = f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}."
-            self._give_up(flight, reason, is_invalid=True)
+            self._fail_copy(flight, error)
         finally:
             copying.save._copy_is_over.set()
+
+    def _overrun(self) -> TimeoutError:
+        return TimeoutError(f"overran the stall_limit of {self._stall_limit:g} s")
+
+    def _fail_copy(self, flight: Flight, error: Exception) -> None:
+        """The store cannot cause this failure, so count it against the program. Repeats then raise."""
+        self._give_up(flight, f"On rank {self.rank}, the local copy failed: {str(error).rstrip('.')}.", is_invalid=True)
 
     def _abandon(self, copying: _Copying, error: BaseException) -> None:
         """Before `save` raises, cancel its copy and tell the other ranks. If the copy has begun, wait for it."""
@@ -600,6 +625,15 @@ class Checkpointer:
         self._require_open()
         if self._protocol.member.read_only:
             raise InvalidInputError(f"This launch of run {self.run!r} is read-only, and cannot {verb}.")
+
+
+def _checking_time(check: Callable[[], None], job: Callable[[], T]) -> T:
+    before = check_time.get()
+    try:
+        check_time.set(check)
+        return job()
+    finally:
+        check_time.set(before)
 
 
 def _integer(name: str, value: object, allowed: range) -> int:

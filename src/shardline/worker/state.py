@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.errors import InvalidInputError
+from shardline.format.values import check_time
 from shardline.limits import DIMENSIONS_MAX
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor, padded
 from shardline.plan.layout import Holdings, Layout
@@ -297,6 +298,7 @@ def _check(box: Box, rank: int) -> Tensor:
 
 def _holds_leaves(value: object, in_tuple: bool = False) -> bool:
     """A sequence is one plain value unless something in it must be filled in place. Tuples stay whole if they can."""
+    check_time.get()()
     if isinstance(value, Mapping):
         value = list(value.values())
     if not isinstance(value, list | tuple):
