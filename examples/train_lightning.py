@@ -21,13 +21,21 @@ TOKENS, WIDTH, BATCH = 97, 30, 24
 
 
 class ShardlineStrategy(ModelParallelStrategy):
-    """Sends checkpoints to Shardline, whatever their path. The base class ignores a `CheckpointIO` plugin."""
+    """Sends full checkpoints to Shardline, whatever their path. The base class ignores a `CheckpointIO` plugin.
+
+    The store removes old steps by itself. The Checkpointer's `keep_last` says how many it keeps.
+    """
 
     def __init__(self, ckpt: Checkpointer, **options: Any) -> None:
         super().__init__(**options)
         self.ckpt = ckpt
 
-    def save_checkpoint(self, checkpoint: dict[str, Any], filepath: object, storage_options: object = None) -> None:
+    def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
+        if "optimizer_states" not in checkpoint:
+            # No job can resume from `save_weights_only`, so that goes to its path and leaves the run's steps alone.
+            checkpoint["state_dict"] = super().lightning_module_state_dict()
+            super().save_checkpoint(checkpoint, filepath, storage_options)
+            return
         # Lightning never asks whether a save was skipped, and this one may be the job's last. Once all ranks have
         # waited for the save before it, it is not skipped.
         self.ckpt.wait()
@@ -37,9 +45,6 @@ class ShardlineStrategy(ModelParallelStrategy):
         """This loads the run's latest step, even for `ckpt_path="best"`."""
         self.ckpt.restore(state := self.state_with(None))
         return state["rest"][0]
-
-    def remove_checkpoint(self, filepath: object) -> None:
-        """The store removes old steps by itself. The Checkpointer's `keep_last` says how many it keeps."""
 
     def lightning_module_state_dict(self) -> dict[str, Any]:
         """The base class would copy the weights to the host before each save. The Checkpointer reads them in place."""

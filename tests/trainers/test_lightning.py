@@ -1,10 +1,12 @@
 """The Lightning example, under a real torchrun."""
 
+import secrets
 from pathlib import Path
 
 import pytest
 from harness import Cluster
 from integration.torch.test_torchrun import ROOT, output_of, torchrun
+from torch.distributed.checkpoint import FileSystemReader
 
 
 def losses(cluster: Cluster, run: str, ranks: int, steps: int, save_every: int) -> dict[int, float]:
@@ -27,3 +29,28 @@ def test_the_example_resumes_on_another_world_size(
     assert resumed == pytest.approx({step: uninterrupted[step] for step in range(4, 9)}, rel=1e-5)
     assert cluster.steps("run") == [3, 6]
     assert not any(folder.iterdir())
+
+
+WITH_WEIGHTS_ONLY = """
+import sys
+sys.path.insert(0, sys.argv.pop(1))
+import lightning, train_lightning
+usual = lightning.Trainer
+weights = train_lightning.ModelCheckpoint("weights", "{step}", every_n_train_steps=1, save_weights_only=True)
+lightning.Trainer = lambda callbacks, **options: usual(callbacks=[*callbacks, weights], **options)
+train_lightning.main()
+"""
+
+
+def test_a_checkpoint_of_only_the_weights_goes_to_its_path_and_replaces_no_step(
+    healthy: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    (program := tmp_path / "program.py").write_text(WITH_WEIGHTS_ONLY)
+    options = "--store", healthy.store, "--name", (run := secrets.token_hex(8)), "--steps", 3, "--save-every", 2
+    with torchrun(healthy, 1, program, ROOT / "examples", *options) as launcher:
+        output_of(launcher)
+    assert healthy.steps(run) == [2]
+    (folder,) = (tmp_path / "weights").iterdir()
+    assert "state_dict.net.0.weight" in FileSystemReader(folder).read_metadata().state_dict_metadata
+    assert list(losses(healthy, run, ranks=1, steps=4, save_every=2)) == [3, 4]

@@ -4,10 +4,32 @@ import pickle
 from functools import partial
 from typing import Any
 
+import numpy as np
 from torchtitan.components.checkpointer import DATALOADER
 from torchtitan.components.dataloader import ParallelAwareDataloader
 
-from shardline import Keyed
+from shardline import InvalidInputError, Keyed
+from shardline.torch.dcp.unpickling import load_state
+
+
+def guard_unpickling(loader: Any) -> None:
+    """torchtitan's loader unpickles its saved state, so whoever can commit a step could run code in the trainer.
+
+    It now gets a pickle that is made here, from what a fixed list of constructors has built.
+    """
+    if not isinstance(loader, ParallelAwareDataloader):
+        return
+    load_state_dict, key = loader.load_state_dict, f"dp_rank_{loader.dp_rank}"
+
+    def load_checked(state: dict[str, Any]) -> None:
+        if isinstance(state.get(key), bytes | bytearray | np.ndarray | np.generic):  # all that `pickle.loads` takes
+            try:
+                state = state | {key: pickle.dumps(load_state(state[key]))}
+            except pickle.UnpicklingError as error:
+                raise InvalidInputError(f"'{DATALOADER}.{key}' is not loaded, since {error}.") from None
+        load_state_dict(state)
+
+    loader.load_state_dict = load_checked
 
 
 def make_position_exact(loader: Any) -> None:

@@ -9,14 +9,14 @@ from typing import Annotated, Any
 import torch
 import tyro
 from torchtitan.components import checkpointer as stock
-from torchtitan.components.checkpointer import DATALOADER, MODEL, OPTIMIZER
+from torchtitan.components.checkpointer import DATALOADER, MODEL, OPTIMIZER, TRAIN_STATE
 from torchtitan.components.dataloader import ParallelAwareDataloader
 from torchtitan.config.override import derive
 from torchtitan.tools.logging import logger
 
 from shardline import Description, InvalidInputError, NotFoundError
 from shardline.torch import Checkpointer
-from shardline.torchtitan.loader import make_position_exact, with_keyed_loader
+from shardline.torchtitan.loader import guard_unpickling, make_position_exact, with_keyed_loader
 from shardline.torchtitan.weights import Weights
 
 _KEEP_ALL = (1 << 63) - 1
@@ -64,6 +64,7 @@ class CheckpointManager(stock.CheckpointManager):
         self._config = config
         self._weights = Weights(parts["model_parts"])
         self._is_prepared = False
+        guard_unpickling(self.states[DATALOADER])
         make_position_exact(self.states[DATALOADER])
         keep_last = config.keep_latest_k or _KEEP_ALL
         self._checkpointer = Checkpointer(
@@ -97,7 +98,16 @@ class CheckpointManager(stock.CheckpointManager):
         if rewind := step != -1 and not self.load_only:
             logger.warning(f"checkpoint.load_step rewinds the run to step {step}. Take it out before the next restart.")
         self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=rewind)
+        # The job that committed the last step may have died before its final weights were whole, and no save follows.
+        if saved.step == self._last_step() and not self.load_only:
+            self._write_final_weights(saved.step)
         return True
+
+    def _last_step(self) -> int | None:
+        try:
+            return int(self.states[TRAIN_STATE].config.training.steps)
+        except (KeyError, AttributeError):  # The manager serves some other trainer than torchtitan's.
+            return None
 
     def _load_initial(self, step: int) -> bool:
         """The run has no checkpoint, so look where torchtitan would: in its folder, and then at `initial_load_path`."""
@@ -168,10 +178,12 @@ class CheckpointManager(stock.CheckpointManager):
 
     def _commit_last(self, step: int) -> None:
         """The run's latest step must be one that a restart can resume, so the final weights alone go to the folder."""
-        is_seed = step == 0
-        self.checkpointer.commit(step, self._seed() if is_seed else self._state())
+        self.checkpointer.commit(step, self._seed() if step == 0 else self._state())
         logger.info(f"Committed step {step} of run {self._config.run!r}.")
-        if self.last_save_in_hf or (self.last_save_model_only and not is_seed):
+        self._write_final_weights(step)
+
+    def _write_final_weights(self, step: int) -> None:
+        if self.last_save_in_hf or (self.last_save_model_only and step != 0):
             self._save_last_step(step)
 
     def _state(self) -> dict[str, Any]:

@@ -1,4 +1,4 @@
-"""Reads the pickles in a DCP folder without importing or calling whatever they name.
+"""Reads the pickles in a DCP folder, or in a loader's state, without importing or calling whatever they name.
 
 This module has the shape that `torch.load` wants of a `pickle_module`.
 """
@@ -65,7 +65,32 @@ class Unpickler(pickle.Unpickler):
         for kind in registered_enums():  # Calling an enum only looks up one of its members.
             if (kind.__module__, kind.__qualname__) == (module, name):
                 return kind
+        return self.find_other(module, name)
+
+    def find_other(self, module: str, name: str) -> Any:
         return type(f"{module}.{name}", (_Unknown,), {})
+
+
+class _StateUnpickler(Unpickler):
+    """For a state that a trainer has pickled itself, and of which nothing may be dropped."""
+
+    def find_other(self, module: str, name: str) -> Any:
+        if (module, name) == ("numpy", "ndarray"):
+            return super().find_other(module, name)  # only ever an argument of `_blank_array`
+        if (module, name) == ("torch.storage", "_load_from_bytes"):  # PyTorch's own would unpickle anything.
+            return lambda data: torch.load(io.BytesIO(data), weights_only=True)
+        for each in torch.serialization.get_safe_globals():
+            found, full_name = each if isinstance(each, tuple) else (each, f"{each.__module__}.{each.__qualname__}")
+            if full_name == f"{module}.{name}":
+                return found
+        raise pickle.UnpicklingError(
+            f"it asks for {module}.{name}. If that belongs there, give it to `torch.serialization.add_safe_globals`"
+        )
+
+
+def load_state(data: bytes) -> Any:
+    """Raise UnpicklingError for a name that is neither in the list above nor declared safe by the program."""
+    return _StateUnpickler(io.BytesIO(data)).load()
 
 
 def load(file: Any, **options: Any) -> Any:
