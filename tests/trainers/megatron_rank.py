@@ -66,6 +66,9 @@ class Rank:
         self.gpt.take({key: value for key, value in loaded.items() if key not in without})
         return int(loaded["iteration"])
 
+    def load_with_cast(self) -> None:
+        self.gpt.take(self.ckpt.load(self._state(0, is_loading=True), cast=True) or {})
+
     def commit_with(self, step: int, entries: list[dict[str, Any]]) -> None:
         self.ckpt.commit(step, self._state(step) | entries[dist.get_rank()])
 

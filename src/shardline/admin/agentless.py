@@ -1,4 +1,4 @@
-"""A launch of one rank that speaks to the leader itself, with no agent. For commands that must pin or commit."""
+"""A launch of one process that speaks to the leader itself, with no agent. For commands that must pin or commit."""
 
 import asyncio
 import contextlib
@@ -29,9 +29,14 @@ _HOLD_SECONDS = 0.2
 class AgentlessLaunch:
     """The caller puts its status in `news`, and keeps calling `exchange` to send that and get the leader's view."""
 
-    def __init__(self, leader: LeaderClient, run: str, read_only: bool, overwrite: bool = False) -> None:
-        self._member = LaunchMember(clock.new_id(), 0, 1, read_only, overwrite=overwrite, is_import=not read_only)
-        self.news = HostStatus(LaunchId(check_run_name(run), clock.new_name(8)), 0, [self._member])
+    def __init__(
+        self, leader: LeaderClient, run: str, read_only: bool, overwrite: bool = False, world_size: int = 1
+    ) -> None:
+        self._members = [
+            LaunchMember(clock.new_id(), rank, world_size, read_only, overwrite=overwrite, is_import=not read_only)
+            for rank in range(world_size)
+        ]
+        self.news = HostStatus(LaunchId(check_run_name(run), clock.new_name(8)), 0, self._members)
         self.unknown_layouts: list[bytes] = []
         self._leader = leader
         self._view: LaunchView | None = None
@@ -41,7 +46,9 @@ class AgentlessLaunch:
         for refusal in status_reply.refused.values():
             raise refusal.error()
         if status_reply.admitted:
-            self.news.epoch = self._member.epoch = status_reply.epoch
+            self.news.epoch = status_reply.epoch
+            for member in self._members:
+                member.epoch = status_reply.epoch
         self.unknown_layouts, old = status_reply.unknown_layouts, self._view
         watch = Watch(self.news.launch, old.session if old else 0, old.version if old else 0, _HOLD_SECONDS, True)
         self._view = view = (await self._leader.call(watch, Watched, _HOLD_SECONDS)).view or old
@@ -63,11 +70,12 @@ class AgentlessLaunch:
 
     @contextlib.asynccontextmanager
     async def joined(self) -> AsyncIterator[None]:
-        while not self._member.epoch:
+        while not self.news.epoch:
             await self.exchange()
         try:
             yield
         finally:
-            self._member.left = True
+            for member in self._members:
+                member.left = True
             with contextlib.suppress(ShardlineError):  # pins and open saves also expire
                 await self._leader.call(self.news, HostStatusReply)

@@ -56,6 +56,7 @@ from shardline.rpc.client import Client, LeaderClient, R
 from shardline.rpc.config import token_from_environment
 from shardline.rpc.manifests import list_tensors, look_at
 from shardline.runtime import clock
+from shardline.runtime.tasks import use_lasting_threads
 
 T = TypeVar("T")
 
@@ -266,6 +267,7 @@ def _run(client: Client, job: Coroutine[Any, Any, T]) -> T:
     """Run the job on an event loop of its own, and close the client there."""
 
     async def run() -> T:
+        use_lasting_threads()
         with contextlib.closing(client):
             return await job
 

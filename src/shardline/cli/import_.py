@@ -1,9 +1,7 @@
 """`shardline import`"""
 
 from collections.abc import Iterable
-from contextlib import suppress
 from functools import partial
-from importlib import import_module
 from pathlib import Path
 from typing import Annotated
 
@@ -60,9 +58,6 @@ def _read(source: Path, trust_pickle: bool, exclude: list[str]) -> list[Incoming
         )
     from shardline.torch.dcp.folders import read_folder
 
-    if (source / "metadata.json").is_file():  # Megatron writes that file, and its `args` hold enums of its own.
-        with suppress(ImportError):  # Without Megatron, such a value is refused by name.
-            import_module("shardline.megatron")
     return read_folder(source, partial(_without, exclude))
 
 

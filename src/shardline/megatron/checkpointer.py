@@ -21,6 +21,7 @@ log = logging.getLogger("shardline")
 
 _COMMON = "common_state/shard_0_1"
 """Megatron's name for everything in the state that is not sharded."""
+_MAIN_COPY = "optimizer.state.param."
 _RELOAD = (
     " After a load of only the weights, call `optimizer.reload_model_params()`, or in bf16 or fp16 the optimizer's "
     "first step puts back the weights that the job began with."
@@ -103,8 +104,11 @@ class Checkpointer(shardline.torch.Checkpointer):
         sharded, _ = extract_sharded_base(sharded)
         flat: dict[str, Any] = {item.unique_key: None for item in nested_values(sharded) if _is_object(item)}
         flat |= per_rank
-        flat[_COMMON], resized = None, set()
+        flat[_COMMON], resized, replaced = None, set(), set()
         for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, True)):
+            if cast and optimizers and _is_main_copy_closer(pinned, name, item.data.dtype):
+                replaced.add(name)
+                name = _MAIN_COPY + name
             flat.setdefault(name, []).extend(shards)
             if item.allow_shape_mismatch and name in pinned.tensors and pinned.tensors[name].shape != item.global_shape:
                 # The vocabulary's padding depends on the tensor-parallel size. New rows are zero, as in Megatron.
@@ -113,7 +117,7 @@ class Checkpointer(shardline.torch.Checkpointer):
                     shard.data.zero_()
         self.fill(pinned, flat, cast=cast, resize=resized)
         if state:
-            self._warn_of_unloaded_tensors(pinned, flat)
+            self._warn_of_unloaded_tensors(pinned, flat.keys() | replaced)
         dict_list_map_inplace(lambda item: flat[item.unique_key][0] if _is_object(item) else item.data, sharded)
         loaded: dict[str, Any] = apply_factory_merges(merge(merge(flat[_COMMON][0], local), sharded), factories)
         return loaded | per_rank
@@ -127,16 +131,22 @@ class Checkpointer(shardline.torch.Checkpointer):
             if self.rank == 0:
                 log.warning("'rng_state' is not loaded, since step %d was saved on another layout.", pinned.step)
 
-    def _warn_of_unloaded_tensors(self, pinned: Pinned, flat: dict[str, Any]) -> None:
+    def _warn_of_unloaded_tensors(self, pinned: Pinned, mine: set[str]) -> None:
         """No rank can tell by itself, since each stage of a pipeline asks for other names."""
         names = sorted(pinned.tensors)
-        asked = torch.tensor([name in flat for name in names], dtype=torch.uint8, device=torch.cuda.current_device())
+        asked = torch.tensor([name in mine for name in names], dtype=torch.uint8, device=torch.cuda.current_device())
         dist.all_reduce(asked, dist.ReduceOp.MAX, self._process_group)
         unloaded = [name for name, is_asked in zip(names, asked.tolist(), strict=True) if not is_asked]
         if unloaded and self.rank == 0:
             advice = _RELOAD if any(name.startswith("optimizer.state.") for name in unloaded) else ""
             first, more = unloaded[0], len(unloaded) - 1
             log.warning("%r and %d more tensors were saved, but no rank has loaded them.%s", first, more, advice)
+
+
+def _is_main_copy_closer(pinned: Pinned, name: str, dtype: torch.dtype) -> bool:
+    """In fp32 a weight is its own main copy. So if it was saved in bf16 or fp16, it must get the saved main copy."""
+    weight, main = pinned.tensors.get(name), pinned.tensors.get(_MAIN_COPY + name)
+    return bool(weight and main and dtype == torch.float32 and main.dtype == "float32" != weight.dtype)
 
 
 def _take_per_rank(state: dict[str, Any]) -> dict[str, Any]:

@@ -21,9 +21,14 @@ _loop_threads = ThreadPool(32)
 
 def reserve_threads() -> None:
     """A server calls this as it starts. If the system refuses it threads later, work is delayed but does not fail."""
-    asyncio.get_running_loop().set_default_executor(_loop_threads)
+    use_lasting_threads()
     _threads.grow()
     _loop_threads.grow()
+
+
+def use_lasting_threads() -> None:
+    """asyncio's own pool takes no work once the main thread has ended, though another thread may still be saving."""
+    asyncio.get_running_loop().set_default_executor(_loop_threads)
 
 
 async def in_thread(function: Callable[..., T], *arguments: object) -> T:

@@ -1,7 +1,9 @@
 """Streams boxes into a new checkpoint. It does an agent's work itself, since a worker would stage everything first."""
 
 import hashlib
+import math
 import os
+from collections import defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -15,7 +17,7 @@ from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Segment
 from shardline.format.tables import pack_layout
 from shardline.limits import MIB, SECTION_BYTES
-from shardline.plan.boxes import VALUE
+from shardline.plan.boxes import PER_RANK, VALUE
 from shardline.plan.layout import sizes_of
 from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import HostSave, LaunchView, ListSteps, Steps, UploadResult
@@ -45,6 +47,14 @@ def incoming_value(name: str, value: object) -> Incoming:
     return Incoming(Box(name, VALUE, (), (), (), len(data)), lambda: [data])
 
 
+def incoming_per_rank(name: str, values: Sequence[object]) -> list[Incoming]:
+    whole = (len(values),)
+    return [
+        each._replace(box=each.box._replace(dtype=PER_RANK, global_shape=whole, offset=(rank,), shape=(1,)))
+        for rank, each in enumerate(incoming_value(name, value) for value in values)
+    ]
+
+
 def file_in(folder: Path, name: str) -> Path:
     """Return the file that a source names. Neither that name nor a link may lead to some other model of the user's."""
     homes = [home := Path(os.path.realpath(folder))]
@@ -57,6 +67,12 @@ def file_in(folder: Path, name: str) -> Path:
 
 class Importer:
     def __init__(self, boxes: Sequence[Incoming]) -> None:
+        world_sizes = {each.box.global_shape[0] for each in boxes if each.box.dtype == PER_RANK}
+        if len(world_sizes) > 1:
+            raise InvalidInputError("The source's PerRank values are for different numbers of ranks.")
+        self._world_size = max(world_sizes, default=1)
+        """A restore gives each rank its own PerRank value only if the step has the world size of the job."""
+        boxes = _joined(boxes)
         layout, rows = layout_of([each.box for each in boxes], rank=0)
         self._parts = list(zip([boxes[row] for row in rows], sizes_of(layout.boxes).tolist(), strict=True))
         self._layout = pack_layout(layout)
@@ -73,9 +89,10 @@ class Importer:
                 f"Run {run!r} has reached step {max(steps)}, and a restart would resume from step {step} instead. "
                 "Choose another run or a higher --step, or add --overwrite."
             )
-        agentless, attempt = AgentlessLaunch(leader, run, read_only=False, overwrite=overwrite), Attempt(step, 0)
+        agentless = AgentlessLaunch(leader, run, read_only=False, overwrite=overwrite, world_size=self._world_size)
+        attempt, ranks = Attempt(step, 0), list(range(self._world_size))
         digest = hashlib.blake2b(self._layout, digest_size=16).digest()
-        save = HostSave(attempt, [0], _SILENCE_SECONDS, latecomers=0, resumed=[()], layout_digest=digest, renews=True)
+        save = HostSave(attempt, ranks, _SILENCE_SECONDS, latecomers=0, resumed=[()], layout_digest=digest, renews=True)
 
         async def until(condition: Callable[[LaunchView], object]) -> LaunchView:
             while True:
@@ -115,6 +132,32 @@ class Importer:
 
         shares = (each.tolist() for each in np.array_split(range(len(starts)), _READERS) if len(each))
         return [each.segment for written in await run_all(map(write, shares), _READERS) for each in written]
+
+
+def _joined(boxes: Sequence[Incoming]) -> list[Incoming]:
+    """Join the boxes that continue each other along the first axis. A large job's chunks would not fit in a layout."""
+    joined, columns = [], defaultdict[object, list[Incoming]](list)
+    for each in boxes:
+        box = each.box
+        if box.dtype != PER_RANK and 0 < len(box.shape) == len(box.offset) and min(box.shape) > 0:
+            columns[box.name, box.dtype, box.global_shape, box.offset[1:], box.shape[1:]].append(each)
+        else:
+            joined.append(each)
+    for column in columns.values():
+        stacks: list[list[Incoming]] = []
+        for each in sorted(column, key=lambda each: each.box.offset[0]):
+            if not stacks or (last := stacks[-1][-1].box).offset[0] + last.shape[0] != each.box.offset[0]:
+                stacks.append([])
+            stacks[-1].append(each)
+        for stack in stacks:
+            shape = sum(each.box.shape[0] for each in stack), *stack[0].box.shape[1:]
+            joined.append(Incoming(stack[0].box._replace(shape=shape), partial(_read_in_turn, stack)))
+    return joined
+
+
+def _read_in_turn(stack: Sequence[Incoming]) -> Iterator[bytes]:
+    for each in stack:
+        yield from _read_checked(each, math.prod(each.box.shape) * each.box.itemsize)
 
 
 class _Reader:

@@ -2,11 +2,13 @@
 
 import contextlib
 import io
+import json
 import os
 import sys
 import zipfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from functools import cache, partial
+from importlib import import_module
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +17,7 @@ import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.planner import TensorWriteData, WriteItemType
 
 from shardline.admin.transfer.exporting import Exporter, Slab
-from shardline.admin.transfer.importing import READ_BYTES, Choose, Incoming, file_in, incoming_value
+from shardline.admin.transfer.importing import READ_BYTES, Choose, Incoming, file_in, incoming_per_rank, incoming_value
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.dcp import unpickling
@@ -24,6 +26,15 @@ from shardline.torch.values import from_plain, to_plain
 from shardline.worker.state import Box
 
 _MEGATRON_COMMON = "common_state/shard_0_1"
+_PER_RANK_NAMES = "shardline-per-rank.json"
+"""An export lists here the lists that stand for PerRank values, so that an import can turn them back."""
+
+
+def _register_types_for(names: Container[str]) -> None:
+    """Megatron's `args` hold enums of its own. Where it is not installed, such a value is refused by name."""
+    if _MEGATRON_COMMON in names:
+        with contextlib.suppress(ImportError):
+            import_module("shardline.megatron")
 
 
 def read_folder(folder: Path, choose: Choose = set) -> list[Incoming]:
@@ -31,9 +42,12 @@ def read_folder(folder: Path, choose: Choose = set) -> list[Incoming]:
     path_of = cache(partial(file_in, folder))
     with _naming_damage(str(folder / ".metadata")), path_of(".metadata").open("rb") as file:
         metadata = unpickling.load(file)
+    with _naming_damage(str(folder / _PER_RANK_NAMES)):
+        per_rank = set(json.loads(listing.read_bytes()) if (listing := path_of(_PER_RANK_NAMES)).exists() else ())
     # Megatron Core 0.16 keeps what is not sharded in a file of its own. It gets the name that later versions give it.
     beside = [_MEGATRON_COMMON] if (folder / "common.pt").is_file() else []
     found, chosen = [], choose([*metadata.state_dict_metadata, *beside])
+    _register_types_for({*metadata.state_dict_metadata, *beside})
     if beside and _MEGATRON_COMMON in chosen:
         with _naming_damage(str(folder / "common.pt")):
             value = _load_value(path_of("common.pt").read_bytes())
@@ -45,7 +59,9 @@ def read_folder(folder: Path, choose: Choose = set) -> list[Incoming]:
             place = metadata.storage_data[dcp.metadata.MetadataIndex(name)]
             with _open(path_of(place.relative_path), place, name) as part:
                 value = _load_value(part.readall())
-            found.append(incoming_value(name, to_plain(name, value)))
+            value = to_plain(name, value)
+            is_per_rank = name in per_rank and isinstance(value, list) and value
+            found += incoming_per_rank(name, value) if is_per_rank else [incoming_value(name, value)]
             continue
         dtype, shape = saved.properties.dtype, tuple(saved.size)
         for chunk in saved.chunks:
@@ -136,6 +152,7 @@ def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) ->
     """Write a file for each batch, as if each were a rank's. Return the names that were left out."""
     arrays = [tensor for tensor in tensors if tensor.is_array]
     batches = exporter.plan({tensor: dtype_named(tensor.dtype, tensor.name).itemsize for tensor in arrays})
+    _register_types_for({each.name for each in exporter.tensors})
     values = {name: from_plain(name, value) for name, value in _values(exporter, tensors).items()}
     value_items = [dcp.WriteItem(dcp.metadata.MetadataIndex(name), WriteItemType.BYTE_IO) for name in values]
     plans = [dcp.SavePlan(value_items), *(dcp.SavePlan([_item_of(slab) for slab in batch]) for batch in batches)]
@@ -150,6 +167,10 @@ def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) ->
         contents = [_tensor_of(slab, data) for slab, data in zip(batch, exporter.read(batch), strict=True)]
         results.append(_write(writer, plan, contents))
         del contents
+    if per_rank := [each.name for each in tensors if each.dtype == PER_RANK and each.name in values]:
+        with (folder / _PER_RANK_NAMES).open("w") as file:
+            print(json.dumps(per_rank), file=file, flush=True)
+            os.fsync(file.fileno())
     writer.finish(metadata, results)
     return [tensor.name for tensor in tensors if tensor.name not in metadata.state_dict_metadata]
 

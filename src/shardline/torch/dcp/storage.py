@@ -5,6 +5,7 @@ import io
 import os
 import secrets
 import time
+import traceback
 from collections import defaultdict
 from collections.abc import Container, Iterator, Mapping
 from dataclasses import replace
@@ -17,6 +18,7 @@ import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlanner
 from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
 from torch.distributed.checkpoint.storage import WriteResult
+from torch.distributed.checkpoint.utils import _DistWrapper
 from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
@@ -34,6 +36,10 @@ T = TypeVar("T")
 Plan = TypeVar("Plan", dcp.SavePlan, dcp.LoadPlan)
 
 _LISTING_SECONDS = 30.0
+_AS_CACHED = ""
+"""Stands for the launch in the plans that DCP has cached. A rank whose plan is unchanged can be told of no other."""
+_cached_launches: dict[tuple[str, int], str] = {}
+"""By the planner's class and the rank. DCP keeps one cache for each class, whatever the run."""
 
 
 class StorageWriter(dcp.StorageWriter):
@@ -45,9 +51,6 @@ class StorageWriter(dcp.StorageWriter):
     `overwrite=False` refuses a step that the run already has, as DCP's own writer does. Without the option that step
     is replaced. `overwrite=True` means more than in DCP: as in the Checkpointer, the job may begin the run again.
     """
-
-    _last_dealt = ""
-    """The launch that is in the plans that DCP has cached."""
 
     def __init__(self, store: str, run: str, step: int, **options: Any) -> None:
         parse_store(store)
@@ -64,9 +67,11 @@ class StorageWriter(dcp.StorageWriter):
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", 0))
-        self._has_coordinator = kwargs.get("use_collectives", True) or not dist.is_initialized()
-        if not self._has_coordinator and not self._rank_info:
-            self._rank_info = RankInfo(**identity(None))
+        ranks = _ranks_of_this_save()
+        is_alone = not (dist.is_initialized() and ranks.use_dist)
+        self._has_coordinator = kwargs.get("use_collectives", True) or is_alone
+        if not self._has_coordinator and (not self._rank_info or self._rank_info.world_size != ranks.get_world_size()):
+            self._rank_info = RankInfo(**identity(ranks.group))
 
     def storage_meta(self) -> dcp.metadata.StorageMeta:
         return dcp.metadata.StorageMeta(checkpoint_id=f"{self._run}/{self.step}", save_id=self.save_id)
@@ -81,15 +86,14 @@ class StorageWriter(dcp.StorageWriter):
         if not self._has_coordinator:
             return [replace(plan, storage_data=self._rank_info) for plan in plans]
         if not all(plan.usable for plan in plans):
-            return _seated(plans, StorageWriter._last_dealt)
+            return _seated(plans, _AS_CACHED)
         launch = self._rank_info.launch if self._rank_info else ""
         if any(plan.storage_data != (rank, len(plans), launch) for rank, plan in enumerate(plans)):
             launch = secrets.token_hex(8)
-        StorageWriter._last_dealt = launch
         return _seated(plans, launch)
 
     def write_data(self, plan: dcp.SavePlan, planner: Any) -> Future[list[WriteResult]]:
-        launch = job_of(self._store, self._run).join(plan.storage_data, self._options)
+        launch = job_of(self._store, self._run).join(_seat_in(plan, planner), self._options)
         with launch.turns:
             save = launch.checkpointer.save(self.step, cast(Any, partial(_state_to_save, plan, planner)))
         outcome = save.wait(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
@@ -254,6 +258,29 @@ class _Entries(dict[str, Any]):
     @cached_property
     def _optimizers_by_name(self) -> set[str]:
         return set(filter(None, map(optimizer_of_group, self)))
+
+
+def _ranks_of_this_save() -> _DistWrapper:
+    """DCP does not tell a writer its process group, so find that in the calls that led here.
+
+    A collective on any other group could cross the trainer's own, or wait for ranks that take no part in the save.
+    """
+    for frame, _ in traceback.walk_stack(None):
+        if frame.f_globals is vars(dcp.state_dict_saver):
+            for each in frame.f_locals.values():
+                if isinstance(each, _DistWrapper):
+                    return each
+    return _DistWrapper(None, dist.is_initialized(), 0)  # The program takes DCP's steps by itself.
+
+
+def _seat_in(plan: dcp.SavePlan, planner: object) -> RankInfo:
+    seat: RankInfo = plan.storage_data
+    key = getattr(planner, "_cached_plans_key", type(planner).__name__), seat.rank
+    if seat.launch == _AS_CACHED:
+        return seat._replace(launch=_cached_launches[key])
+    if getattr(planner, "_enable_plan_caching", True):
+        _cached_launches[key] = seat.launch
+    return seat
 
 
 def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
