@@ -12,7 +12,7 @@ from shardline.native.library import pointer_to
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.rpc.config import parse_store
-from shardline.worker.aliases import one_object_error
+from shardline.worker.aliases import Filled, one_object_error
 from shardline.worker.continuity import ProcessMemory, memory_of
 from shardline.worker.devices import Index, PageLocker, Read
 from shardline.worker.pinned import Contents, warn_of_passed_over
@@ -25,6 +25,8 @@ from shardline.worker.state import (
     FlatState,
     by_full_name,
     gains_keys,
+    is_outline,
+    outline_key,
     require_saved_keys,
     same_name_error,
 )
@@ -33,10 +35,13 @@ from shardline.worker.taking import ClonesAndSamples
 __all__ = [  # noqa: RUF022 (They are grouped by purpose.)
     # Listing a checkpoint, and checking a state against it
     "Contents",
+    "Filled",
     "PER_RANK",
     "Tensor",
     "gains_keys",
+    "is_outline",
     "one_object_error",
+    "outline_key",
     "require_saved_keys",
     "same_name_error",
     "warn_of_passed_over",

@@ -111,13 +111,44 @@ def _to_tree(value: Any) -> object:
         return ["bytearray", bytes(value)]
     is_numpy = kind is np.ndarray or (isinstance(value, np.generic) and kind is value.dtype.type)
     if is_numpy and not value.dtype.hasobject:
-        is_extension = value.dtype.isbuiltin == 2  # such as bfloat16, which goes by name
-        dtype = value.dtype.name if is_extension else dtype_to_descr(value.dtype)
+        dtype = _describe(value.dtype)
+        if value.dtype.names and _dtype_of(dtype) != value.dtype:
+            raise TypeError(f"the dtype {value.dtype} cannot be described")
         data = value.tobytes()[: value.nbytes]  # An empty string has no bytes, but `tobytes` gives it one character.
         return ["array" if kind is np.ndarray else "scalar", _to_tree(dtype), value.shape, data]
     if registered := _BY_CLASS.get(kind):
         return ["registered", registered.name, _to_tree(registered.encode(value))]
     raise TypeError(f"{kind.__qualname__} is not a plain value")
+
+
+def _has_extension(dtype: np.dtype[Any]) -> bool:
+    """Whether it is a type such as bfloat16, or has a field of one. NumPy describes those as raw bytes."""
+    return dtype.base.isbuiltin == 2 or any(_has_extension(dtype.base[name]) for name in dtype.base.names or ())
+
+
+def _describe(dtype: np.dtype[Any]) -> Any:
+    if dtype.subdtype:
+        return _describe(dtype.base), dtype.shape
+    if not _has_extension(dtype):
+        return dtype_to_descr(dtype)
+    if not dtype.fields:
+        return dtype.name
+    fields = [(name, _describe(dtype[name]), dtype.fields[name][1]) for name in dtype.names or ()]
+    return {"fields": fields, "itemsize": dtype.itemsize}
+
+
+def _dtype_of(description: Any) -> np.dtype[Any]:
+    match description:
+        case {"fields": fields, "itemsize": itemsize}:
+            names, formats, offsets = zip(*fields, strict=True)
+            formats = tuple(map(_dtype_of, formats))
+            return np.dtype({"names": names, "formats": formats, "offsets": offsets, "itemsize": itemsize})
+        case tuple((base, shape)):
+            return np.dtype((_dtype_of(base), shape))
+        case str() if description[:1].isalpha():  # NumPy's own begin with the order of their bytes.
+            import ml_dtypes  # noqa: F401 (It teaches NumPy bfloat16 and float8, but takes most of a second to load.)
+    dtype: np.dtype[Any] = descr_to_dtype(description)
+    return dtype
 
 
 def _pairs_of(mapping: dict[Any, Any]) -> list[object]:
@@ -131,7 +162,7 @@ def _dict_of(pairs: list[Any]) -> dict[Any, Any]:
 def _from_tree(tree: Any) -> Any:
     match tree:
         case ["array" | "scalar" as kind, description, shape, bytes(data)]:
-            dtype = descr_to_dtype(_from_tree(description))
+            dtype = _dtype_of(_from_tree(description))
             require(not dtype.hasobject, "an array of objects")  # NumPy would take the bytes for pointers
             require(min(shape, default=0) >= 0, "a negative length")
             array = np.ndarray(shape, dtype, bytearray(data))

@@ -2,6 +2,7 @@
 
 import logging
 import secrets
+from itertools import accumulate
 from typing import TYPE_CHECKING, Any, TypeVar, Unpack
 
 import jax
@@ -10,8 +11,9 @@ from jax.experimental import multihost_utils
 
 import shardline
 from shardline import InvalidInputError, Pinned, RestoreOptions, Save, State, check_restore_options
+from shardline.adapter import gains_keys, require_saved_keys
 from shardline.jax.arrays import is_array
-from shardline.jax.restoring import read_leaves
+from shardline.jax.restoring import is_list_of_keyed, read_leaves
 from shardline.jax.saving import shards_of
 
 Tree = TypeVar("Tree")
@@ -53,9 +55,13 @@ class Checkpointer(shardline.Checkpointer):
         leaves, tree = _named_leaves(like), like
         with self.pin(step, rewind=rewind) as pinned:
             if pinned:
-                tree = jax.tree.unflatten(jax.tree.structure(like), read_leaves(pinned, leaves, **options))
-                if self.rank == 0:
-                    _warn_of_passed_over(pinned, like, leaves, **options)
+                lost = _passed_over(pinned, like, leaves, **options)
+                structure = jax.tree.structure(like, is_list_of_keyed)
+                tree = jax.tree.unflatten(structure, read_leaves(pinned, leaves, **options))
+                if lost:
+                    log.warning(
+                        "%r and %d more were saved, but `like` has no leaf for them yet.", lost[0], len(lost) - 1
+                    )
         self.prepare_adapted(self.adapt(tree, False))
         return pinned.step if pinned else None, tree
 
@@ -87,7 +93,7 @@ class Checkpointer(shardline.Checkpointer):
 
 def _named_leaves(tree: Any) -> dict[str, Any]:
     leaves, paths = dict[str, Any](), dict[str, Any]()
-    for path, leaf in jax.tree.leaves_with_path(tree):
+    for path, leaf in jax.tree.leaves_with_path(tree, is_list_of_keyed):
         if (name := jax.tree_util.keystr(path, simple=True, separator=".")) in leaves:
             first, second = jax.tree_util.keystr(paths[name]), jax.tree_util.keystr(path)
             raise InvalidInputError(f"The leaves {first} and {second} would both be named {name!r}. Rename one.")
@@ -95,19 +101,33 @@ def _named_leaves(tree: Any) -> dict[str, Any]:
     return leaves
 
 
-def _warn_of_passed_over(pinned: Pinned, like: Any, leaves: dict[str, Any], **options: Unpack[RestoreOptions]) -> None:
-    """A None, a list or an empty dict may have gained leaves in training. Any other subset may be meant."""
+def _passed_over(pinned: Pinned, like: Any, leaves: dict[str, Any], **options: Unpack[RestoreOptions]) -> list[str]:
+    """A None, a list, a tuple or an empty dict may have gained leaves in training. Any other subset may be meant.
+
+    Raise for a defaultdict that lacks a saved key, as the other Checkpointers do.
+    """
     contents, names = pinned.contents(**options), set[str]()
 
     def visit(path: Any, node: Any) -> bool:
-        if node is None or isinstance(node, list) or (isinstance(node, dict) and not node):
+        if is_list_of_keyed(node):
+            return True
+        is_sequence = isinstance(node, list) or type(node) is tuple
+        if node is None or is_sequence or gains_keys(node) or (isinstance(node, dict) and not node):
             name = jax.tree_util.keystr(path, simple=True, separator=".")
-            names.update(each.name for each in contents.under(name) if f"{each.name}.".startswith(f"{name}."))
+            saved = [each for each in contents.under(name) if not path or f"{each.name}.".startswith(f"{name}.")]
+            # What is under a leaf's name is that leaf's, as the keys of a Keyed are.
+            saved = [each for each in saved if leaves.keys().isdisjoint(accumulate(each.name.split("."), _joined))]
+            if path and gains_keys(node):
+                require_saved_keys(name, node, saved)
+            names.update(each.name for each in saved)
         return False
 
     jax.tree.leaves_with_path(like, visit, is_leaf_takes_path=True)
-    if lost := sorted(names - leaves.keys()):
-        log.warning("%r and %d more were saved, but `like` has no leaf for them yet.", lost[0], len(lost) - 1)
+    return sorted(names)
+
+
+def _joined(prefix: str, key: str) -> str:
+    return f"{prefix}.{key}"
 
 
 def _new_launch() -> str:

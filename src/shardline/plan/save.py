@@ -13,7 +13,18 @@ import numpy as np
 
 from shardline.errors import InvalidInputError
 from shardline.limits import SECTION_BYTES, SEGMENT_SECTIONS_MAX, SEGMENTS_AT_ONCE, SMALL_COPY_BYTES
-from shardline.plan.boxes import EMPTY_LIST, PER_RANK, Boxes, Ints, Mask, Tensor, run_starts, shapes_of, starts_of
+from shardline.plan.boxes import (
+    EMPTY_LIST,
+    PER_RANK,
+    VALUE,
+    Boxes,
+    Ints,
+    Mask,
+    Tensor,
+    run_starts,
+    shapes_of,
+    starts_of,
+)
 from shardline.plan.copies import CopyCheck
 from shardline.plan.layout import Holdings, Layout, combine, owned_parts, sizes_of
 from shardline.plan.ranks import name_ranks
@@ -96,7 +107,8 @@ def _agree_on_tensors(layout: Layout, planned: PlannedRows) -> tuple[Layout, Mas
         raise InvalidInputError("The tensors' global shapes add up to more than 2**62 items.")
     numbers = {name: number for number, name in enumerate(sorted(agreed))}
     renumbered = np.array([numbers[tensor.name] for tensor in layout.tensors], np.int64)
-    counted = np.array([agreed[tensor.name] is tensor for tensor in layout.tensors], np.bool_)
+    # Beside a plain value, an empty list is one too, and is compared with it. Beside a tensor it holds no box.
+    counted = np.array([agreed[each.name] is each or agreed[each.name].dtype == VALUE for each in layout.tensors], bool)
     boxes = replace(layout.boxes, tensor=renumbered[layout.boxes.tensor])
     return Layout([agreed[name] for name in numbers], boxes), counted[layout.boxes.tensor]
 

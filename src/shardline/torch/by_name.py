@@ -21,7 +21,7 @@ from weakref import WeakKeyDictionary
 import torch
 
 from shardline import InvalidInputError
-from shardline.adapter import Contents, Tensor
+from shardline.adapter import SCALAR_TYPES, Contents, Tensor
 from shardline.torch.optimizers import blank, blank_state, no_place, numbers_of, parameters_of, refuse_reordered
 from shardline.torch.tensors import identity_of
 from shardline.torch.values import is_equal
@@ -168,6 +168,7 @@ class NamedTarget:
             self._restored_group(group, present, [source for source, _ in found], saved)
             for group, present, found in zip(self._groups, self._state["param_groups"], sources, strict=True)
         ]
+        _share_as_before(groups, self._state["param_groups"])
         return stored | {"state": entries, "param_groups": groups}
 
     def _parse(self, key: str, names_as_json: str) -> Group:
@@ -253,6 +254,18 @@ class NamedTarget:
             if isinstance(value, torch.Tensor) and isinstance(present.get(option), torch.Tensor):
                 options[option] = value.to(present[option].device)
         return {**present, **copy.deepcopy(options)}
+
+
+def _share_as_before(restored: list[dict[str, Any]], present: list[dict[str, Any]]) -> None:
+    """Groups that hold one object, as a rate that is a tensor, go on sharing it if their saved values are equal."""
+    shared: defaultdict[int, list[Any]] = defaultdict(list)
+    for group, before in zip(restored, present, strict=True):
+        for option, old in before.items():
+            if option not in _MEMBERSHIP and type(old) not in SCALAR_TYPES and group[option] is not old:
+                new, known = group[option], shared[id(old)]
+                group[option] = next((each for each in known if is_equal(each, new)), new)
+                if group[option] is new:
+                    known.append(new)
 
 
 def _is_found(group: Group, keys: Container[str], with_state: Container[str]) -> bool:

@@ -1,13 +1,17 @@
 """Keeps an optimizer's state with the right parameters, and in the types that were saved."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
+from itertools import chain
 from typing import Any
 
+import numpy as np
 import torch
 
 from shardline import InvalidInputError
-from shardline.adapter import Tensor
+from shardline.adapter import Tensor, is_outline
 from shardline.torch.low_bit import blank_low_bit
+from shardline.torch.outlines import regrown
 from shardline.torch.tensors import dtype_named, identity_of
 
 PARAMETER_ORDER = "shardline_parameter_order"
@@ -67,23 +71,46 @@ def blank_state(
     """Return the `state` to fill. `owners` has each parameter and its present entries, under its stored name.
 
     An optimizer makes a parameter's state at its first step, so the checkpoint must say which entries there are.
-    Those that exist already are filled in place.
+    Those that exist already are filled in place. Nested ones take the form that their outline has.
     """
-    state: dict[str, Any] = {}
+    by_owner: dict[str, list[Tensor]] = {}
     for each in saved:
         owner = path = each.name.removeprefix(f"{name}.state.")
         while owner not in owners and "." in owner:
             owner = owner.rpartition(".")[0]
         if path != each.name and owner != path and owner in owners:
-            parameter, held = owners[owner]
-            key, is_nested, _ = path.removeprefix(f"{owner}.").partition(".")
-            if key not in (entries := state.setdefault(owner, dict(held))):
-                entries[key] = (
-                    blank_low_bit(each.name, optimizer, parameter, key) if is_nested else blank(each, parameter)
-                )
-                if is_nested and entries[key] is None:
-                    raise no_place(each.name, "a fresh optimizer cannot be given nested state. Let it step once first.")
-    return state
+            by_owner.setdefault(owner, []).append(each)
+    return {
+        owner: _blank_entries(f"{name}.state.{owner}", optimizer, *owners[owner], under)
+        for owner, under in by_owner.items()
+    }
+
+
+def _blank_entries(name: str, optimizer: object, parameter: Any, held: Any, saved: list[Tensor]) -> dict[Any, Any]:
+    if (outlined := regrown(name, held, saved, partial(blank, parameter=parameter))) is not None:
+        return outlined
+    entries, keys = dict(held), set(map(str, held))
+    for each in saved:
+        key, is_nested, _ = each.name.removeprefix(f"{name}.").partition(".")
+        if key not in keys and not is_outline(key):
+            keys.add(key)
+            entries[key] = blank_low_bit(each.name, optimizer, parameter, key) if is_nested else blank(each, parameter)
+            if is_nested and entries[key] is None:
+                raise no_place(each.name, "a fresh optimizer cannot be given nested state. Let it step once first.")
+    return entries
+
+
+def irregular_entries(state: Mapping[Any, Any]) -> list[Any]:
+    """Return the keys of those parameters' entries that names alone could not bring back to a fresh optimizer."""
+    dicts = [entries for entries in state.values() if type(entries) is dict]
+    if _is_regular(set(chain.from_iterable(dicts)), chain.from_iterable(map(dict.values, dicts))):
+        return []  # This is usual, and much quicker than a look at each of thousands.
+    return [key for key, each in state.items() if type(each) is dict and not _is_regular(each, each.values())]
+
+
+def _is_regular(keys: Iterable[Any], values: Iterable[Any]) -> bool:
+    is_flat = not any(issubclass(kind, Mapping | list | np.ndarray) for kind in set(map(type, values)))
+    return is_flat and all(type(key) is str and "." not in key for key in keys)
 
 
 def blank(saved: Tensor, parameter: torch.Tensor | None = None) -> torch.Tensor | None:

@@ -1,8 +1,9 @@
 """Works out from a DTensor's placements which boxes of it a rank holds. It does no I/O."""
 
+import operator
 from collections.abc import Sequence
 from itertools import accumulate, product
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from torch.distributed.tensor.placement_types import Placement, Replicate, Shard, _StridedShard
 
@@ -19,10 +20,46 @@ class Placing(NamedTuple):
     replicas: int
 
 
+def place_held(
+    shape: Sequence[int],
+    placements: Sequence[Placement],
+    mesh_shape: Sequence[int],
+    coordinate: Sequence[int],
+    held: Sequence[int],
+) -> Placing:
+    """Place a tensor whose local part has the shape `held`.
+
+    PyTorch reads a strided placement in two ways, which can differ where the rows do not divide evenly. FSDP and
+    `redistribute` take it for a later cut, within each tensor-parallel rank's own rows. `distribute_tensor` cuts in the
+    order of the mesh. The first counts, unless the local part shows that it was not used.
+    """
+    if order := _order_of_cuts(placements, mesh_shape):
+        plain = [Shard(each.dim) if isinstance(each, _StridedShard) else each for each in placements]
+        cuts: Any = ([column[axis] for axis in order] for column in (plain, mesh_shape, coordinate))
+        placing = place(shape, *cuts)
+        if placing.local_shape == tuple(held) or not (all(placing.local_shape) or all(held)):
+            return placing
+    return place(shape, placements, mesh_shape, coordinate)
+
+
+def _order_of_cuts(placements: Sequence[Placement], mesh_shape: Sequence[int]) -> list[int] | None:
+    """Return the axes of the mesh in the order for which strided placements stand, or None if they stand for none."""
+    if not any(isinstance(each, _StridedShard) for each in placements):
+        return None
+    by_dimension: dict[int | None, list[int]] = {}
+    for axis, placement in reversed(list(enumerate(placements))):
+        later = by_dimension.setdefault(getattr(placement, "dim", None), [])
+        products = list(accumulate((mesh_shape[each] for each in later), operator.mul, initial=1))
+        if (factor := int(getattr(placement, "split_factor", 1))) not in products:
+            return None
+        later.insert(products.index(factor), axis)
+    return [axis for axes in by_dimension.values() for axis in axes]
+
+
 def place(
     shape: Sequence[int], placements: Sequence[Placement], mesh_shape: Sequence[int], coordinate: Sequence[int]
 ) -> Placing:
-    """Raise ValueError for a placement that does not stand for boxes."""
+    """Cut in the order of the mesh. Raise ValueError for a placement that does not stand for boxes."""
     axes = [[range(length)] for length in shape]
     replica, replicas = 0, 1
     for placement, count, position in zip(placements, mesh_shape, coordinate, strict=True):

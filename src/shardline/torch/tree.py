@@ -4,8 +4,7 @@ Names are those that DCP gives, so checkpoints can pass between the two. The exc
 is one value here, and an optimizer beside its model, which `by_name` describes.
 """
 
-from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import chain
 from typing import Any
@@ -19,17 +18,21 @@ from shardline.adapter import (
     SCALAR_TYPES,
     AnyCopy,
     Contents,
+    Filled,
     Tensor,
     by_full_name,
     gains_keys,
+    is_outline,
     require_saved_keys,
     same_name_error,
 )
-from shardline.torch.aliases import refuse_different_values
+from shardline.torch.aliases import refuse_different_objects, refuse_different_values, refuse_different_wrappers
 from shardline.torch.by_name import NamedTarget, Naming, ReadValues, saved_group_keys
 from shardline.torch.low_bit import is_low_bit, low_bit_parts
 from shardline.torch.optimizers import (
     PARAMETER_ORDER,
+    blank,
+    irregular_entries,
     is_numbered,
     is_optimizer_state,
     load_state_dict_uncast,
@@ -41,11 +44,20 @@ from shardline.torch.optimizers import (
     refuse_reordered_groups,
     shape_by_position,
 )
-from shardline.torch.tensors import Sharder, data_of, name_of
+from shardline.torch.outlines import (
+    EXTRA_STATE,
+    PLAIN_MAPPINGS,
+    Regrown,
+    order_of,
+    outline_of,
+    regrown,
+    reorder,
+    room_for,
+)
+from shardline.torch.tensors import PLAIN_TYPES, Sharder, data_of, name_of
 from shardline.torch.values import from_plain, to_plain
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
-_PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
 
 
 class Tree:
@@ -109,7 +121,7 @@ class Tree:
 
     def _visit_keyed(self, name: str, entries: list[tuple[str, Keyed]]) -> None:
         for full_name, keyed in entries:
-            self._add(full_name, AnyCopy(self._per_rank(full_name, PerRank(keyed.value)).value))
+            self._add(full_name, AnyCopy(self._per_rank(full_name, PerRank(keyed.value)).value, name))
 
     def _is_branch(self, name: str, value: Any) -> bool:
         """A list of plain values and plain dicts is one value, so it comes back at any length. So is any tuple."""
@@ -119,6 +131,20 @@ class Tree:
 
     def _enter(self, name: str, branch: Any) -> None:
         self._visit_entries(f"{name}.", branch)
+        if name.endswith(EXTRA_STATE):
+            self._add_outline(name, branch, outline_of(branch))
+        elif type(branch) is not dict and self._keeps_order(name):
+            self._add_outline(name, branch, order_of(branch))
+
+    def _keeps_order(self, name: str) -> bool:
+        """The program's own dicts stay as it made them. Extra state and optimizer state have whole outlines."""
+        while name and name not in self.objects and not name.endswith(EXTRA_STATE):
+            name = name.rpartition(".")[0]
+        return name in self.objects and name not in self._numbered
+
+    def _add_outline(self, name: str, branch: Any, outline: tuple[str, Any] | None) -> None:
+        if outline:
+            self._add(f"{name}.{outline[0]}", outline[1])
 
     def _visit_entries(self, prefix: str, branch: Any) -> None:
         for key, item in _items(branch):
@@ -130,9 +156,9 @@ class Tree:
         self.flat[name] = leaf
 
     def _state_of(self, name: str, stateful: Any) -> Any:
-        self.objects[name] = stateful
-        # The method may have been replaced on the object itself, as torch's `_patch_model_state_dict` does.
-        if getattr(stateful.state_dict, "__func__", None) is torch.nn.Module.state_dict:
+        if self.objects.setdefault(name, stateful) is not stateful:
+            raise same_name_error(name)
+        if _has_only_torch_s_state_dict(stateful):
             return stateful.state_dict(keep_vars=True)  # Detaching every DTensor would take longer than all else here.
         return self._unless_numbered(name, stateful, stateful.state_dict())
 
@@ -145,7 +171,10 @@ class Tree:
 
     def _visit_optimizers(self, tensors: dict[str, torch.Tensor]) -> None:
         for name, (optimizer, state) in list(self._numbered.items()):
-            self._enter(name, Naming.of(optimizer, tensors).stored(state))
+            self._enter(name, stored := Naming.of(optimizer, tensors).stored(state))
+            for owner in irregular_entries(stored["state"]):
+                entries = stored["state"][owner]
+                self._add_outline(f"{name}.state.{owner}", entries, outline_of(entries))
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
         value = wrapper.value
@@ -176,27 +205,71 @@ class Template(Tree):
         self._read_values = read_values
         self._state_dicts: dict[str, Any] = {}
         self._branches: dict[str, Any] = {}
+        self._entered: dict[tuple[str, int], Any] = {}
+        """The branches by name and `id`. A name alone may be a plain value's too, as with the keys 0 and "0"."""
         self._saved_of_objects: set[str] = set()
         self._saved_of_short_branches: set[str] = set()
         self._orders: dict[str, list[str | None]] = {}
         self._named: dict[str, NamedTarget] = {}
         self._values: set[str] = set()
+        self._wrappers: dict[str, Any] = {}
+        self._keyed_prefixes: list[str] = []
+        self._stand_ins: dict[str, Any] = {}
+        """What is filled in place of an entry that has not yet got the form in which it was saved."""
+        self._key_orders: dict[tuple[str, int], str] = {}
+        self._arrays_for_empty_lists: set[str] = set()
         super().__init__(state, sharder)
-        unasked = {name for name in self._saved_of_objects - self.flat.keys() if not name.endswith(PARAMETER_ORDER)}
+        self._filled = Filled(self._arrays())
+        for name, branch in self._branches.items():
+            if gains_keys(branch):  # A sibling with a dot in its key may have names under this one.
+                saved = {each.name: each for each in self._contents(f"{name}.")}
+                require_saved_keys(name, branch, [saved[each] for each in sorted(self._unasked(set(saved)))])
+        unasked = {name for name in self._unasked(self._saved_of_objects) if not name.endswith(PARAMETER_ORDER)}
         for name in sorted(unasked):
             self._require_optional(name)
-        self.passed_over = sorted(unasked | (self._saved_of_short_branches - self.flat.keys()))
+        self.passed_over = sorted(unasked | self._unasked(self._saved_of_short_branches) | self._arrays_for_empty_lists)
         """What objects, lists and empty dicts do not ask for now. Other ranks may, as the stages of a pipeline do."""
 
-    def settle(self, missing: Iterable[str] = ()) -> None:
+    def settle(self, missing: Collection[str] = ()) -> None:
         """The entries that were `missing` from the checkpoint keep their values."""
         self._missing = set(missing)
         refuse_different_values(self._branches, self._values, self.flat)
+        refuse_different_objects(self.objects, self._values, self.flat)
+        refuse_different_wrappers(
+            {name: self._wrappers[name] for name in self._wrappers if name not in self._missing}, self.flat
+        )
         for name, branch in self._branches.items():
             refuse_reordered_groups(name, branch, self.flat)
         for name, order in self._orders.items():
             refuse_reordered(name, self.flat[f"{name}.{PARAMETER_ORDER}"], order)
         self._settle_branch("", self._state)
+
+    def _visit(self, name: str, value: Any) -> None:
+        if name.endswith(EXTRA_STATE):  # `set_extra_state` takes whatever `get_extra_state` gave.
+            if (whole := self._checkpoint.get(name)) is None:
+                if (grown := regrown(name, value, self._contents(f"{name}."), blank)) is not None:
+                    self._stand_ins[name] = grown
+            elif value is None or type(value) in (*PLAIN_TYPES, *PLAIN_MAPPINGS, np.ndarray):
+                self._stand_ins[name] = room_for(whole, value, blank)
+        super()._visit(name, self._stand_ins.get(name, value))
+
+    def _add_outline(self, name: str, branch: Any, outline: tuple[str, Any] | None) -> None:
+        """Ask for an OrderedDict's order, if it was saved with the keys that it has now."""
+        if outline and self._checkpoint.get(entry := f"{name}.{outline[0]}") and outline == order_of(branch):
+            self._key_orders[name, id(branch)] = entry
+            self._add(entry, None)
+
+    def _unasked(self, saved: set[str]) -> set[str]:
+        """The other keys of a Keyed are left out on purpose, so they do not count."""
+        keyed = tuple(self._keyed_prefixes)
+        return {name for name in saved - self.flat.keys() if not (is_outline(name) or name.startswith(keyed))}
+
+    def _arrays(self) -> Iterator[Any]:
+        for leaf in self.flat.values():
+            if isinstance(leaf, np.ndarray):
+                yield leaf
+            elif isinstance(leaf, list) and _is_array(leaf):
+                yield from (shard.data for shard in leaf)
 
     def _fitted_like(self, parameter: str, tensors: Mapping[str, torch.Tensor], saved: Tensor) -> Tensor:
         """A moment that was saved with its parameter's shape and dtype takes those that the parameter has now."""
@@ -226,10 +299,9 @@ class Template(Tree):
                 self._add(f"{name}.{PARAMETER_ORDER}", None)
 
     def _visit_keyed(self, name: str, entries: list[tuple[str, Keyed]]) -> None:
-        """The other keys are not asked for on purpose, so they do not count as passed over."""
-        for saved in self._saved_of_objects, self._saved_of_short_branches:
-            saved -= {each for each in saved if each.startswith(f"{name}.")}
+        self._keyed_prefixes.append(f"{name}.")
         super()._visit_keyed(name, entries)
+        self._wrappers |= {full_name: _taker_of(keyed) for full_name, keyed in entries}
 
     def _is_branch(self, name: str, value: Any) -> bool:
         """DCP, and earlier versions of Shardline, store each entry of a list of plain dicts under its own name."""
@@ -250,11 +322,9 @@ class Template(Tree):
                 self._numbered[name] = None, branch
                 return
             self._saved_of_objects.update(saved)
-        if gains_keys(branch):
-            require_saved_keys(name, branch, self._contents(f"{name}."))
-        elif isinstance(branch, list) or (not branch and name not in self._state_dicts):
+        if not gains_keys(branch) and (isinstance(branch, list) or (not branch and name not in self._state_dicts)):
             self._saved_of_short_branches.update(each.name for each in self._contents(f"{name}."))
-        self._branches[name] = branch
+        self._branches[name] = self._entered[name, id(branch)] = branch
         super()._enter(name, branch)
 
     def _state_of(self, name: str, stateful: Any) -> Any:
@@ -263,6 +333,9 @@ class Template(Tree):
         self._saved_of_objects.update(each.name for each in saved)
         if isinstance(stateful, torch.nn.Module):
             _materialize(name, stateful, saved)
+            for key, buffer in _self_sizing_buffers(name, stateful):
+                if (was := self._checkpoint.get(key)) and was.is_array and was.shape != buffer.shape:
+                    self._stand_ins[key] = buffer.new_empty(was.shape)
         state = stateful.state_dict()
         if isinstance(stateful, torch.optim.lr_scheduler.LRScheduler):
             state = _unshared(state)  # A fresh SequentialLR shares its `_last_lr` with its first scheduler.
@@ -270,6 +343,7 @@ class Template(Tree):
         return self._unless_numbered(name, stateful, state)
 
     def _per_rank(self, name: str, wrapper: PerRank) -> PerRank:
+        self._wrappers[name] = _taker_of(wrapper)
         if (merge := wrapper.merge) is None:
             return replace(wrapper, value=None)
 
@@ -281,7 +355,11 @@ class Template(Tree):
     def _plain(self, name: str, value: Any) -> Any:
         self._values.add(name)
         # The caller's own empty list may mean "no boxes of this tensor". An object's asks for what was saved.
-        return [] if isinstance(value, list) and not value and name not in self._saved_of_objects else None
+        if not isinstance(value, list) or value or name in self._saved_of_objects:
+            return None
+        if (saved := self._checkpoint.get(name)) and saved.is_array:
+            self._arrays_for_empty_lists.add(name)
+        return []
 
     def _require_optional(self, name: str) -> None:
         """A dict with other keys may be a subset on purpose. An empty one, or a shorter list, has yet to grow."""
@@ -297,7 +375,9 @@ class Template(Tree):
 
     def _settle(self, name: str, value: Any) -> Any:
         """Return what belongs where `value` is."""
-        if isinstance(value, torch.Tensor) or _is_array(value) or name in self._missing:
+        value = self._stand_ins.get(name, value)
+        is_branch = (name, id(value)) in self._entered
+        if isinstance(value, torch.Tensor) or _is_array(value) or (name in self._missing and not is_branch):
             pass
         elif isinstance(value, PerRank):
             self._settle_wrapper(name, value)
@@ -309,10 +389,14 @@ class Template(Tree):
         elif name in self._named:
             self._settle_branch(f"{name}.", self._named[name].stored)
             value.update(self._named[name].state_dict())
-        elif name in self._branches:
+        elif is_branch:
             self._settle_branch(f"{name}.", value)
+            if isinstance(value, Regrown):
+                return value.branch()
+            if entry := self._key_orders.get((name, id(value))):
+                reorder(value, self.flat[entry])
         else:
-            return from_plain(name, self.flat[name], value)
+            return from_plain(name, self.flat[name], value, self._filled)
         return value
 
     def _settle_wrapper(self, name: str, wrapper: PerRank | Keyed) -> None:
@@ -321,7 +405,7 @@ class Template(Tree):
         if is_stateful(wrapper.value):
             wrapper.value.load_state_dict(from_plain(name, self.flat[name].value))
         else:
-            wrapper.value = from_plain(name, self.flat[name].value, wrapper.value)
+            wrapper.value = from_plain(name, self.flat[name].value, wrapper.value, self._filled)
 
     def _settle_branch(self, prefix: str, branch: Any) -> None:
         for key, old in _items(branch):
@@ -331,6 +415,10 @@ class Template(Tree):
 
 def is_stateful(value: object) -> bool:
     return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
+
+
+def _taker_of(wrapper: PerRank | Keyed) -> object:
+    return wrapper.value if is_stateful(wrapper.value) else wrapper
 
 
 def refuse_fresh_optimizer(name: str, value: Any, saved: Iterable[str]) -> None:
@@ -343,6 +431,27 @@ def refuse_fresh_optimizer(name: str, value: Any, saved: Iterable[str]) -> None:
         )
 
 
+def _has_only_torch_s_state_dict(stateful: Any) -> bool:
+    """Whether no code of the program's would see the entries. If it got the parameters, it could change them."""
+    # The method may have been replaced on the object itself, as torch's `_patch_model_state_dict` does.
+    if getattr(stateful.state_dict, "__func__", None) is not torch.nn.Module.state_dict:
+        return False
+    usual = torch.nn.Module.state_dict, torch.nn.Module._save_to_state_dict
+    for module in (modules := [stateful]):  # `modules()` would build a name for each.
+        kind, attributes = type(module), vars(module)
+        if (kind.state_dict, kind._save_to_state_dict) != usual or "state_dict" in attributes:
+            return False
+        if attributes["_state_dict_hooks"] and not all(map(_only_renames, attributes["_state_dict_hooks"].values())):
+            return False
+        modules += [child for child in attributes["_modules"].values() if child is not None]
+    return True
+
+
+def _only_renames(hook: object) -> bool:
+    """Activation checkpointing gives most layers of a large model such a hook."""
+    return getattr(hook, "__module__", None) == "torch.distributed.algorithms._checkpoint.checkpoint_wrapper"
+
+
 def _materialize(name: str, module: torch.nn.Module, saved: list[Tensor]) -> None:
     """A lazy module's tensors have no shape until its first pass, so they take the saved one."""
     tensors: Any = chain(module.named_parameters(name), module.named_buffers(name))
@@ -350,6 +459,16 @@ def _materialize(name: str, module: torch.nn.Module, saved: list[Tensor]) -> Non
     for each in saved:
         if each.name in lazy:
             lazy[each.name].materialize(each.shape)
+
+
+def _self_sizing_buffers(name: str, model: torch.nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
+    """Yield the buffers that get their size from the data, and from what is loaded, as those of an observer do."""
+    for path, module in model.named_modules(prefix=name, remove_duplicate=False):
+        if type(module)._load_from_state_dict is not torch.nn.Module._load_from_state_dict:
+            is_observer = any(kind.__name__ in ("ObserverBase", "FakeQuantizeBase") for kind in type(module).__mro__)
+            for key, buffer in module.named_buffers(path, recurse=False):
+                if type(buffer) is torch.Tensor and (is_observer or not buffer.numel()):
+                    yield key, buffer
 
 
 def _unshared(value: Any) -> Any:
@@ -372,7 +491,7 @@ def _holds_leaves(value: Any) -> bool:
     """Whether a list or a dict has something in it, at any depth, that cannot be part of a plain value."""
     if type(value) in SCALAR_TYPES:
         return False
-    if isinstance(value, list) or type(value) in _PLAIN_MAPPINGS:
+    if isinstance(value, list) or type(value) in PLAIN_MAPPINGS:
         return any(map(_holds_leaves, value.values() if isinstance(value, dict) else value))
     return isinstance(value, (*_LEAVES, Mapping)) or is_stateful(value) or _is_array(value)
 

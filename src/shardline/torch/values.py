@@ -11,8 +11,8 @@ from torch.distributed._shard.sharded_tensor import ShardedTensor
 from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard, register_type
-from shardline.adapter import pack_value
-from shardline.torch.tensors import bytes_of, dtype_named, name_of, require_dense
+from shardline.adapter import Filled, pack_value
+from shardline.torch.tensors import bytes_of, data_of, dtype_named, name_of, require_dense
 
 _TAG = "\0shardline.torch"
 """The first item of each tuple that encodes a PyTorch object or a buffer."""
@@ -52,17 +52,22 @@ def to_plain(name: str, value: Any) -> Any:
     return _map_items(value, lambda _, item: to_plain(name, item))
 
 
-def from_plain(name: str, value: Any, old: Any = None) -> Any:
-    """Tensors go into those that `old` has in the same places, if they fit, and are otherwise new and on the CPU."""
+def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = None) -> Any:
+    """Tensors go into those that `old` has in the same places, if they fit, and are otherwise new and on the CPU.
+
+    One whose memory is `filled` already is never written. Unless it has the right bytes, a new one takes its place.
+    """
+    if filled is None and old is not None:
+        filled = Filled(())
     if isinstance(value, tuple) and value and isinstance(value[0], str) and value[0] == _TAG:
         match value[1:]:
             case "tensor", dtype, shape, data:
-                return _tensor(dtype_named(dtype, name), shape, data, old)
+                return _tensor(name, dtype_named(dtype, name), shape, data, old, filled)
             case "parameter", data, requires_grad:
-                tensor = from_plain(name, data, old)
+                tensor = from_plain(name, data, old, filled)
                 return tensor if tensor is old else torch.nn.Parameter(tensor, requires_grad)
             case "requires_grad", data:
-                tensor = from_plain(name, data, old)
+                tensor = from_plain(name, data, old, filled)
                 return tensor if tensor is old else tensor.requires_grad_()
             case "size", *lengths:
                 return torch.Size(lengths)
@@ -73,7 +78,7 @@ def from_plain(name: str, value: Any, old: Any = None) -> Any:
             case "buffer", data:
                 return io.BytesIO(data)
     olds = old if isinstance(old, dict) else dict(enumerate(old)) if isinstance(old, list | tuple | deque) else {}
-    return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key)))
+    return _map_items(value, lambda key, item: from_plain(name, item, olds.get(key), filled))
 
 
 def is_equal(left: object, right: object) -> bool:
@@ -81,12 +86,28 @@ def is_equal(left: object, right: object) -> bool:
     return pack_value(to_plain("", left)) == pack_value(to_plain("", right))
 
 
-def _tensor(dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object) -> torch.Tensor:
-    fits = isinstance(old, torch.Tensor) and (old.dtype, old.shape) == (dtype, shape)
-    tensor = old if isinstance(old, torch.Tensor) and fits else torch.empty(shape, dtype=dtype, device="cpu")
+def _tensor(
+    name: str, dtype: torch.dtype, shape: tuple[int, ...], data: bytes, old: object, filled: Filled | None
+) -> torch.Tensor:
+    if not (filled and isinstance(old, torch.Tensor) and (old.dtype, old.shape) == (dtype, shape)):
+        tensor = torch.empty(shape, dtype=dtype, device="cpu")
+    elif old.is_meta or old.is_conj() or old.is_neg() or old.layout != torch.strided:
+        tensor = torch.empty(shape, dtype=dtype, device="cpu" if old.is_meta else old.device)
+    elif filled.claim(data_of(name, old)):
+        tensor = old
+    elif _bytes_in(old) == data:
+        return old
+    else:
+        tensor = torch.empty(shape, dtype=dtype, device=old.device)
     if data:
         bytes_of(tensor).copy_(torch.frombuffer(bytearray(data), dtype=torch.uint8).view(*shape, -1))
     return tensor
+
+
+def _bytes_in(tensor: torch.Tensor) -> bytes:
+    host = torch.empty((*tensor.shape, tensor.itemsize), dtype=torch.uint8, device="cpu")
+    host.copy_(bytes_of(tensor))
+    return host.numpy().tobytes()
 
 
 def _map_items(value: Any, change: Callable[[Any, Any], Any]) -> Any:

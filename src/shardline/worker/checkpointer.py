@@ -293,9 +293,9 @@ class Checkpointer:
         check_restore_options(**options)
         with self.pin(step, rewind=rewind) as pinned:
             if pinned:
-                passed_over = pinned.passed_over(state, **options) if self.rank == 0 else []
+                passed_over = pinned.passed_over(state, **options)
                 pinned.fill(state, **options)
-                warn_of_passed_over(passed_over)
+                warn_of_passed_over(passed_over, self.rank)
         self.prepare_adapted(state)
         return pinned.step if pinned else None
 

@@ -1,5 +1,6 @@
 """What a `Shard` can hold besides a NumPy array. With these, an adapter brings in another library's tensors."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Hashable, Iterable
 from typing import Any, NamedTuple
@@ -57,6 +58,14 @@ class DeviceArray(ABC):
     @abstractmethod
     def identity(self) -> Hashable:
         """Equal for two arrays of one shape and type that are the same memory."""
+
+    def location(self) -> tuple[Hashable, int, tuple[int, ...]]:
+        """Return the memory that has the items, the first one's offset in it, and the strides. Both count bytes.
+
+        A library that has views overrides this, so that a restore can tell which arrays overlap.
+        """
+        strides = tuple(self.itemsize * math.prod(self.shape[axis + 1 :]) for axis in range(len(self.shape)))
+        return (type(self), self.identity()), 0, strides
 
     @abstractmethod
     def write(self, part: Index, host: NDArray[np.uint8]) -> None: ...

@@ -54,7 +54,7 @@ class Conversion(NamedTuple):
     def run(self) -> None:
         corner = tuple(map(slice, self.buffer.shape))
         is_raw = self.buffer.dtype == f"V{self.buffer.itemsize}"
-        items = self.buffer if is_raw else self.buffer.astype(numpy_dtype(self.dtype))
+        items = self.buffer if is_raw else _cast(self.buffer, numpy_dtype(self.dtype))
         if isinstance(self.target, np.ndarray):
             self.target[corner] = items.view(self.target.dtype)
         else:
@@ -112,8 +112,7 @@ class Fitting:
         wanted |= {slot.name: Tensor(slot.name, slot.kind, ()) for slot in flat.slots}
         missing = sorted(wanted.keys() - saved.keys())
         unasked = saved.keys() - wanted.keys() if self._unexpected != "ignore" else set()
-        keyed = {slot.name.rpartition(".")[0] for slot in flat.slots if slot.may_differ}  # Other keys are expected.
-        unexpected = sorted(name for name in unasked if name.rpartition(".")[0] not in keyed)
+        unexpected = sorted(filter(flat.passes_over, unasked))
         pairs = ((wanted[name], saved[name]) for name in sorted(wanted.keys() & saved.keys()))
         refuse_mismatches(
             missing if self._missing == "raise" else [],
@@ -171,13 +170,27 @@ def _can_cast(saved: str, wanted: str) -> bool:
     source, target = numpy_dtype(saved), numpy_dtype(wanted)
     if isinstance(source, str) or isinstance(target, str):
         return False
+    if source.kind in "mM" or target.kind in "mM" or source.names or target.names:
+        return bool(np.can_cast(source, target, "equiv"))  # NumPy calls it safe to cast seconds to nanoseconds.
+    saved, wanted = source.name, target.name  # These do not depend on the order of bytes.
     if saved.startswith(("int", "uint")) and wanted.startswith(("float", "complex")):
         import ml_dtypes
 
         # NumPy calls it safe to cast int64 to float64, and uint8 to float8, though both round.
-        integers, floats = ml_dtypes.iinfo(source), ml_dtypes.finfo(target)  # type: ignore[no-untyped-call]
+        integers, floats = ml_dtypes.iinfo(saved), ml_dtypes.finfo(wanted)  # type: ignore[no-untyped-call]
         return bool(integers.max < 2 ** (floats.nmant + 1))
     return ("float" in saved and "float" in wanted) or bool(np.can_cast(source, target, "safe"))
+
+
+def _cast(source: Array, dtype: np.dtype[Any]) -> Array:
+    """In a format with no infinity, a value that is too large becomes the largest one, as in PyTorch, and not NaN."""
+    items = source.astype(dtype)
+    if dtype.name.startswith("float8") and (is_nan := np.isnan(items)).any():
+        import ml_dtypes
+
+        largest, were = float(ml_dtypes.finfo(dtype).max), source[is_nan].astype(np.float64)  # type: ignore[no-untyped-call]
+        items[is_nan] = np.where(abs(were) > largest, np.copysign(largest, were).astype(dtype), items[is_nan])
+    return items
 
 
 def _prefixes(name: str) -> Iterator[str]:

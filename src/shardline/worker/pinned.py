@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from shardline.format.records import Checkpoint
 from shardline.format.tables import pack_layout
-from shardline.plan.boxes import Tensor
+from shardline.plan.boxes import EMPTY_LIST, Tensor
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
-from shardline.worker.state import FlatState, State, require_saved_keys
+from shardline.worker.state import FlatState, State, gains_keys, require_saved_keys
 
 log = logging.getLogger("shardline")
 
@@ -50,6 +50,9 @@ class Contents:
 
     def saved_name(self, name: str) -> str:
         return self._saved[name].name
+
+    def get(self, name: str) -> Tensor | None:
+        return replace(self._saved[name], name=name) if name in self._saved else None
 
     def under(self, prefix: str) -> list[Tensor]:
         """Those whose names begin so, in order of name."""
@@ -93,7 +96,8 @@ class Pinned:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
         flat, fitting, saved = FlatState(state), Fitting(**options), None
         for name, mapping in flat.growing.items():
-            require_saved_keys(name, mapping, self.contents(**options).under(f"{name}."))
+            under = self.contents(**options).under(f"{name}.")  # A sibling with a dot in its key may be among these.
+            require_saved_keys(name, mapping, [each for each in under if flat.passes_over(each.name)])
         missing, unexpected = list[str](), list[str]()
         if fitting.needs_contents:
             missing, unexpected = fitting.compare(flat, saved := fitting.renamed(self._saved))
@@ -106,11 +110,15 @@ class Pinned:
 
     def passed_over(self, state: State, **options: Unpack[RestoreOptions]) -> list[str]:
         """Return what was saved in the state's lists and empty dicts, and has no place in them now."""
-        if not (flat := FlatState(state)).short:
+        flat = FlatState(state)
+        prefixes = [f"{name}." for name in flat.short] + [""] * gains_keys(state)
+        empty = [slot.name for slot in flat.slots if slot.kind == EMPTY_LIST]
+        if not (prefixes or empty):
             return []
-        under = self.contents(**options).under
-        asked = {box.name for box in flat.boxes} | {slot.name for slot in flat.slots}
-        return sorted({each.name for name in flat.short for each in under(f"{name}.")} - asked)
+        contents = self.contents(**options)
+        within = {each.name for prefix in prefixes for each in contents.under(prefix)}
+        arrays = {name for name in empty if (saved := contents.get(name)) and saved.is_array}
+        return sorted(arrays | set(filter(flat.passes_over, within)))
 
     @cached_property
     def _saved(self) -> list[Tensor]:
@@ -131,12 +139,13 @@ class Pinned:
         target.finish()
 
 
-def warn_of_passed_over(names: list[str]) -> None:
-    """This is no error, since a restore may ask for any subset, as the first stage of a pipeline does."""
+def warn_of_passed_over(names: list[str], rank: int) -> None:
+    """This is no error, since a restore may ask for any subset, as a stage of a pipeline does."""
     if names:
         log.warning(
-            "%r and %d more were saved, but their object, list or dict has no place for them on rank 0. "
+            "%r and %d more were saved, but their object, list or dict has no place for them on rank %d. "
             "Unless another rank holds them, they have not been restored.",
             names[0],
             len(names) - 1,
+            rank,
         )

@@ -7,13 +7,13 @@ import numpy as np
 
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.tables import load_columns
-from shardline.format.values import unpack_value
+from shardline.format.values import pack_value, unpack_value
 from shardline.native.copy import Copies
 from shardline.plan.boxes import PER_RANK, Ints, Tensor, dot
 from shardline.plan.restore.pieces import PieceFinder, Pieces, boxes_within
 from shardline.protocol.agent_api import BlocksCopied, BlocksReady, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
-from shardline.worker.aliases import Aliases, one_object_error
+from shardline.worker.aliases import Aliases, Filled, one_object_error
 from shardline.worker.devices import DeviceArray
 from shardline.worker.fitting import Conversion, as_saved
 from shardline.worker.receipts import Receipts
@@ -34,6 +34,7 @@ class RestoreTarget:
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             if isinstance(array, np.ndarray) and not array.flags.writeable:
                 raise InvalidInputError(f"{box.name!r} on rank {rank} is a read-only array, and cannot be filled.")
+        self._filled = Filled(flat.arrays.copy())
         self._aliases = Aliases(flat)
         self._conversions = _read_as_saved(flat, rank, saved) if saved else []
         self._rank, self._is_resized = rank, world_size != saved_world_size
@@ -50,7 +51,7 @@ class RestoreTarget:
         self._arrays += [np.empty(0, np.uint8)] * (len(flat.boxes) - self._first_value)
         if saved:
             flat.boxes = [box._replace(name=saved[box.name].name) for box in flat.boxes]
-        self.layout, self._box_of_row = layout_of(flat.boxes, rank)
+        self.layout, self._box_of_row = layout_of(flat.boxes, rank, is_restore=True)
         self._receipts = Receipts(len(self._box_of_row))
         self.copied = self._receipts.runs
         """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
@@ -111,17 +112,22 @@ class RestoreTarget:
         while self._conversions:
             self._conversions.pop().run()
         self._aliases.refuse_different()
-        places: dict[tuple[int, Any], tuple[str, memoryview]] = {}
+        places: dict[tuple[int, Any], tuple[str, range]] = {}
         for slot, boxes in self._value_boxes:
-            values = [unpack_value(self._arrays[box].data) for box in boxes if len(self._arrays[box])]
-            if slot.kind == PER_RANK:
+            values, is_per_rank = self._values_in(boxes), slot.kind == PER_RANK
+            if not (values or is_per_rank):  # an empty list that stood for no boxes of a tensor
+                continue
+            place = (id(slot.value), None) if is_per_rank else (id(slot.parent), slot.key)
+            first, first_boxes = places.setdefault(place, (slot.name, boxes))
+            if first != slot.name and pack_value(self._values_in(first_boxes)) != pack_value(values):
+                raise one_object_error(first, slot.name)
+            if is_per_rank:
                 slot.value.value = self._choose(slot, values)
-            elif values:  # none for an empty list that stood for no boxes of a tensor
-                packed = self._arrays[boxes[0]].data
-                first, first_packed = places.setdefault((id(slot.parent), slot.key), (slot.name, packed))
-                if packed is not first_packed and packed != first_packed:
-                    raise one_object_error(first, slot.name)
+            else:
                 slot.parent[slot.key] = values[0]
+
+    def _values_in(self, boxes: range) -> list[Any]:
+        return [unpack_value(self._arrays[box].data) for box in boxes if len(self._arrays[box])]
 
     def _itemsizes(self) -> Ints:
         """For each row of the layout."""
@@ -139,7 +145,7 @@ class RestoreTarget:
                 f"Rank {self._rank} saved no {slot.name!r}, though other ranks did. Leave it out on this rank, or if "
                 "the ranks have changed roles, give PerRank a `merge` and `always_merge=True` on all that have it."
             )
-        return _settle(slot.value.value, *values)
+        return _settle(slot.value.value, values[0], self._filled)
 
     def _must_merge(self, slot: ValueRef) -> bool:
         return self._is_resized or bool(slot.value.always_merge)
@@ -190,10 +196,12 @@ def _read_as_saved(flat: FlatState, rank: int, saved: Mapping[str, Tensor]) -> l
     return conversions
 
 
-def _settle(old: Any, new: Any) -> Any:
-    """Fill an array in place, as everywhere else in the state."""
+def _settle(old: Any, new: Any, filled: Filled) -> Any:
+    """Fill an array in place, as everywhere else in the state, unless that would change what another entry got."""
     are_arrays = isinstance(old, np.ndarray) and isinstance(new, np.ndarray)
-    if are_arrays and old.flags.writeable and (old.shape, old.dtype) == (new.shape, new.dtype):
-        old[...] = new
-        return old
-    return new
+    if not (are_arrays and old.flags.writeable and (old.shape, old.dtype) == (new.shape, new.dtype)):
+        return new
+    if not filled.claim(old):
+        return old if old.tobytes() == new.tobytes() else new
+    old[...] = new
+    return old

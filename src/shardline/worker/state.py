@@ -2,8 +2,9 @@
 
 import math
 import operator
+import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass
 from functools import cache
 from typing import Any, NamedTuple
@@ -20,6 +21,8 @@ from shardline.worker.devices import DeviceArray, Typed
 
 State = Mapping[Any, Any]
 Array = NDArray[Any]
+
+_OUTLINE = "shardline_outline-"
 
 
 @dataclass(slots=True, eq=False)
@@ -105,6 +108,8 @@ class AnyCopy:
     """Stands for a `Keyed` in a flattened state, where the name already ends in the key."""
 
     value: Any
+    keyed: str | None = None
+    """The name without the key."""
 
 
 def by_full_name(name: str, value: object) -> list[tuple[str, Keyed]]:
@@ -137,6 +142,18 @@ class ValueRef(NamedTuple):
         return EMPTY_LIST if isinstance(self.value, list) and not self.value else VALUE
 
 
+class _TupleItems(list[Any]):
+    """The items of a tuple that is walked like a list. Setting one puts a new tuple in the old one's place."""
+
+    def __init__(self, parent: Any, key: Any) -> None:
+        super().__init__(parent[key])
+        self._parent, self._key, self._kind = parent, key, type(parent[key])
+
+    def __setitem__(self, position: Any, item: Any) -> None:
+        super().__setitem__(position, item)
+        self._parent[self._key] = tuple.__new__(self._kind, self)
+
+
 class Box(NamedTuple):
     """Describes a shard without its bytes. A save compares these to see cheaply that its layout has not changed."""
 
@@ -164,6 +181,8 @@ class FlatState:
         """The mappings for which `gains_keys` holds, by name."""
         self.short: list[str] = []
         """The names of the lists and the empty dicts. They may have had more entries when they were saved."""
+        self.keyed: set[str] = set()
+        """The names of the Keyed values, without their keys."""
         self.names: set[str] = set()
         if not isinstance(state, Mapping):
             raise InvalidInputError(f"The state must be a dict, and is a {type(state).__name__}.")
@@ -181,7 +200,10 @@ class FlatState:
                     self._add(name, shard)
             elif isinstance(value, AnyCopy):
                 self.slots.append(ValueRef(name, vars(value), "value", may_differ=True))
+                if value.keyed is not None:
+                    self.keyed.add(value.keyed)
             elif isinstance(value, Keyed | list | tuple) and (entries := by_full_name(name, value)):
+                self.keyed.add(name)
                 for full_name, keyed in entries:
                     self.slots.append(ValueRef(full_name, vars(keyed), "value", may_differ=True))
                     self._claim(full_name)
@@ -191,11 +213,18 @@ class FlatState:
                     self.growing[name] = value  # type: ignore[assignment]
                 elif not (isinstance(value, Mapping) and value):
                     self.short.append(name)
-                self._descend(f"{name}.", value)
+                is_replaceable = isinstance(value, tuple) and isinstance(parent, MutableMapping | list)
+                self._descend(f"{name}.", _TupleItems(parent, key) if is_replaceable else value)
                 continue
             else:
                 self.slots.append(ValueRef(name, parent, key))
             self._claim(name)
+
+    def passes_over(self, name: str) -> bool:
+        """Whether a saved name has no place here. An outline needs none, and nor does another key of a Keyed value."""
+        if name in self.names or is_outline(name):
+            return False
+        return not any(name[:end] in self.keyed for end, character in enumerate(name) if character == ".")
 
     def _claim(self, name: str) -> None:
         if name in self.names:
@@ -235,21 +264,37 @@ def gains_keys(value: object) -> bool:
     return isinstance(value, Counter | defaultdict)
 
 
+def outline_key(names: Iterable[str]) -> str:
+    """The key of the entry that tells a branch's form, which these names of its leaves do not.
+
+    It depends on the names, so ranks with other leaves do not collide, and a restore can see whether it fits.
+    """
+    return f"{_OUTLINE}{zlib.crc32(ascii(sorted(names)).encode()):08x}"
+
+
+def is_outline(name: str) -> bool:
+    return name.rpartition(".")[2].startswith(_OUTLINE)
+
+
 def require_saved_keys(name: str, mapping: Mapping[Any, Any], saved: Iterable[Tensor]) -> None:
     """Raise if `mapping` lacks a saved key. A restore cannot add it, since the name does not tell 3 from "3"."""
     keys = {f"{name}.{key}" for key in mapping}
     for each in saved:
-        if each.dtype in (VALUE, EMPTY_LIST) and each.name.startswith(f"{name}."):
+        if each.name.startswith(f"{name}.") and not is_outline(each.name):
             ends = (end for end, character in enumerate(f"{each.name}.") if character == ".")
             if not any(each.name[:end] in keys for end in ends):
                 raise InvalidInputError(
                     f"The state has no place for {each.name!r}: the {type(mapping).__name__} {name!r} lacks that "
-                    "key. Give it the keys that it had. To have one saved and restored whole, put it in a tuple."
+                    "key. Give it the keys that it had, or use a plain dict to ask for only some. To have one saved "
+                    "and restored whole, put it in a tuple."
                 )
 
 
-def layout_of(boxes: Sequence[Box], rank: int) -> tuple[Layout, list[int]]:
-    """Check the boxes. Return their layout, and for each of its rows the box that it stands for."""
+def layout_of(boxes: Sequence[Box], rank: int, is_restore: bool = False) -> tuple[Layout, list[int]]:
+    """Check the boxes. Return their layout, and for each of its rows the box that it stands for.
+
+    Nothing is stored of an array whose items have no bytes, so a restore asks for no box of it.
+    """
     tensors: dict[str, Tensor] = {}
     for box in boxes:
         tensor = _check(box, rank)
@@ -257,7 +302,9 @@ def layout_of(boxes: Sequence[Box], rank: int) -> tuple[Layout, list[int]]:
             views = f"{tensors[box.name].describe()} and {tensor.describe()}"
             raise InvalidInputError(f"The boxes of {box.name!r} on rank {rank} disagree: they are {views}.")
     numbers = {name: number for number, name in enumerate(sorted(tensors))}
-    rows = sorted((row for row, box in enumerate(boxes) if all(box.shape)), key=lambda row: numbers[boxes[row].name])
+    hollow = {box.name for box in boxes if not box.itemsize and tensors[box.name].is_array} if is_restore else ()
+    rows = [row for row, box in enumerate(boxes) if all(box.shape) and box.name not in hollow]
+    rows.sort(key=lambda row: numbers[boxes[row].name])
     held = [boxes[row] for row in rows]
     dimensions = max([1, *(len(tensor.shape) for tensor in tensors.values())])
     lo = padded([box.offset for box in held], dimensions, 0)

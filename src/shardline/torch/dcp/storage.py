@@ -20,7 +20,7 @@ from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
 from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, RefusedError, Shard, UnavailableError
-from shardline.adapter import PER_RANK, Tensor, check_run_name, gains_keys, parse_store, require_saved_keys
+from shardline.adapter import PER_RANK, Tensor, check_run_name, gains_keys, is_outline, parse_store, require_saved_keys
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.group import identity
@@ -145,7 +145,7 @@ class StorageReader(dcp.StorageReader):
         found, tensors = admin.contents(self._run, self._asked_step)
         self._planned_by = found
         self._planned_names = {tensor.name for tensor in tensors}
-        self._saved = {tensor.name: tensor for tensor in tensors if tensor.dtype != PER_RANK}
+        self._saved = {each.name: each for each in tensors if each.dtype != PER_RANK and not is_outline(each.name)}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())
         paths = {name: _path_of(name, self._saved) for name in described}
         name = f"{self._run}/{found.step}"

@@ -1,0 +1,128 @@
+"""The form of a branch, where a fresh object cannot supply it and the dotted names of its leaves do not tell it.
+
+Names do not tell a list from a dict or the key 0 from "0", and they have no order and no trace of an empty dict. So an
+optimizer's nested state and a module's extra state are saved with an outline, which is a plain value beside their
+leaves. So is an object's OrderedDict, for its order. A reader that knows nothing of outlines still finds every leaf.
+"""
+
+import copy
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+
+from shardline import Keyed, PerRank, Shard
+from shardline.adapter import Tensor, is_outline, outline_key, pack_value
+from shardline.torch.low_bit import is_low_bit
+from shardline.torch.tensors import PLAIN_TYPES, name_of
+
+EXTRA_STATE = "_extra_state"
+PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
+
+
+class Regrown(dict[str, Any]):
+    """Stands for a branch during a restore. It has room for each saved leaf, by its name within the branch."""
+
+    def branch(self) -> Any:
+        """Call this when the leaves are filled."""
+        (key,) = filter(is_outline, self)
+        return _map_leaves(self[key][0], self._leaf, in_outline=True)
+
+    def _leaf(self, path: str, is_array: bool) -> Any:
+        return np.asarray(self[path]) if is_array else self[path]
+
+
+def outline_of(branch: Any) -> tuple[str, tuple[Any]] | None:
+    """Return the key and the value to save within the branch, or None if it has a leaf that only a program can make."""
+    leaves = dict(_leaves_of(branch))
+    if "" in leaves or any(map(_is_own_kind, leaves.values())):
+        return None
+    outline = (_map_leaves(branch, lambda _, leaf: isinstance(leaf, np.ndarray)),)
+    try:
+        pack_value(outline)
+    except (TypeError, ValueError):  # A key, or the factory of a defaultdict, is not plain.
+        return None
+    return outline_key(leaves), outline
+
+
+def regrown(name: str, held: Any, saved: Sequence[Tensor], blank: Callable[[Tensor], Any]) -> Regrown | None:
+    """`saved` is all that is under `name`. Return None if that has no outline, or if the ranks saved different ones."""
+    paths = {each.name.removeprefix(f"{name}."): each for each in saved}
+    outlines = list(filter(is_outline, paths))
+    if outlines != [outline_key(paths.keys() - outlines)]:
+        return None
+    leaves = dict(_leaves_of(held))
+    if any(map(_is_own_kind, leaves.values())):
+        return None
+    return Regrown({path: room_for(each, leaves.get(path), blank) for path, each in paths.items()})
+
+
+def room_for(saved: Tensor, held: Any, blank: Callable[[Tensor], Any]) -> Any:
+    """Return what is held if it can take what was saved, and otherwise a blank. Only its owner can shard a tensor."""
+    if not saved.is_array:
+        return held if type(held) is tuple else None
+    if isinstance(held, np.ndarray):
+        return held if (str(held.dtype), held.shape) == (saved.dtype, saved.shape) else np.asarray(blank(saved))
+    if not isinstance(held, torch.Tensor):
+        return blank(saved)
+    if type(held) not in PLAIN_TYPES or (name_of(held.dtype), held.shape) == (saved.dtype, saved.shape):
+        return held
+    return blank(saved).to(held.device)
+
+
+def order_of(branch: Any) -> tuple[str, tuple[str, ...]] | None:
+    """Return the key and the value that keep an OrderedDict's order. That of a module's entries means nothing."""
+    if type(branch) is not OrderedDict or len(branch) < 2 or hasattr(branch, "_metadata"):
+        return None
+    keys = tuple(map("{}".format, branch))
+    # No outline has a leaf without a name, so the two are never confused.
+    return (outline_key([*keys, ""]), keys) if len(set(keys)) == len(keys) else None
+
+
+def reorder(branch: OrderedDict[Any, Any], order: Sequence[str]) -> None:
+    keys = {f"{key}": key for key in branch}
+    for key in order:
+        branch.move_to_end(keys[key])
+
+
+def _is_own_kind(leaf: Any) -> bool:
+    if isinstance(leaf, torch.Tensor):
+        return is_low_bit(leaf)
+    if isinstance(leaf, np.ndarray):
+        return leaf.dtype.kind not in "biufc" or leaf.dtype.char in "gG" or not leaf.dtype.isnative
+    if isinstance(leaf, tuple):
+        return any(isinstance(item, Shard | Keyed) for item in leaf)
+    return isinstance(leaf, Shard | PerRank | Keyed | Mapping) or hasattr(leaf, "load_state_dict")
+
+
+def _is_branch(value: Any) -> bool:
+    """As `Tree` decides, for what has no leaf of its own kind: a list is one plain value unless it holds an array."""
+    return type(value) in PLAIN_MAPPINGS or (type(value) is list and _holds_more_than_values(value))
+
+
+def _holds_more_than_values(value: Any) -> bool:
+    if type(value) is list or type(value) in PLAIN_MAPPINGS:
+        return any(map(_holds_more_than_values, value if type(value) is list else value.values()))
+    return isinstance(value, torch.Tensor | np.ndarray) or _is_own_kind(value)
+
+
+def _leaves_of(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:
+    if not _is_branch(value):
+        yield path.removesuffix("."), value
+        return
+    for key, item in enumerate(value) if type(value) is list else value.items():
+        yield from _leaves_of(item, f"{path}{key}.")
+
+
+def _map_leaves(value: Any, change: Callable[[str, Any], Any], path: str = "", in_outline: bool = False) -> Any:
+    """In an outline, every list is a branch, and a leaf says whether it is a NumPy array."""
+    if not (_is_branch(value) or (in_outline and type(value) is list)):
+        return change(path.removesuffix("."), value)
+    if type(value) is list:
+        return [_map_leaves(item, change, f"{path}{key}.", in_outline) for key, item in enumerate(value)]
+    changed = copy.copy(value)
+    for key, item in value.items():
+        changed[key] = _map_leaves(item, change, f"{path}{key}.", in_outline)
+    return changed

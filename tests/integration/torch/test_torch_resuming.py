@@ -1,0 +1,213 @@
+"""A program that resumes in fresh objects goes on as if it had never stopped, and a save leaves it as it was."""
+
+import copy
+import secrets
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from concurrent.futures.process import BrokenProcessPool
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed.checkpoint as dcp
+from harness import PATIENCE, Cluster
+from torch import nn
+from torch.distributed.checkpoint.state_dict_loader import _load_state_dict_from_keys
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import Replicate
+from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
+from torch_ranks import on_ranks, random_tensor
+
+from integration.torch.test_torch_overlap import save_around
+from shardline import Outcome
+from shardline.torch import Checkpointer, StorageReader
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled", "ignore::DeprecationWarning")
+
+
+@pytest.fixture
+def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        yield ckpt
+
+
+class Logging(nn.Linear):
+    """Its extra state is whatever `grow` has made of it in each pass."""
+
+    def __init__(self, extra: Any, grow: Callable[[Any], Any]) -> None:
+        super().__init__(4, 4)
+        self.extra, self.grow = extra, grow
+
+    def forward(self, batch: torch.Tensor) -> torch.Tensor:
+        self.extra = self.grow(self.extra)
+        return super().forward(batch)
+
+    def get_extra_state(self) -> Any:
+        return self.extra
+
+    def set_extra_state(self, state: Any) -> None:
+        self.extra = state
+
+
+def observed(kind: str) -> Any:
+    quantization: Any = torch.ao.quantization
+    observer, options = quantization.MovingAveragePerChannelMinMaxObserver, {"ch_axis": 1}
+    last = observer(**options) if kind == "observer" else quantization.FakeQuantize(observer, **options)
+    return nn.Sequential(nn.Linear(4, 4), last)
+
+
+PROGRAMS: dict[str, tuple[Callable[[], Any], Any]] = {
+    "LBFGS": (lambda: nn.Linear(4, 4), lambda parameters: torch.optim.LBFGS(parameters, max_iter=3)),
+    "observer": (lambda: observed("observer"), torch.optim.Adam),
+    "fake quantization": (lambda: observed("fake"), torch.optim.Adam),
+    "extra dict": (lambda: Logging({}, lambda seen: seen | {len(seen): [torch.ones(2), {}]}), torch.optim.Adam),
+    "extra list": (lambda: Logging([], lambda seen: [*seen, np.ones(2)]), torch.optim.Adam),
+    "extra tensor": (lambda: Logging(torch.ones(0), lambda seen: torch.ones(len(seen) + 1)), torch.optim.Adam),
+    "extra None": (
+        lambda: Logging(None, lambda seen: {"passes": (seen or {"passes": 0})["passes"] + 1}),
+        torch.optim.Adam,
+    ),
+}
+
+
+def train(state: Any) -> str:
+    def closure() -> Any:
+        state["optimizer"].zero_grad()
+        (loss := state["model"](torch.eye(4)).pow(4).sum()).backward()
+        return loss
+
+    state["optimizer"].step(closure)
+    return repr([each.tolist() if torch.is_tensor(each) else each for each in state["model"].state_dict().values()])
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_state_that_grows_in_training_resumes(
+    ckpt: Checkpointer, program: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    def build() -> Any:
+        return {"model": (model := PROGRAMS[program][0]()), "optimizer": PROGRAMS[program][1](model.parameters())}
+
+    torch.manual_seed(1)
+    train(old := build())
+    ckpt.commit(1, old)
+    expected = [train(old) for _ in range(2)]
+    for state in (build(), old):  # The second is a rollback, in which the state has grown further.
+        ckpt.restore(state, unexpected="raise")
+        assert [train(state) for _ in range(2)] == expected
+    assert not caplog.text
+
+
+@pytest.mark.parametrize("has_model", [True, False])
+def test_an_optimizer_s_entries_keep_their_keys_and_form(ckpt: Checkpointer, has_model: bool) -> None:
+    def build() -> Any:
+        optimizer = torch.optim.SGD((model := nn.Linear(2, 2, bias=False)).parameters())
+        return {"optimizer": optimizer} | ({"model": model} if has_model else {})
+
+    entries = {0: torch.ones(2), "cache": {}, "a.b": 1, "factors": [torch.ones(1), None, {1: 2}]}
+    optimizer = (old := build())["optimizer"]
+    optimizer.state[optimizer.param_groups[0]["params"][0]] = entries
+    ckpt.commit(1, old)
+    ckpt.restore(new := build())
+    assert repr(list(new["optimizer"].state.values())) == repr([entries])
+
+
+class Mixer:
+    def __init__(self) -> None:
+        self.turns = OrderedDict(web=0, code=0, books=0)
+
+    def state_dict(self) -> Any:
+        return {"turns": self.turns}
+
+    def load_state_dict(self, state: Any) -> None:
+        self.turns = state["turns"]
+
+
+def test_an_object_s_ordered_dict_keeps_its_order(healthy: Cluster, ckpt: Checkpointer) -> None:
+    (old := Mixer()).turns.move_to_end("web")
+    ckpt.commit(1, {"mixer": old})
+    ckpt.restore({"mixer": (new := Mixer())})
+    assert list(new.turns) == ["code", "books", "web"]
+    reader = StorageReader(healthy.store, ckpt.run, host=healthy.host("host-0"))
+    assert _load_state_dict_from_keys(storage_reader=reader) == {"mixer": {"turns": dict(old.turns)}}
+    dcp.load({"mixer": Mixer()}, storage_reader=reader)
+
+
+def test_groups_go_on_sharing_a_rate_that_is_a_tensor(ckpt: Checkpointer) -> None:
+    def build(rate: float) -> Any:
+        model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 2, bias=False))
+        groups: Any = [{"params": [each]} for each in model.parameters()]
+        groups[2]["lr"] = torch.tensor(rate)
+        return {"model": model, "optimizer": torch.optim.AdamW(groups, torch.tensor(rate))}
+
+    ckpt.commit(1, build(0.5))
+    ckpt.restore(new := build(0.1))
+    rates = [group["lr"] for group in new["optimizer"].param_groups]
+    assert rates == [0.5] * 3 and rates[0] is rates[1] is not rates[2]
+
+
+def test_a_hook_cannot_change_the_model_through_a_save(ckpt: Checkpointer) -> None:
+    def in_half(module: Any, entries: Any, *_: Any) -> None:
+        for value in entries.values():
+            value.data = value.data.half()
+
+    (model := nn.Sequential(nn.Linear(2, 2)))[0].register_state_dict_post_hook(in_half)
+    before = copy.deepcopy(list(model.parameters()))
+    ckpt.commit(1, {"model": model})
+    torch.testing.assert_close(list(model.parameters()), before, rtol=0, atol=0)
+
+
+def test_a_module_may_have_an_attribute_named_param_groups(ckpt: Checkpointer) -> None:
+    model: Any = nn.Linear(2, 2)
+    model.param_groups = {"decay": [model.weight]}
+    assert ckpt.save(1, {"model": model}, overlap=True).wait(PATIENCE) == Outcome("committed")
+
+
+def restore_on_another_split(store: str, run: str) -> None:
+    def build(dp: int, tp: int, seed: int) -> Any:
+        torch.manual_seed(seed)
+        mesh, model = init_device_mesh("cpu", (dp, tp), mesh_dim_names=("dp", "tp")), nn.Sequential(nn.Linear(4, 9))
+        parallelize_module(model, mesh["tp"], {"0": ColwiseParallel(output_layouts=Replicate())})
+        return fully_shard(model, mesh=mesh["dp"])
+
+    before, after, whole = build(2, 3, seed=1), build(3, 2, seed=2), nn.Sequential(nn.Linear(4, 9))
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, {"model": before})
+        ckpt.restore({"model": after})
+        ckpt.commit(2, {"model": after})
+        ckpt.restore({"model": whole})
+    for model in (after, whole):
+        torch.testing.assert_close(model(torch.ones(1, 4)) + 0, before(torch.ones(1, 4)) + 0)
+
+
+def test_fsdp_over_tensor_parallelism_that_does_not_divide_the_rows(healthy: Cluster) -> None:
+    on_ranks(healthy, 6, restore_on_another_split, secrets.token_hex(8))
+
+
+FREEING: dict[str, Callable[[Any], object]] = {
+    "resize the storage": lambda weight: weight.untyped_storage().resize_(0),
+    "share": lambda weight: weight.share_memory_(),
+    "send": lambda weight: torch.multiprocessing.reductions.reduce_storage(weight.untyped_storage()),
+    "grow the tensor": lambda weight: weight.data.resize_(1 << 27),
+}
+
+
+def free_during_the_copy(store: str, run: str, how: str) -> None:
+    """The weight is so large that the allocator gives its memory back to the kernel, so a read of it would crash."""
+    weight = nn.Parameter(random_tensor(1, (1 << 25,)))
+    with Checkpointer(store, run) as ckpt:
+        ckpt.prepare({"w": weight})
+        assert save_around(ckpt, {"w": weight}, lambda: FREEING[how](weight)) == Outcome("committed")
+        ckpt.restore({"w": (restored := torch.zeros(1 << 25))})
+    assert restored.equal(random_tensor(1, (1 << 25,)))
+
+
+CRASHES = pytest.mark.xfail(
+    strict=True, raises=BrokenProcessPool, reason="`Tensor.resize_` does not wait for the copy."
+)
+
+
+@pytest.mark.parametrize("how", [*list(FREEING)[:-1], pytest.param("grow the tensor", marks=CRASHES)])
+def test_memory_is_not_freed_under_an_overlapped_copy(healthy: Cluster, how: str) -> None:
+    on_ranks(healthy, 1, free_during_the_copy, secrets.token_hex(8), how)

@@ -1,0 +1,63 @@
+"""A JAX restore gives back what was saved, or refuses or warns, and leaves `like` as it is."""
+
+import secrets
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import jax
+import numpy as np
+import pytest
+from harness import PATIENCE, Cluster
+
+from shardline import InvalidInputError, Keyed, PerRank
+from shardline.jax import Checkpointer
+
+
+@pytest.fixture
+def ckpt(healthy: Cluster) -> Iterator[Checkpointer]:
+    with Checkpointer(healthy.store, f"jax-{secrets.token_hex(4)}", timeout=PATIENCE) as opened:
+        yield opened
+
+
+@pytest.mark.parametrize("number", [np.int64(5_000_000_000), 5_000_000_000, np.float64(0.1), 1e300], ids=repr)
+def test_a_number_that_its_leaf_cannot_hold_is_refused(ckpt: Checkpointer, number: Any) -> None:
+    ckpt.commit(1, {"large": number, "small": (small := type(number)(5))})
+    like = jax.eval_shape(lambda: small)
+    with pytest.raises(InvalidInputError, match="'large' was saved as"):
+        ckpt.restore({"large": like})
+    assert ckpt.restore({"small": like})[1]["small"] == 5
+
+
+@pytest.mark.parametrize("at_first", [(), (0.0,)])
+def test_a_shorter_tuple_is_warned_of(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, at_first: Any) -> None:
+    ckpt.commit(1, {"losses": (0.9, 0.8)})
+    ckpt.restore({"losses": (0.0, 0.0)})
+    assert not caplog.text
+    ckpt.restore({"losses": at_first})
+    assert f"'losses.{len(at_first)}' and" in caplog.text
+
+
+def test_a_defaultdict_that_lacks_a_saved_key_is_refused(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"seen": (saved := defaultdict(int, web=1, code=2))})
+    with pytest.raises(InvalidInputError, match=r"no place for 'seen\.code'"):
+        ckpt.restore({"seen": defaultdict(int, web=0)})
+    assert ckpt.restore({"seen": defaultdict(int, web=0, code=0)}) == (1, {"seen": saved})
+
+
+def test_two_restores_share_no_array_with_each_other_or_with_like(ckpt: Checkpointer) -> None:
+    for step in (1, 2):
+        ckpt.commit(step, {"position": PerRank(np.full(2, step))})
+    like = {"position": PerRank(np.full(2, 0))}
+    trees = like, ckpt.restore(like, 1)[1], ckpt.restore(like, 2)[1]
+    assert [tree["position"].value[0] for tree in trees] == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_list_of_keyed_goes_by_key(ckpt: Checkpointer, caplog: pytest.LogCaptureFixture, is_older: bool) -> None:
+    """Earlier versions put each item's position in its name, as a dict of positions still does."""
+    saved = [Keyed(0, 500), Keyed(1, 700), Keyed("a.b", 900)]
+    ckpt.commit(1, {"loader": dict(enumerate(saved)) if is_older else saved})
+    like = {"loader": [Keyed("a.b"), Keyed(1)]}
+    assert ckpt.restore(like, unexpected="raise") == (1, {"loader": [saved[2], saved[1]]})
+    assert like == {"loader": [Keyed("a.b"), Keyed(1)]} and not caplog.text
