@@ -1,13 +1,11 @@
-# Only rank 0 warned of entries that it had no place for
+# Only rank 0 warned of saved entries that a restore passed over
 
-This covers `later_ranks_lose_entries_in_silence`, which a tester of the clients found.
+**How it showed.** A tester of the clients restored a list that only a later pipeline stage had, and that was shorter than when it was saved (`later_ranks_lose_entries_in_silence`). No rank logged anything.
 
-**How it showed.** A list or an object that only a later stage of a pipeline had came back short, and no rank said so.
+**Cause.** Only rank 0 looked, and it judged by its own state.
 
-**Cause.** The NumPy, PyTorch and JAX Checkpointers looked for such entries only on rank 0.
+**Fix.** Every rank warns for its own state, in the NumPy, PyTorch and JAX checkpointers.
 
-**Fix.** Every rank looks, and warns.
+**Test.** `tests/integration/restore/test_passed_over.py`.
 
-**Tests.** `tests/integration/restore/test_nothing_in_silence.py`.
-
-**Cost.** Each rank of a pipeline may log one line at a restore. With the NumPy Checkpointer, each rank whose state has a list of arrays or an empty container now fetches the checkpoint's list of names.
+**Cost.** Where all ranks pass the same entries over, each logs the line. Every rank with a list of arrays in its state now gets the checkpoint's names from its agent, which asks the leader once.

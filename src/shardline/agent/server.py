@@ -7,7 +7,7 @@ import logging
 import os
 import socket
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from shardline.agent import calls, handover
 from shardline.agent.context import AgentContext
@@ -23,6 +23,7 @@ from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, RestoreId
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, PutMirror, Warm
+from shardline.rpc import host_proof
 from shardline.rpc.config import named
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_address import service_address
@@ -38,6 +39,7 @@ Request = GetBlocks | IsWarm | BeginMirror | PutMirror
 
 _SAME_BYTES = 128 * KIB
 """Arenas whose sizes differ by less are for one state, whose plain values have changed."""
+_LISTEN_AGAIN_SECONDS = 1.0
 _STOP_SECONDS = 600.0
 """How long an agent that is told to stop waits at most for its saves and snapshots to commit."""
 
@@ -63,8 +65,7 @@ class Agent:
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
         self._name = f"agent-{clock.new_id():x}"
-        peer_address = named(self._name, "{}:{}".format(*peer_listener.getsockname())) if peer_listener else ""
-        self._context = AgentContext(store, token, peer_address, is_warm, host)
+        self._context = AgentContext(store, token, self._address_of(peer_listener), is_warm, host)
         self._batches = calls.Batches(self._context)
         self._launches: dict[LaunchId, HostLaunch] = {}
         self._background = TaskScope()
@@ -91,11 +92,7 @@ class Agent:
             self._background.spawn(accept_forever(listener, self._serve))
             self._background.spawn(self._take_host() if stays else self._yield_to_service())
         if self._peer_listener:
-            self._background.spawn(
-                serve(
-                    self._peer_listener, self._token, Request, self._serve_peer, Request, role="agent", name=self._name
-                )
-            )
+            self._background.spawn(self._serve_peers(self._peer_listener))
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
@@ -106,6 +103,22 @@ class Agent:
             except Exception as error:  # this process may hold the only copy of a snapshot
                 log.warning("The agent could not tidy up, and will try again: %r", error)
         await self._background.close()
+
+    def listen_later(self, listen: Callable[[], socket.socket]) -> None:
+        """Keep trying to listen for peers. While one host does not, no snapshot of its jobs is held on any host."""
+
+        async def run() -> None:
+            while not self._peer_listener:
+                await asyncio.sleep(_LISTEN_AGAIN_SECONDS)
+                with contextlib.suppress(UnavailableError, OSError):
+                    self._peer_listener = await asyncio.to_thread(listen)
+            self._context.set_peer_address(self._address_of(self._peer_listener))
+            log.info("Listening for the other hosts now, as %s", self._context.peer_address)
+            for launch in self._launches.values():
+                launch.report_status(urgently=True)
+            await self._serve_peers(self._peer_listener)
+
+        self._background.spawn(run())
 
     def metrics(self) -> Iterator[Metric]:
         traffic, workers = self._context.traffic, sum(len(launch.present()) for launch in self._launches.values())
@@ -143,17 +156,27 @@ class Agent:
         address = service_address(self._store, self._context.host, self._token)
 
         async def move(launch: HostLaunch) -> None:
-            if await launch.changed.until(launch.is_at_rest, 1) and launch.present():
-                handover.hand_over(launch, address)
-                log.info("Handed the workers of run %r over to the host's service agent", launch.id.run)
+            async with handover.connections(address, self._token, len(launch.present())) as channels:
+                if not channels:
+                    await asyncio.sleep(1)
+                elif await launch.changed.until(launch.is_at_rest, 1) and 0 < len(launch.present()) <= len(channels):
+                    handover.hand_over(launch, channels)
+                    log.info("Handed the workers of run %r over to the host's service agent", launch.id.run)
 
         while True:
-            self._is_relieved = await handover.is_answering(address)
+            async with handover.connections(address, self._token, 1) as channels:
+                self._is_relieved = bool(channels)
             self._drain_if_leaving()  # the workers' sockets would not carry the snapshots in this agent's memory
             if self._is_relieved and (launches := [each for each in self._launches.values() if each.present()]):
                 await asyncio.gather(*map(move, launches))
             else:
                 await asyncio.sleep(1)
+
+    def _address_of(self, peer_listener: socket.socket | None) -> str:
+        return named(self._name, "{}:{}".format(*peer_listener.getsockname())) if peer_listener else ""
+
+    async def _serve_peers(self, listener: socket.socket) -> None:
+        await serve(listener, self._token, Request, self._serve_peer, Request, role="agent", name=self._name)
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, IsWarm):
@@ -172,8 +195,9 @@ class Agent:
 
     async def _serve(self, sock: socket.socket) -> None:
         with contextlib.suppress(AuthenticationError), contextlib.closing(WorkerChannel(sock)) as channel:
-            admit()  # the channel has checked that this is our own user
-            await self.attend(channel)
+            if await host_proof.is_caller_known(sock, self._token):  # the channel has checked the user
+                admit()
+                await self.attend(channel)
 
     async def attend(self, channel: WorkerChannel) -> None:
         """Serve one worker until it has gone."""
@@ -193,7 +217,9 @@ class Agent:
     async def _converse(self, channel: WorkerChannel, hello: api.Hello, messages: Messages) -> None:
         channel.send(api.Greeting(self._is_service))
         launch = self._launch(hello.launch)
-        conversation = Conversation(self._context, self._batches, launch, launch.add(hello.member, channel))
+        worker = launch.add(hello.member, channel)
+        worker.clock_offset = hello.clock_offset
+        conversation = Conversation(self._context, self._batches, launch, worker)
         with contextlib.closing(conversation):
             async for message, memory in messages:
                 conversation.hear(message, memory)
@@ -232,6 +258,9 @@ class Conversation:
         launch, worker = self._launch, self._worker
         match message:
             case api.Staged():
+                if shift := self._context.clock_offset - worker.clock_offset:
+                    message.deadline += shift
+                    message.copied = message.copied and (message.copied[0] + shift, message.copied[1] + shift)
                 try:
                     arena, trouble = self._map(memory), None
                 except Exception as error:

@@ -8,9 +8,17 @@ from shardline.protocol.coordinator_api import CommitFailure, LaunchId, LaunchMe
 from shardline.protocol.messages import Done, Failure, Message
 
 
+class Proof(Message):
+    """The first packet in each direction. It shows that its sender holds the job token."""
+
+    digest: bytes
+
+
 class Hello(Message):
     launch: LaunchId
     member: LaunchMember
+    clock_offset: float = 0
+    """The worker's `monotonic_offset`."""
 
 
 class Greeting(Message):
@@ -33,7 +41,7 @@ class Staged(Message):
     layout: bytes
     samples: bytes
     deadline: float
-    """The save's deadline, on the host's monotonic clock."""
+    """The save's deadline, on the worker's monotonic clock. The agent converts it to its own as it arrives."""
     late: bool
     resumed: tuple[ResumePoint, ...]
     repeated: bool = False
@@ -46,6 +54,8 @@ class Staged(Message):
     """The arena's generation after the copy. It rises if a `save` finds no free arena and takes a snapshot's."""
     status: SnapshotStatus | None = None
     """What an earlier agent has said of this snapshot."""
+    arenas: Natural = 0
+    """How many arenas the rank has taken the memory for. An agent that has replaced another cannot know."""
     stall_seconds: float = 0
     """How long the call held the trainer up. With `overlap`, that leaves the copy out."""
     restore_by_another: RestoreMark | None = None
@@ -229,4 +239,4 @@ class AgentTraffic(Message):
 Question = Join | Resolve | Read | AskSteps | AskContents | EvictWarmCache
 FromWorker = GetTraffic | Hello | Adopt | Staged | Refused | Closing | Alive | Question | Copied | RestoreDone
 News = Decided | Whole | LaunchNews | Fenced
-FromAgent = Greeting | Answer | News
+FromAgent = Proof | Greeting | Answer | News

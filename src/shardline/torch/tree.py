@@ -437,13 +437,15 @@ def _has_only_torch_s_state_dict(stateful: Any) -> bool:
     if getattr(stateful.state_dict, "__func__", None) is not torch.nn.Module.state_dict:
         return False
     usual = torch.nn.Module.state_dict, torch.nn.Module._save_to_state_dict
-    for module in (modules := [stateful]):  # `modules()` would build a name for each.
+    modules, seen = [stateful.state_dict.__self__], set[int]()
+    for module in modules:  # `modules()` would build a name for each.
+        seen.add(id(module))
         kind, attributes = type(module), vars(module)
         if (kind.state_dict, kind._save_to_state_dict) != usual or "state_dict" in attributes:
             return False
         if attributes["_state_dict_hooks"] and not all(map(_only_renames, attributes["_state_dict_hooks"].values())):
             return False
-        modules += [child for child in attributes["_modules"].values() if child is not None]
+        modules += [child for child in attributes["_modules"].values() if child is not None and id(child) not in seen]
     return True
 
 

@@ -4,13 +4,11 @@ One thread listens on the socket. It receives outcomes and replaces an agent tha
 """
 
 import contextlib
-import os
 import queue
 import select
 import socket
 import threading
 import time
-import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -68,7 +66,6 @@ class AgentClient:
         self._ask: api.Ask | None = None
         self._thread = threading.Thread(target=self._listen, name="shardline", daemon=True)
         self._thread.start()
-        _links.add(self)
 
     def locked(self, job: Callable[[], C]) -> C:
         """Run the job under the lock, and never on the main thread.
@@ -199,7 +196,9 @@ class AgentClient:
             try:
                 with self._finder.connect() as sock:
                     try:
-                        self._converse(Channel(sock, _DECODER))
+                        channel = Channel(sock, _DECODER)
+                        self._finder.exchange_proofs(sock, lambda: self._closed.is_set)
+                        self._converse(channel)
                     finally:
                         with self.lock:
                             self._channel = None
@@ -249,6 +248,8 @@ class AgentClient:
                     last_heartbeat = time.monotonic()
 
     def _take(self, message: api.FromAgent, memory: SharedMemory | None) -> None:
+        if isinstance(message, api.Proof):  # from an agent that needed none
+            return None
         if isinstance(message, api.Answer):
             return self._answers.put(_Received(message, memory, self._channel))
         if isinstance(message, api.Decided) and self.protocol.awaits(message.outcome):
@@ -261,16 +262,3 @@ class AgentClient:
                 self.protocol.no_agent = ""
                 return self._finder.greeted(message.is_service)
             return self.protocol.hear(message, time.time())
-
-
-_links: weakref.WeakSet[AgentClient] = weakref.WeakSet()
-
-
-def _let_go_in_child() -> None:
-    """Close the sockets in a forked child, such as a data loader, or the agent would not see the trainer die."""
-    for link in _links:
-        if link._channel:
-            link._channel.socket.close()
-
-
-os.register_at_fork(after_in_child=_let_go_in_child)

@@ -295,7 +295,7 @@ class Checkpointer:
             if pinned:
                 passed_over = pinned.passed_over(state, **options)
                 pinned.fill(state, **options)
-                warn_of_passed_over(passed_over, self.rank)
+                warn_of_passed_over(passed_over)
         self.prepare_adapted(state)
         return pinned.step if pinned else None
 

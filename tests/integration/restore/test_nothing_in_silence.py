@@ -58,7 +58,7 @@ def test_every_rank_warns_of_what_it_has_no_place_for(pair: Job, caplog: pytest.
     pair.each(lambda ckpt: ckpt.commit(1, state_of(ckpt.rank, 2)))
     pair.each(lambda ckpt: ckpt.restore(state_of(ckpt.rank, 1)))
     (warning,) = caplog.messages
-    assert warning.startswith("'queue.1' and 0 more were saved") and "on rank 1" in warning
+    assert warning.startswith("'queue.1' and 0 more were saved")
 
 
 @pytest.mark.parametrize("lists", [([], [1, 2]), ([1, 2], [])])
