@@ -15,6 +15,7 @@ from torch.nn.parameter import is_lazy
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard, State
 from shardline.adapter import (
+    PER_RANK,
     SCALAR_TYPES,
     AnyCopy,
     Contents,
@@ -56,6 +57,7 @@ from shardline.torch.outlines import (
 )
 from shardline.torch.tensors import PLAIN_TYPES, Sharder, data_of, name_of
 from shardline.torch.values import from_plain, to_plain
+from shardline.torch.wholes import may_be_whole, settle_whole
 
 _LEAVES = torch.Tensor, np.ndarray, Shard, PerRank, Keyed
 
@@ -212,6 +214,8 @@ class Template(Tree):
         self._orders: dict[str, list[str | None]] = {}
         self._named: dict[str, NamedTarget] = {}
         self._values: set[str] = set()
+        self._wholes: set[tuple[str, int]] = set()
+        """By name and `id`, the arrays, lists and dicts that DCP saved as one value."""
         self._wrappers: dict[str, Any] = {}
         self._keyed_prefixes: list[str] = []
         self._stand_ins: dict[str, Any] = {}
@@ -251,7 +255,17 @@ class Template(Tree):
                     self._stand_ins[name] = grown
             elif value is None or type(value) in (*PLAIN_TYPES, *PLAIN_MAPPINGS, np.ndarray):
                 self._stand_ins[name] = room_for(whole, value, blank)
+        elif isinstance(value, np.ndarray | list | dict) and self._was_saved_whole(name) and may_be_whole(value):
+            if isinstance(value, np.ndarray) or value:
+                self._wholes.add((name, id(value)))
+                self._add(name, self._plain(name, None))
+                return
+            self._saved_of_short_branches.add(name)
         super()._visit(name, self._stand_ins.get(name, value))
+
+    def _was_saved_whole(self, name: str) -> bool:
+        saved = self._checkpoint.get(name)
+        return saved is not None and not (saved.is_array or saved.dtype == PER_RANK or self._contents(f"{name}."))
 
     def _add_outline(self, name: str, branch: Any, outline: tuple[str, Any] | None) -> None:
         """Ask for an OrderedDict's order, if it was saved with the keys that it has now."""
@@ -312,7 +326,7 @@ class Template(Tree):
         saved = [each.name for each in self._contents(f"{name}.")]
         if not _is_fixed_list(name):
             self._saved_of_objects.update(saved)  # A shorter list is then refused, and not cut short.
-        return bool(saved)
+        return bool(saved) or _holds_only_empty_dicts(value)  # DCP stores nothing for those.
 
     def _enter(self, name: str, branch: Any) -> None:
         if is_optimizer_state(branch) and name not in self._state_dicts and name not in self._named:
@@ -376,6 +390,8 @@ class Template(Tree):
     def _settle(self, name: str, value: Any) -> Any:
         """Return what belongs where `value` is."""
         value = self._stand_ins.get(name, value)
+        if (name, id(value)) in self._wholes:
+            return settle_whole(name, value, self.flat[name], self._filled)
         is_branch = (name, id(value)) in self._entered
         if isinstance(value, torch.Tensor) or _is_array(value) or (name in self._missing and not is_branch):
             pass
@@ -505,6 +521,12 @@ def _is_fixed_list(name: str) -> bool:
 
 def _holds_dicts(items: list[Any]) -> bool:
     return any(isinstance(item, Mapping) or (isinstance(item, list) and _holds_dicts(item)) for item in items)
+
+
+def _holds_only_empty_dicts(value: Any) -> bool:
+    if isinstance(value, list):
+        return bool(value) and all(map(_holds_only_empty_dicts, value))
+    return isinstance(value, Mapping) and all(map(_holds_only_empty_dicts, value.values()))
 
 
 def _items(branch: Any) -> list[tuple[Any, Any]]:

@@ -112,6 +112,13 @@ class AnyCopy:
     """The name without the key."""
 
 
+@dataclass
+class Whole:
+    """Is saved as one plain value, even if it is an array or a dict. DCP asks for those back by the one name."""
+
+    value: Any
+
+
 def by_full_name(name: str, value: object) -> list[tuple[str, Keyed]]:
     """Return the name under which a Keyed is stored, or those of a list of them. Any other value gives none."""
     items = value if isinstance(value, list | tuple) else (value,)
@@ -198,6 +205,8 @@ class FlatState:
             elif isinstance(value, list | tuple) and value and all(isinstance(each, Shard) for each in value):
                 for shard in value:
                     self._add(name, shard)
+            elif isinstance(value, Whole):
+                self.slots.append(ValueRef(name, vars(value), "value"))
             elif isinstance(value, AnyCopy):
                 self.slots.append(ValueRef(name, vars(value), "value", may_differ=True))
                 if value.keyed is not None:

@@ -1,20 +1,27 @@
 """Programs that work with DCP's own writer, and must work with `StorageWriter`."""
 
+import contextlib
 import secrets
 import subprocess
 import sys
+from functools import partial
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
+from commands import shardline
 from harness import PATIENCE, Cluster
 from torch.distributed.tensor import Shard
 from torch_ranks import mesh_of, on_ranks, spread
 
-from shardline.torch import StorageWriter
+from shardline import InvalidInputError
+from shardline.torch import Checkpointer, StorageReader, StorageWriter
+from shardline.torch.dcp.launches import job_of
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
@@ -87,3 +94,75 @@ def test_an_async_save_that_python_waits_for_at_exit_reaches_a_store_that_has_a_
     store, run = healthy.store.replace("127.0.0.1", "localhost"), secrets.token_hex(8)
     subprocess.run([sys.executable, "-c", SAVE_AT_EXIT, store, run, healthy.host("host-0")], timeout=PATIENCE)
     assert healthy.steps(run) == [1]
+
+
+def write(cluster: Cluster, state: dict[str, Any], **planning: Any) -> str:
+    writer = StorageWriter(cluster.store, run := secrets.token_hex(8), 1, host=cluster.host("host-0"))
+    dcp.save(state, storage_writer=writer, planner=dcp.DefaultSavePlanner(**planning))
+    job_of(cluster.store, run).leave_all()
+    return run
+
+
+def restore(cluster: Cluster, run: str, state: dict[str, Any]) -> dict[str, Any]:
+    with Checkpointer(cluster.store, run, host=cluster.host("host-0"), read_only=True) as ckpt:
+        ckpt.restore(state)
+    return state
+
+
+def with_arrays(seed: int) -> dict[str, Any]:
+    return {
+        "generator": np.random.RandomState(seed).get_state(legacy=False),
+        "order": np.random.default_rng(seed).permutation(10),
+        "list": [np.full(2, seed), [np.full(seed, seed)]],
+        "dict": {"x": seed, "w": torch.full((2,), seed)},
+    }
+
+
+@pytest.mark.parametrize("flattens", [True, False])
+def test_what_dcp_takes_for_one_value_comes_back_by_either_way(healthy: Cluster, flattens: bool) -> None:
+    planning: Any = {"flatten_state_dict": flattens, "flatten_sharded_tensors": flattens}
+    run = write(healthy, with_arrays(1), **planning)
+    reader = StorageReader(healthy.store, run, host=healthy.host("host-0"))
+    dcp.load(state := with_arrays(2), storage_reader=reader, planner=dcp.DefaultLoadPlanner(**planning))
+    assert repr(state) == repr(with_arrays(1))
+
+    held = dict(state := with_arrays(2))
+    assert repr(restore(healthy, run, state)) == repr(held) == repr(with_arrays(1))
+    with pytest.raises(InvalidInputError, match="'order' was saved as a plain ndarray"):
+        restore(healthy, run, {"order": {"x": 1}})
+
+
+def warm_up(step: int, steps: int) -> float:
+    return min(1, step / steps)
+
+
+@pytest.mark.filterwarnings("ignore:Detected call of")
+def test_a_warm_up_schedule_that_dcp_saved_resumes(healthy: Cluster, tmp_path: Path) -> None:
+    def scheduled(steps: int) -> dict[str, Any]:
+        optimizer = torch.optim.SGD(torch.nn.Linear(2, 2).parameters(), lr=0.1)
+        schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, partial(warm_up, steps=10))
+        for _ in range(steps):
+            schedule.step()
+        return {"schedule": schedule, "order": np.arange(3) + steps}
+
+    dcp.save(scheduled(5), checkpoint_id=tmp_path / "folder")
+    shardline(healthy, "import", tmp_path / "folder", imported := secrets.token_hex(8), "--trust-pickle")
+    for run in write(healthy, scheduled(5)), imported:
+        state = restore(healthy, run, scheduled(0))
+        assert (state["schedule"].last_epoch, state["order"].tolist()) == (5, [5, 6, 7])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DCP asks for an array as a value, and it is a tensor.")
+def test_dcp_loads_a_numpy_array_that_the_checkpointer_saved(healthy: Cluster) -> None:
+    run, host, state = secrets.token_hex(8), healthy.host("host-0"), {"order": np.zeros(3, np.int64)}
+    with Checkpointer(healthy.store, run, host=host) as ckpt:
+        ckpt.commit(1, {"order": np.arange(3)})
+    dcp.load(
+        {"order": torch.from_numpy(array := np.zeros(3, np.int64))},
+        storage_reader=StorageReader(healthy.store, run, host=host),
+    )
+    if array.tolist() != [0, 1, 2]:
+        pytest.fail("The way round this does not work either.")
+    with contextlib.suppress(dcp.CheckpointException):
+        dcp.load(state, storage_reader=StorageReader(healthy.store, run, host=host))
+    assert state["order"].tolist() == [0, 1, 2]

@@ -23,7 +23,16 @@ from torch.distributed.tensor import DTensor
 from torch.futures import Future
 
 from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, RefusedError, Shard, UnavailableError
-from shardline.adapter import PER_RANK, Tensor, check_run_name, gains_keys, is_outline, parse_store, require_saved_keys
+from shardline.adapter import (
+    PER_RANK,
+    Tensor,
+    Whole,
+    check_run_name,
+    gains_keys,
+    is_outline,
+    parse_store,
+    require_saved_keys,
+)
 from shardline.torch.by_name import optimizer_of_group
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.group import identity
@@ -288,7 +297,7 @@ def _state_to_save(plan: dcp.SavePlan, planner: Any) -> dict[str, Any]:
     for item in plan.items:
         name = item.index.fqn
         if item.type == WriteItemType.BYTE_IO or item.tensor_data is None:
-            state[name] = to_plain(name, planner.lookup_object(item.index))  # `resolve_data` would pickle it
+            state[name] = Whole(to_plain(name, planner.lookup_object(item.index)))  # `resolve_data` would pickle it
         else:
             data, chunk = planner.resolve_data(item), item.tensor_data.chunk
             data = data if data.numel() else data.new_empty(chunk.sizes)
