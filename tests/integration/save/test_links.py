@@ -71,7 +71,7 @@ def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
 
 
 class Waiter:
-    let_in_at = moves_from = 0.0
+    let_in_at, moves_from = 0.0, float("inf")
 
     async def send(self, _: Message) -> None:
         pass
@@ -80,7 +80,7 @@ class Waiter:
         return False
 
     def bytes_moved(self) -> int:
-        return int(min(self.moves_from - time.monotonic(), 0) * -MIB / 16) if self.moves_from else 0
+        return int(max(time.monotonic() - self.moves_from, 0) * MIB / 32)
 
     def idle_seconds(self) -> float:
         return 0 if time.monotonic() > self.moves_from else time.monotonic() - self.let_in_at
