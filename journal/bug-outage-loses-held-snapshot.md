@@ -19,6 +19,7 @@ One rule replaces those timers: time counts against a snapshot only while the st
 - The leader tells the agents in each answer whether time counts, and they free the snapshot after ten such minutes. A commit that somebody needs is tried at least every 30 s, and at once after an outage.
 - The leader still drops a silent launch after 60 s, so its memory stays bounded. But the launch's record then says what it has left, and a restore or a flush takes it up again, under any leader.
 - A new leader now listens to a launch whose commit is stuck, so that it can tell a live job from a dead one.
+- A new leader's wait for the restoring launch's own hosts, which may know of an earlier pin, also counts from the restore.
 - The pin carries a warning, which every rank logs, and `status` shows it.
 
 ## Tests

@@ -45,6 +45,10 @@ class Rescue:
         self._waits = {token: _Wait(saves, step, is_read_only, now) for token, saves in others.items()}
 
     @property
+    def is_waiting(self) -> bool:
+        return bool(self._waits)
+
+    @property
     def hindrance(self) -> str:
         """What the restore waits for, unless that is making progress."""
         return next((each.hindrance for each in self._waits.values() if each.hindrance), "")

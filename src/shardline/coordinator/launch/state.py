@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
@@ -75,7 +76,8 @@ class LaunchState:
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
-        self._began = self._agents_heard = self._workers_heard = clock.now()
+        self._first_asked_at = math.inf
+        self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
@@ -248,8 +250,9 @@ class LaunchState:
     def _awaits_members(self) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
         now = clock.now()
-        is_early = now < self._began + LOST_HOST_SECONDS + self._membership.stalled_seconds(now)
-        return is_early and self._membership.digest is None
+        now -= self._membership.stalled_seconds(now)
+        self._first_asked_at = min(self._first_asked_at, now)  # silence from before the restore does not count
+        return now < self._first_asked_at + LOST_HOST_SECONDS and self._membership.digest is None
 
     async def _is_latest_known(self) -> bool:
         """A pin's write shows only that nobody else leads on this catalog. Somebody may lead on a copy of it."""
@@ -305,7 +308,7 @@ class LaunchState:
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
-            awaits_upload=self._rescue is not None or self.only_listens,
+            awaits_upload=bool(self._rescue and self._rescue.is_waiting) or self.only_listens,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
             fallbacks=parts_for_partners(opened, self._membership, clock.now())
