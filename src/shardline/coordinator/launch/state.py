@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
@@ -42,6 +41,8 @@ _RANKS_LOOKED_OVER_PER_SECOND = 100_000
 """A large launch pauses between rounds. Otherwise each host's status would make the leader scan all the ranks."""
 _IDLE_SECONDS = 60.0
 _HOLD_SECONDS_MAX = 30.0
+_PIN_DOUBT_SECONDS = 30.0
+"""The wait for a launch's other hosts is longer once a new pin would be of another step than a lost one."""
 _RANKS_LISTED_PER_SECOND = 10_000
 
 
@@ -76,8 +77,8 @@ class LaunchState:
         self._asked_restores: dict[int, _AskedRestore] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
         self._rescue: Rescue | None = None
-        self._first_asked_at = math.inf
-        self._agents_heard = self._workers_heard = clock.now()
+        self._awaits_rescue = False
+        self._began = self._agents_heard = self._workers_heard = clock.now()
         self._is_known_to_hosts = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
@@ -222,7 +223,11 @@ class LaunchState:
         token = self._id.token
         while self._asked_restores:
             number = min(self._asked_restores)
-            if self._awaits_members() or self._must_wait(number) or not await self._is_latest_known():
+            self._awaits_rescue = False
+            if self._awaits_members():
+                break
+            self._awaits_rescue = self._must_wait(number)
+            if self._awaits_rescue or not await self._is_latest_known():
                 break
             if given := self._membership.given_pins():
                 await self._records.update(self._id.run, partial(rules.put_back_pins, token=token, given=given))
@@ -250,9 +255,9 @@ class LaunchState:
     def _awaits_members(self) -> bool:
         """Whether a host that has yet to find this leader may know of a pin that the catalog has lost."""
         now = clock.now()
-        now -= self._membership.stalled_seconds(now)
-        self._first_asked_at = min(self._first_asked_at, now)  # silence from before the restore does not count
-        return now < self._first_asked_at + LOST_HOST_SECONDS and self._membership.digest is None
+        seconds = _PIN_DOUBT_SECONDS if self._records.has_committed_in_this_term(self._id.run) else LOST_HOST_SECONDS
+        is_early = now < self._began + seconds + self._membership.stalled_seconds(now)
+        return is_early and self._membership.digest is None
 
     async def _is_latest_known(self) -> bool:
         """A pin's write shows only that nobody else leads on this catalog. Somebody may lead on a copy of it."""
@@ -308,7 +313,7 @@ class LaunchState:
             restores=launch.restores,
             unasked=launch.unasked,
             pins=launch.pins,
-            awaits_upload=bool(self._rescue and self._rescue.is_waiting) or self.only_listens,
+            awaits_upload=self._awaits_rescue or self.only_listens,
             snapshots=self.saves.statuses(),
             mirroring=self.saves.mirroring.attempt,
             fallbacks=parts_for_partners(opened, self._membership, clock.now())
