@@ -443,6 +443,8 @@ def _has_only_torch_s_state_dict(stateful: Any) -> bool:
         kind, attributes = type(module), vars(module)
         if (kind.state_dict, kind._save_to_state_dict) != usual or "state_dict" in attributes:
             return False
+        if "_modules" not in attributes or "_state_dict_hooks" not in attributes:  # TorchScript keeps them elsewhere.
+            return False
         if attributes["_state_dict_hooks"] and not all(map(_only_renames, attributes["_state_dict_hooks"].values())):
             return False
         modules += [child for child in attributes["_modules"].values() if child is not None and id(child) not in seen]

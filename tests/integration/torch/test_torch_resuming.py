@@ -158,6 +158,16 @@ def test_a_hook_cannot_change_the_model_through_a_save(ckpt: Checkpointer) -> No
     torch.testing.assert_close(list(model.parameters()), before, rtol=0, atol=0)
 
 
+def test_a_model_with_scripted_and_traced_parts_resumes(ckpt: Checkpointer) -> None:
+    def build() -> Any:
+        jit: Any = torch.jit
+        return nn.Sequential(jit.script(nn.Linear(2, 2)), jit.trace(nn.Linear(2, 2), torch.ones(2)))
+
+    ckpt.commit(1, {"model": (old := build())})
+    ckpt.restore({"model": (new := build())})
+    torch.testing.assert_close(new.state_dict(), old.state_dict(), rtol=0, atol=0)
+
+
 def test_a_module_may_have_an_attribute_named_param_groups(ckpt: Checkpointer) -> None:
     model: Any = nn.Linear(2, 2)
     model.param_groups = {"decay": [model.weight]}
@@ -167,11 +177,11 @@ def test_a_module_may_have_an_attribute_named_param_groups(ckpt: Checkpointer) -
 def restore_on_another_split(store: str, run: str) -> None:
     def build(dp: int, tp: int, seed: int) -> Any:
         torch.manual_seed(seed)
-        mesh, model = init_device_mesh("cpu", (dp, tp), mesh_dim_names=("dp", "tp")), nn.Sequential(nn.Linear(4, 9))
+        mesh, model = init_device_mesh("cpu", (dp, tp), mesh_dim_names=("dp", "tp")), nn.Sequential(nn.Linear(4, 13))
         parallelize_module(model, mesh["tp"], {"0": ColwiseParallel(output_layouts=Replicate())})
         return fully_shard(model, mesh=mesh["dp"])
 
-    before, after, whole = build(2, 3, seed=1), build(3, 2, seed=2), nn.Sequential(nn.Linear(4, 9))
+    before, after, whole = build(2, 3, seed=1), build(3, 2, seed=2), nn.Sequential(nn.Linear(4, 13))
     with Checkpointer(store, run) as ckpt:
         ckpt.commit(1, {"model": before})
         ckpt.restore({"model": after})
