@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.errors import InvalidInputError
+from shardline.format.values import check_time
 from shardline.limits import DIMENSIONS_MAX
 from shardline.plan.boxes import EMPTY_LIST, PER_RANK, VALUE, Tensor, padded
 from shardline.plan.layout import Holdings, Layout
@@ -112,6 +113,13 @@ class AnyCopy:
     """The name without the key."""
 
 
+@dataclass
+class Whole:
+    """Is saved as one plain value, even if it is an array or a dict. DCP asks for those back by the one name."""
+
+    value: Any
+
+
 def by_full_name(name: str, value: object) -> list[tuple[str, Keyed]]:
     """Return the name under which a Keyed is stored, or those of a list of them. Any other value gives none."""
     items = value if isinstance(value, list | tuple) else (value,)
@@ -198,6 +206,8 @@ class FlatState:
             elif isinstance(value, list | tuple) and value and all(isinstance(each, Shard) for each in value):
                 for shard in value:
                     self._add(name, shard)
+            elif isinstance(value, Whole):
+                self.slots.append(ValueRef(name, vars(value), "value"))
             elif isinstance(value, AnyCopy):
                 self.slots.append(ValueRef(name, vars(value), "value", may_differ=True))
                 if value.keyed is not None:
@@ -344,6 +354,7 @@ def _check(box: Box, rank: int) -> Tensor:
 
 def _holds_leaves(value: object, in_tuple: bool = False) -> bool:
     """A sequence is one plain value unless something in it must be filled in place. Tuples stay whole if they can."""
+    check_time.get()()
     if isinstance(value, Mapping):
         value = list(value.values())
     if not isinstance(value, list | tuple):
