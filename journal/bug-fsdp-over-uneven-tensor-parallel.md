@@ -6,8 +6,8 @@ This covers `fsdp_over_uneven_tensor_parallel`, which the review of 9c4015d foun
 
 **Cause.** PyTorch reads a strided placement in two ways. `place` cut as `distribute_tensor` does, and FSDP cuts within each tensor-parallel rank's own rows.
 
-**Fix.** `place_held` takes FSDP's reading, which is also that of `redistribute`, unless the local part's shape shows the other.
+**Fix.** `place_held` takes the reading that the local part's shape fits. On a few layouts one rank's shape fits both, with other rows: 31 among 1 to 299 rows on 15 meshes, all with TP of 4 or more. There it takes FSDP's if FSDP manages a parameter of that mesh, placement and shape in the process, and otherwise refuses the tensor by name.
 
 **Tests.** `tests/integration/torch/test_torch_resuming.py`.
 
-**Cost.** On a few layouts one rank's shape fits both readings, with other rows. Among 1 to 299 rows on 15 meshes there were 31, all with TP of 4 or more. There a tensor that a program gave to `distribute_tensor` with the private `_StridedShard` is now taken for FSDP's.
+**Cost.** On those few layouts, a tensor that a program gave to `distribute_tensor` with the private `_StridedShard` is now refused. The search for FSDP's parameters is made once for each such layout.

@@ -1,7 +1,7 @@
 """Works out from a DTensor's placements which boxes of it a rank holds. It does no I/O."""
 
 import operator
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import accumulate, product
 from typing import Any, NamedTuple
 
@@ -26,20 +26,30 @@ def place_held(
     mesh_shape: Sequence[int],
     coordinate: Sequence[int],
     held: Sequence[int],
+    is_of_fsdp: Callable[[], bool],
 ) -> Placing:
     """Place a tensor whose local part has the shape `held`.
 
     PyTorch reads a strided placement in two ways, which can differ where the rows do not divide evenly. FSDP and
     `redistribute` take it for a later cut, within each tensor-parallel rank's own rows. `distribute_tensor` cuts in the
-    order of the mesh. The first counts, unless the local part shows that it was not used.
+    order of the mesh. The local part's shape tells which was used. On a few layouts it fits both, with other rows, and
+    then only a tensor that FSDP has cut can be placed.
     """
+    in_mesh_order = place(shape, placements, mesh_shape, coordinate)
     if order := _order_of_cuts(placements, mesh_shape):
         plain = [Shard(each.dim) if isinstance(each, _StridedShard) else each for each in placements]
         cuts: Any = ([column[axis] for axis in order] for column in (plain, mesh_shape, coordinate))
         placing = place(shape, *cuts)
-        if placing.local_shape == tuple(held) or not (all(placing.local_shape) or all(held)):
+        if not (all(placing.local_shape) or all(held)):
             return placing
-    return place(shape, placements, mesh_shape, coordinate)
+        if placing.local_shape == tuple(held):
+            if in_mesh_order.local_shape == tuple(held) and in_mesh_order.boxes != placing.boxes and not is_of_fsdp():
+                raise ValueError(
+                    "its rows do not divide evenly, so its strided placement does not tell which of them this rank "
+                    "holds. Pad it, or make it with `Shard` placements only"
+                )
+            return placing
+    return in_mesh_order
 
 
 def _order_of_cuts(placements: Sequence[Placement], mesh_shape: Sequence[int]) -> list[int] | None:
