@@ -140,3 +140,22 @@ def test_a_lack_of_descriptors_is_no_verdict_on_a_fragment(tmp_path: Path, monke
     monkeypatch.setattr(files, "read_ranges", refuse)
     with pytest.raises(UnavailableError, match="Too many open files"):
         disk.inspect(Fragment(GOOD, SEGMENT, 0), 0, memoryview(b""))
+
+
+def test_a_record_copy_that_could_not_be_synced_at_the_start_makes_no_witness(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A node that was killed before it synced the copy's name would lose it in a power cut."""
+
+    def refuse(folder: Path) -> None:
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    disk_with(tmp_path, [GOOD], files := Files()).keep(record_copy := committed(GOOD))
+    monkeypatch.setattr(files, "sync_folder", refuse)
+    disk, synced = Disk(tmp_path, files), list[Path]()
+    assert disk.record_versions() == {}
+    with pytest.raises(DiskError):
+        disk.keep(record_copy)
+    monkeypatch.setattr(files, "sync_folder", synced.append)
+    disk.keep(record_copy)
+    assert disk.record_versions() == {record_copy.key: record_copy.version} and tmp_path / "notes" in synced
