@@ -10,7 +10,7 @@
 
 **Cost.** One more round trip to the nodes, and a new message, `GetOrigin`. If half of the witnesses have only just fallen silent, an answer waits 3 to 6 s for them. With no node in reach there is no answer, which used to begin only after 5 s.
 
-**What is left.** An old leader that reaches at most half of the witnesses, none of which has heard of its successor, sees just what the only leader of a store sees after the other nodes have died. There `ls` and restores must work. So no rule can serve the one and refuse the other.
+**What is left.** An old leader that reaches at most half of the witnesses, none of which has heard of its successor, sees just what the only leader of a store sees after the other nodes have died. There `ls` and restores must work. So no rule can serve the one and refuse the other. The same file has this as an expected failure.
 
 **A check that was replaced.** `test_an_import_reads_again_what_nodes_have_lost_in_mid_segment[3]` wanted more than 36 puts. With three nodes lost, the right number is just 36: three segments of six fragments are given up, and six of three are stored.
 It had passed since one more segment happened to be given up, and the new message changed the simulator's draws. It now requires those 36 puts, and also the nine segments.

@@ -10,4 +10,4 @@
 
 **Cost.** `LaunchMember` has a new field of about 20 bytes. After a change of leader, a launch that has lost a host waits up to 30 s for a restore.
 
-**What is left.** If every rank that had the answer has exited or stays silent, nothing in reach knows of it. The leader then sees just what it sees when a rank restores after the others have left, which must work.
+**What is left.** If every rank that had the answer has exited or stays silent, nothing in reach knows of it. The leader then sees just what it sees when a rank restores after the others have left, which must work. The same file has this as an expected failure.

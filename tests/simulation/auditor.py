@@ -245,7 +245,9 @@ class Auditor:
         run = msgspec.msgpack.decode(note.body, type=Run)
         before, self.runs[run.name] = self.runs.get(run.name, Run(run.name)), run
         if not (note.is_settled or is_recovered):
-            retired |= _live(before) - _live(run)
+            # While a commit is stuck, `rm` takes a checkpoint out of both bodies. The commit has not retired that one.
+            without_commit = msgspec.msgpack.decode(note.settled_body, type=Run) if note.settled_body else before
+            retired |= _live(without_commit) - _live(run)
         self._dead |= {SaveId(run.name, serial) for serial in range(run.next_serial)}
         self._dead -= {SaveId(run.name, serial) for serial in _live(run) | retired}
         if note.is_settled and run.checkpoints:

@@ -147,13 +147,10 @@ class Job:
 
     @property
     def waits_for_its_deadline(self) -> bool:
-        """Whether it is in one of the two waits that only its own limit ends, and that limit is ten minutes.
+        """Whether it is in the one wait that only its own limit ends, and that limit is ten minutes.
 
-        One is for a save that some rank has left out. The other is for admission by a new leader, after other ranks
-        have finished.
+        That is the wait for a save that some rank has left out.
         """
-        if self.action < 0 and any(rank.is_done for rank in self._ranks):
-            return self._program.timeout >= _DEFAULT_SECONDS and self._history.last_election > self.launch.started
         for version in (each for each in self._history.versions.values() if each.launch is self.launch):
             tries = Counter(call.rank for call in version.calls)
             fewest = min(tries[rank.number] for rank in self._ranks)

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+import msgspec
+
 from shardline.agent.context import AgentContext
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.restore.host_restore import HostRestore, Reader
@@ -75,12 +77,13 @@ async def resolve(launch: HostLaunch, worker: Worker, call: Call, request: Resol
         if trouble := _passing_trouble(launch):
             call.still_waiting(trouble)
     assert launch.view is not None
-    pin = next((pin for pin in launch.view.pins if pin.number == request.number), None)
+    pin = next((pin for pin in launch.view.pins if pin.answers(request.number)), None)
     if pin is None:
         raise PinExpiredError(
             f"Rank {worker.member.rank} came to this restore after its pin had expired, so it cannot be sure to get "
             "the step that the other ranks got. Start a new launch."
         )
+    pin = msgspec.structs.replace(pin, number=request.number, repeats=0)
     worker.member.last_pin = GivenPin.of(pin)
     if (pin.asked_step, pin.is_rewind) != (request.step, request.rewind):
         raise InvalidInputError(

@@ -104,10 +104,10 @@ class HostLaunch:
 
     async def run(self) -> None:
         """Return once the workers have gone, their saves and snapshots are over, and the coordinator knows."""
-        self._background.spawn(self._report_status_forever())
-        self._background.spawn(self._keep_watching())
-        self._background.spawn(self._reach.run(self._nodes_in_doubt))
-        self._background.spawn(self._context.leader.send_heartbeats(self._hold_seconds))
+        self._background.keep_running(self._report_status_forever)
+        self._background.keep_running(self._keep_watching)
+        self._background.keep_running(lambda: self._reach.run(self._nodes_in_doubt))
+        self._background.keep_running(lambda: self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
 
@@ -134,7 +134,7 @@ class HostLaunch:
         upload = self.view.upload if self.view else None
         accepted = upload.attempt if upload and not upload.attempt.is_snapshot else None
         # Only a rewind ends a whole snapshot at once. Any other restore leaves it until some rank's call has returned.
-        pins = [pin for pin in self.view.pins if pin.number == number] if self.view else []
+        pins = [pin for pin in self.view.pins if pin.answers(number)] if self.view else []
         spares_snapshots = any(pin.is_fruitless or not pin.is_rewind for pin in pins)
         undone = (part for part in self.saves.own.values() if not (spares_snapshots and part.status))
         return any(worker.member.rank in part.stagings and part.attempt != accepted for part in undone)

@@ -89,10 +89,10 @@ class Agent:
         """With no `listener`, workers come only through `attend`, as the simulator's do."""
         self._is_service = stays
         if listener:
-            self._background.spawn(accept_forever(listener, self._serve))
-            self._background.spawn(self._take_host() if stays else self._yield_to_service())
-        if self._peer_listener:
-            self._background.spawn(self._serve_peers(self._peer_listener))
+            self._background.keep_running(lambda: accept_forever(listener, self._serve))
+            self._background.keep_running(self._take_host if stays else self._yield_to_service)
+        if peer_listener := self._peer_listener:
+            self._background.keep_running(lambda: self._serve_peers(peer_listener))
         while stays or self._launches or (clock.now() - self._last_busy < idle_seconds and not self._is_relieved):
             if await self._news_for_a_stop().until(self._may_stop, 1):
                 break
@@ -118,7 +118,7 @@ class Agent:
                 launch.report_status(urgently=True)
             await self._serve_peers(self._peer_listener)
 
-        self._background.spawn(run())
+        self._background.keep_running(run)
 
     def metrics(self) -> Iterator[Metric]:
         traffic, workers = self._context.traffic, sum(len(launch.present()) for launch in self._launches.values())

@@ -20,7 +20,7 @@ from shardline.native.library import isal
 from shardline.rpc.config import parse_address
 from shardline.rpc.metrics import Metric, serve_metrics
 from shardline.rpc.server import listen
-from shardline.runtime.tasks import reserve_threads
+from shardline.runtime.tasks import TaskScope, reserve_threads
 
 log = logging.getLogger(__name__)
 
@@ -81,7 +81,9 @@ def run_server(
         isal()  # a server that lacks it must fail now, and not at its first save
         reserve_threads()
         asyncio.get_running_loop().call_later(_COLLECTION_SECONDS, _collect_garbage)
-        _serving = asyncio.create_task(serve_metrics(metrics_listener, describe)) if metrics_listener else None
+        background = TaskScope()
+        if metrics_listener:
+            background.keep_running(lambda: serve_metrics(metrics_listener, describe))
         await main()
 
     # Left to itself, the command line library would exit on an interrupt or a broken pipe without a word.

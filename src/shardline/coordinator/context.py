@@ -31,6 +31,8 @@ class RunMeasurements:
 class LeaderContext:
     def __init__(self, leadership: Leadership, client: Client, background: TaskScope, nodes_planned: int) -> None:
         self.leadership = leadership
+        self.inherited_launches: dict[str, frozenset[str]] = {}
+        """By run, the tokens of the launches that the term began with, for as long as their hosts may yet find it."""
         self.background = background
         self.registry = NodeRegistry(client, background)
         self.confirm_with_catalog = SharedCheck(leadership.confirm, background)

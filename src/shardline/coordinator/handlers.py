@@ -12,7 +12,7 @@ import numpy as np
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.rescue import Readers, flush
 from shardline.coordinator.launch.saves import Saves
-from shardline.coordinator.launch.state import LaunchState
+from shardline.coordinator.launch.state import IDLE_SECONDS, LaunchState
 from shardline.coordinator.records import rules
 from shardline.coordinator.records.store import copy_of
 from shardline.coordinator.status.overview import Overview
@@ -65,12 +65,18 @@ class Handlers:
         self.overview = Overview(context, repair, self._launch_states, address)
 
     def resume_launches(self) -> None:
+        self._context.background.spawn(self._forget_inherited_launches())
         for run in self._records.runs.values():
+            self._context.inherited_launches[run.name] = frozenset(each.token for each in run.launches)
             for launch in run.launches:
                 if self._records.stuck.get(run.name) == launch.token:
-                    self._context.background.spawn(self._settle(run.name))
+                    self._context.background.keep_running(partial(self._settle, run.name))
                 if _needs_watching(run, launch):
                     self._launch_state(api.LaunchId(run.name, launch.token))
+
+    async def _forget_inherited_launches(self) -> None:
+        await asyncio.sleep(IDLE_SECONDS)
+        self._context.inherited_launches.clear()
 
     async def _settle(self, run: str) -> None:
         with contextlib.suppress(UnavailableError):  # this coordinator no longer leads, and will soon stop
@@ -102,7 +108,7 @@ class Handlers:
                 if epoch and not rules.find_launch(self._records.run(launch.run), launch.token):
                     # The host was admitted, but we have no record of its launch. Either it was pruned, or a newer
                     # leader admitted it. So check that we still lead before we tell the host that it is fenced.
-                    await self._context.leadership.confirm()
+                    await self._context.confirm_with_catalog()
                 return await self._launch_state(launch).report_status(request)
             case api.Watch():
                 return await self._launch_state(request.launch).watch(request)
@@ -189,10 +195,12 @@ class Handlers:
         name, serials = request.run, request.serials
 
         def remove(run: Run) -> None:
+            states = self._launch_states.items()
+            vanished = {launch.token for launch, state in states if launch.run == name and state.has_vanished}
             if request.gives_up == "run":
-                rules.remove_run(run, serials)
+                rules.remove_run(run, serials, vanished)
             else:
-                rules.remove_checkpoints(run, serials, gives_up=request.gives_up == "lost")
+                rules.remove_checkpoints(run, serials, request.gives_up == "lost", vanished)
 
         if request.gives_up == "lost":
             for checkpoint in [each for each in self._records.run(name).checkpoints if each.serial in serials]:

@@ -67,6 +67,7 @@ class Leader:
         self._background = TaskScope()
         context = LeaderContext(leadership, client, self._background, settings.nodes)
         self._registry, self._records = context.registry, context.records
+        self._confirm_with_catalog = context.confirm_with_catalog
         self._records.location = settings.catalog
         self._records.write_bytes_max = None if settings.is_catalog_embedded else REQUEST_BYTES_MAX
         self._tolerances, self._maintenance = context.tolerances, context.maintenance
@@ -112,7 +113,7 @@ class Leader:
             case operator_api.Recover():
                 return await self._recover(request)
         if self._is_lost:
-            await self._leadership.confirm()  # a deposed leader also finds the nodes ahead of it
+            await self._confirm_with_catalog()  # a deposed leader also finds the nodes ahead of it
         if self._is_lost:  # during that wait, the node that made the catalog seem behind may have gone
             raise CatalogLostError(
                 "The catalog is lost or rolled back: the storage nodes know of other changes than it does. Nothing is "

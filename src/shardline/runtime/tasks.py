@@ -13,6 +13,8 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
+_RESTART_SECONDS = 1.0
+
 # Sized for threads that wait on disks and sockets. They start only when needed.
 _threads = ThreadPool(128)
 _loop_threads = ThreadPool(32)
@@ -123,6 +125,20 @@ class TaskScope:
         self._tasks.add(task)
         task.add_done_callback(self._reap)
         return task
+
+    def keep_running(self, job: Callable[[], Coroutine[Any, Any, None]]) -> asyncio.Task[None]:
+        """For a job that the process cannot do without. It is started again whenever it raises, until it returns."""
+
+        async def run() -> None:
+            while True:
+                try:
+                    return await job()
+                except Exception:
+                    with contextlib.suppress(MemoryError):
+                        log.exception("A background task failed, and is started again")
+                await asyncio.sleep(_RESTART_SECONDS)
+
+        return self.spawn(run())
 
     @property
     def is_idle(self) -> bool:

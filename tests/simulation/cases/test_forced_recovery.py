@@ -2,7 +2,10 @@
 
 import asyncio
 
-from shardline.protocol.operator_api import Deletion, Recover, Recovered
+import pytest
+
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Deletion, Drain, GetStatus, Recover, Recovered, Status
 from simulation.cases.test_cases import MODEL, finish, start
 from simulation.cases.test_catalog_copies import latest_step_at
 from simulation.cases.test_kept import call
@@ -53,4 +56,43 @@ def test_a_commit_that_only_refused_nodes_know_of_is_listed_and_can_be_kept() ->
         assert await latest_step_at(cluster, "coordinator0") == 11
 
     cluster = Cluster(Loop(0), Shape(domains=7))
+    cluster.loop.run(script())
+
+
+_UNAWARE = pytest.mark.xfail(strict=True, raises=LookupError, reason="Their records do not say that they were drained.")
+
+
+@pytest.mark.parametrize("were_down", [False, pytest.param(True, marks=_UNAWARE)])
+def test_nodes_that_were_drained_long_ago_do_not_outvote_the_real_ones(were_down: bool) -> None:
+    """The store has moved from six nodes to five. It then loses its catalog and a node, and the old ones boot."""
+    old = [f"node{number}" for number in range(6)]
+
+    async def script() -> None:
+        cluster.start_servers()
+        assert await finish(start(cluster, history, Action("save"))) == ["committed"] * 2
+        for name in old:
+            if were_down:
+                cluster.kill(name)
+                await asyncio.sleep(10)
+            await call(cluster, Drain(name, True), Done)
+            await asyncio.sleep(20)
+        assert len((await call(cluster, GetStatus(), Status)).nodes) == 5
+        for name in (*old, "coordinator0"):
+            cluster.kill(name)
+        cluster.start("coordinator0")
+        assert await finish(start(cluster, history, Action("restore"), Action("save"))) == ["committed"] * 2
+        for name in ("coordinator0", "node6"):
+            cluster.kill(name)
+        cluster.etcd.keys = {}
+        for name in (*old, "coordinator0"):
+            cluster.start(name)
+        await asyncio.sleep(10)
+        plan = await call(cluster, Recover(force=True), Recovered)
+        if plan.deletions:
+            raise LookupError(f"The drained nodes have won, and the plan gives up {plan.deletions}.")
+        assert plan.is_done
+        await asyncio.sleep(10)
+        assert await latest_step_at(cluster, "coordinator0") == 2
+
+    cluster, history = Cluster(Loop(0), Shape(domains=11, spares=6)), History()
     cluster.loop.run(script())

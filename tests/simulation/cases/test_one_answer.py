@@ -69,3 +69,31 @@ def test_a_late_rank_gets_no_other_step_if_a_rollback_has_undone_the_pin(
 
     cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
     cluster.loop.run(script())
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="Neither the catalog, a node nor a host knows of the pin.")
+def test_a_late_rank_gets_no_other_step_if_the_pin_is_undone_and_the_rank_that_had_it_is_gone() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        cluster.hosts = ["host1"]
+        await outcomes(Job(cluster, history, MODEL, Program([Action("save"), Action("save", 17)], 1)), 1)
+        cluster.hosts = ["host0", "host1"]
+        actions = [Action("restore", 5, only_by=0), Action("restore", 25, only_by=1)]
+        reader = Job(cluster, history, MODEL, Program(actions, 2, read_only=True, uses_all_hosts=True))
+        await asyncio.sleep(3)
+        set_full(cluster, True)
+        keys = dict(cluster.etcd.keys)
+        await asyncio.sleep(10)
+        cluster.power_off("host0")
+        cluster.kill("coordinator0")
+        cluster.etcd.keys = keys
+        set_full(cluster, False)
+        cluster.start("coordinator0")
+        assert await reader.changed.until(lambda: reader.is_over, 100)
+        first, late = (each.version and each.version.step for each in history.restores)
+        assert first == 1
+        if late not in (1, None):
+            raise LookupError(f"One restore gave step 1 to rank 0, and step {late} to rank 1.")
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, hosts=2)), History()
+    cluster.loop.run(script())

@@ -157,3 +157,14 @@ def test_every_rank_gets_its_columns_whatever_befalls_the_homes(seed: int, monke
         await asyncio.gather(*pauses)
 
     assert restore_with(storm, seed, is_warm=seed % 2 == 1).restored == RANKS
+
+
+@pytest.mark.xfail(strict=True, raises=OverflowError, reason="A peer that is silent for 2 s is taken for lost.")
+def test_peers_that_are_busy_but_alive_cause_no_further_reads_of_storage() -> None:
+    async def keep_half_of_the_agents_busy(cluster: Cluster, _: str) -> None:
+        await asyncio.gather(*(pause(cluster, f"agent@{host}", 2.9) for host in cluster.hosts[::2]))
+
+    seen = restore_with(keep_half_of_the_agents_busy)
+    assert seen.restored == RANKS
+    if seen.checkpoints_read > 1.1:
+        raise OverflowError(f"Storage was read {seen.checkpoints_read:.2f} times over.")

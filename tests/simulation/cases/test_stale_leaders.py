@@ -78,3 +78,20 @@ def test_a_listing_does_not_wait_for_a_node_that_has_just_fallen_silent() -> Non
         assert cluster.loop.now - began < 0.5
 
     play(script, Shape(domains=3))
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="It cannot tell this from the death of the other nodes.")
+def test_it_does_not_list_an_older_step_if_it_reaches_only_a_node_that_its_successor_does_not() -> None:
+    async def script() -> None:
+        cluster.start_servers()
+        leader, standby = await first_commit(cluster, history)
+        old, new = {leader, "server0"}, {standby, "server1", "server2", *cluster.hosts}
+        cluster.network.cuts += [(old, new), (new, old)]
+        restart(cluster, standby, copy_etcd(cluster), "the store's etcd")
+        await commit(cluster, history, 60)
+        assert await latest_step_at(cluster, standby) == 2
+        if await latest_step_at(cluster, leader) == 1:
+            raise LookupError("The old leader gave step 1 as the latest after step 2 was committed.")
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3, coordinators=2)), History()
+    cluster.loop.run(script())

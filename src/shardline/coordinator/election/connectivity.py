@@ -60,7 +60,7 @@ class Connectivity:
         if len(self._callers) > _PROCESSES_REMEMBERED:
             del self._callers[next(iter(self._callers))]
         if (name, address) not in self._announced_at:
-            self._background.spawn(self._keep_pinging(name, address))
+            self._background.keep_running(lambda: self._keep_pinging(name, address))
         self._announced_at[name, address] = clock.now()
 
     def hear_host(self, heartbeat: Heartbeat) -> None:

@@ -11,6 +11,9 @@ from shardline.plan.ranks import name_absent
 from shardline.protocol.coordinator_api import LaunchMember, Watch
 
 _STALL_SECONDS = 1.0
+_MARK_BYTES = 4
+_MARKED_RANKS_MAX = 16384
+"""The marks of a larger launch would take too much of the run's record."""
 
 
 @dataclass
@@ -168,6 +171,17 @@ class Membership:
             since -= self._last_stall_seconds
         return len(self.heard_ranks(since)) < world_size
 
+    def marks(self) -> bytes:
+        """Return `Launch.marks`. Call this once every rank has joined."""
+        ranks = range(len(self.members)) if 1 < len(self.members) <= _MARKED_RANKS_MAX else ()
+        return b"".join(_mark(self.members[rank]) for rank in ranks)
+
+    def is_on_roster(self, member: LaunchMember, launch: Launch) -> bool:
+        """Whether this member is among those with which the launch became whole. The others may be gone by now."""
+        start = member.rank * _MARK_BYTES
+        is_marked = launch.marks[start : start + _MARK_BYTES] == _mark(member)
+        return launch.roster is not None and (is_marked or launch.roster == self.digest)
+
     def why_refused(self, launch: Launch) -> str:
         """Why the members that have not been admitted never will be, if that is known."""
         if None not in (self.digest, launch.roster) and self.digest != launch.roster:
@@ -205,6 +219,10 @@ class Membership:
             _agree(max, (each.keep_daily for each in everyone)),
         )
         return Intent(resumed, self.may_overwrite(), any(each.is_import for each in everyone), retention)
+
+
+def _mark(member: LaunchMember) -> bytes:
+    return (member.nonce % (1 << 8 * _MARK_BYTES)).to_bytes(_MARK_BYTES, "little")
 
 
 def _agree(choose: Callable[[set[int]], int], values: Iterable[int | None]) -> int | None:

@@ -39,7 +39,8 @@ from shardline.runtime.tasks import Notifier, TaskScope, wait_for_event
 _TICK_SECONDS = 0.1
 _RANKS_LOOKED_OVER_PER_SECOND = 100_000
 """A large launch pauses between rounds. Otherwise each host's status would make the leader scan all the ranks."""
-_IDLE_SECONDS = 60.0
+IDLE_SECONDS = 60.0
+"""A launch whose hosts have all been silent for this long has vanished."""
 _HOLD_SECONDS_MAX = 30.0
 _PIN_DOUBT_SECONDS = 30.0
 """The wait for a launch's other hosts is longer once a new pin would be of another step than a lost one."""
@@ -64,6 +65,7 @@ class LaunchState:
         self._id = launch
         self._launch_states = launch_states
         self._launches = launches
+        self._inherited_launches = context.inherited_launches
         self._records = context.records
         self._registry = context.registry
         self._manifest_store = context.manifest_store
@@ -79,7 +81,7 @@ class LaunchState:
         self._rescue: Rescue | None = None
         self._awaits_rescue = False
         self._began = self._agents_heard = self._workers_heard = clock.now()
-        self._is_known_to_hosts = False
+        self._is_known_to_hosts = self._has_had_workers = False
         self._absent_ranks, self._absent_until = "", 0.0
         self._changed = Notifier()
         self._partners: dict[int, str] = {}
@@ -93,11 +95,19 @@ class LaunchState:
     def _launch(self) -> Launch | None:
         return rules.find_launch(self._records.run(self._id.run), self._id.token)
 
+    @property
+    def has_vanished(self) -> bool:
+        return clock.now() - self._agents_heard > IDLE_SECONDS
+
     async def report_status(self, host_status: HostStatus) -> HostStatusReply:
         self._agents_heard = clock.now()
         if not self._launch and not host_status.epoch and host_status.members:
+            self._has_had_workers |= not all(member.left for member in host_status.members)
+            if not self._has_had_workers:  # An outage leaves many such launches, and each would cost a write.
+                return HostStatusReply(self._view.session, 0)
             token, first = self._id.token, host_status.members[0]
             active = {other.token for other in self._launch_states if other.run == self._id.run}
+            active.update(self._inherited_launches.get(self._id.run, ()))
             await self._records.update(
                 self._id.run,
                 lambda run: rules.begin_launch(run, token, first.world_size, first.read_only, active),
@@ -119,7 +129,7 @@ class LaunchState:
                 continue
             if reason := mismatches.get(member.nonce) or fenced or (launch and self._membership.why_refused(launch)):
                 status_reply.refused[member.nonce] = Failure.of(LaunchError(reason))
-            elif launch and launch.roster is not None and launch.roster == self._membership.digest:
+            elif launch and self._membership.is_on_roster(member, launch):
                 status_reply.admitted.append(member.nonce)
             elif launch and host_status.asks_who_is_absent:
                 status_reply.absent = self._absent(launch)
@@ -216,8 +226,9 @@ class LaunchState:
         launch, roster = self._launch, self._membership.digest
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
+        complete = partial(rules.complete_launch, token=launch.token, roster=roster, marks=self._membership.marks())
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
-            await self._records.update(self._id.run, lambda run: rules.complete_launch(run, launch.token, roster))
+            await self._records.update(self._id.run, complete)
 
     async def _settle_pins(self) -> None:
         token = self._id.token
@@ -292,7 +303,7 @@ class LaunchState:
         if is_saving or (launch and (launch.pins or launch.open)):
             return False
         have_all_left = launch is not None and len(self._membership.departed) == launch.world_size
-        return (have_all_left and not self.saves.live) or clock.now() - self._agents_heard > _IDLE_SECONDS
+        return (have_all_left and not self.saves.live) or self.has_vanished
 
     def _successor(self, launch: Launch) -> Successor | None:
         newer = [] if launch.read_only else rules.successors(self._records.run(self._id.run), launch)

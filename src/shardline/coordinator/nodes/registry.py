@@ -100,7 +100,8 @@ class NodeRegistry:
             self.nodes[name].address = address
         elif name not in self._removed:
             self.nodes[name] = node = NodeState(name, address)
-            node.tasks = [self._background.spawn(job(node)) for job in (self._keep_surveying, self._keep_informed)]
+            jobs = self._keep_surveying, self._keep_informed
+            node.tasks = [self._background.keep_running(partial(job, node)) for job in jobs]
 
     async def hear(self, announce: NodeHeartbeat) -> None:
         """Accept the node that sent this heartbeat, or raise `RefusedError`."""
@@ -313,7 +314,8 @@ class NodeRegistry:
         pending = set(polls)
         while any(polls[job].up for job in pending):
             _, pending = await asyncio.wait(pending, timeout=_STRAGGLER_SECONDS)
-            answered = [node for job, node in polls.items() if job.done() and node.up and node.name in self.nodes]
+            sound = ((job, node) for job, node in polls.items() if not (job.done() and job.exception()))
+            answered = [node for job, node in sound if job.done() and node.up and node.name in self.nodes]
             if await consult(answered, save, segments, FragmentMap.tolerance) >= 1:
                 return True
         return False
@@ -387,7 +389,7 @@ class NodeRegistry:
         if node.node_report and node.node_report.process_id != node_report.process_id and node.name in self.nodes:
             # The node has restarted. A call still waiting on its old process would delay new record copies for 30 s.
             node.tasks.pop().cancel()
-            node.tasks.append(self._background.spawn(self._keep_informed(node)))
+            node.tasks.append(self._background.keep_running(partial(self._keep_informed, node)))
         if (fault := node_report.disk_fault) != node.disk_fault:
             log.warning("%s", fault.describe(node.name) if fault else f"The disk of {node.name} is well again")
         node.up, node.last_seen, node.node_report, node.disk_fault = True, clock.now(), node_report, fault

@@ -153,6 +153,7 @@ def _checkpoints_beyond(record_copy: RecordCopy, other: RecordCopy | None) -> It
 def _choose_source(catalog: CopiesByKey, holders: Sequence[RecordHolder], force: bool) -> CopiesByKey | None:
     """Return the records, of one node or of the catalog, whose history agrees with the most nodes."""
     voters = [each for each in holders if STORE_KEY in each.record_copies]
+    voters = [each for each in voters if not _has_been_drained(each, voters)]
     listed = list(filter(_lists_itself, voters))
     candidates = listed if listed or STORE_KEY in catalog else voters
     distinct = {frozenset(each.record_copies.values()): each.record_copies for each in candidates}.values()
@@ -176,6 +177,18 @@ def _choose_source(catalog: CopiesByKey, holders: Sequence[RecordHolder], force:
             raise _undecidable(voters)
     best = (source for source, each in zip(sources, backers, strict=True) if each == winners)
     return max(best, key=lambda source: source[STORE_KEY].version)
+
+
+def _has_been_drained(holder: RecordHolder, voters: Sequence[RecordHolder]) -> bool:
+    """Whether its own record shows it on its way out, and a later one shows it gone. Such a node has no vote.
+
+    It hears of no later term, and so would vote against them all. The later record alone could be a clone's.
+    """
+    own = holder.record_copies[STORE_KEY]
+    if holder.name not in (store := _store_of(own)).draining or store.is_witness(holder.name):
+        return False
+    others = (each.record_copies[STORE_KEY] for each in voters)
+    return any(_is_of(each, own) and holder.name in _store_of(each).drained for each in others)
 
 
 def _lists_itself(holder: RecordHolder) -> bool:

@@ -10,6 +10,7 @@ when it opens a save or rewinds. Its first save must continue the run (`require_
 """
 
 from collections.abc import Collection, Iterable
+from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -126,7 +127,8 @@ def begin_launch(run: Run, token: str, world_size: int, read_only: bool, active:
     run.next_epoch += 1
 
 
-def complete_launch(run: Run, token: str, roster: int) -> None:
+def complete_launch(run: Run, token: str, roster: int, marks: bytes = b"") -> None:
+    _unfenced(run, token).marks = marks
     _unfenced(run, token).roster = roster
 
 
@@ -162,7 +164,7 @@ def accept(run: Run, token: str, attempt: Attempt, intent: Intent) -> bool:
         if why_fenced(run, launch):
             return False
     require_continuation(run, launch, attempt.step, intent)
-    launch.is_accepted = True
+    launch.is_accepted, launch.marks = True, b""
     launch.takes_snapshots |= attempt.is_snapshot
     _take_over(run, launch.job, launch.epoch)
     return True
@@ -225,8 +227,13 @@ def commit_save(run: Run, token: str, checkpoint: Checkpoint, warnings: tuple[st
 def beside_commit(before: Run, changed: Run, committed: Run) -> Run | None:
     """Combine a change and a save's commit, each made to `before`, as if the change had come first.
 
-    Return None unless the change is confined to other launches, as joining and restoring are.
+    Return None unless the change is confined to other launches, as joining and restoring are, or removes older
+    checkpoints, which may be what makes room for the commit.
     """
+    removed = {each.serial for each in before.checkpoints} - {each.serial for each in changed.checkpoints}
+    if changed.checkpoints[-1:] != before.checkpoints[-1:]:
+        return None
+    before, committed = _without(before, removed), _without(committed, removed)
     writer = writer_of(committed)
     is_confined = msgspec.structs.replace(changed, launches=before.launches, next_epoch=before.next_epoch) == before
     if not is_confined or find_launch(changed, writer.token) != find_launch(before, writer.token):
@@ -251,8 +258,13 @@ def set_kept(run: Run, step: int, is_kept: bool) -> None:
         run.periodic_steps.remove(step)
 
 
-def remove_checkpoints(run: Run, serials: Collection[int], gives_up: bool = False) -> None:
-    """With `gives_up`, an operator has agreed that kept steps and the latest may go too."""
+def remove_checkpoints(
+    run: Run, serials: Collection[int], gives_up: bool = False, vanished: Collection[str] = ()
+) -> None:
+    """With `gives_up`, an operator has agreed that kept steps and the latest may go too.
+
+    `vanished` has the tokens of the launches whose hosts have long been silent. Their open saves do not prevent that.
+    """
     readers = {pin.checkpoint.serial: launch.token for launch in run.launches for pin in launch.pins if pin.checkpoint}
     doomed = [each for each in run.checkpoints if each.serial in serials]
     for checkpoint in doomed:
@@ -267,14 +279,12 @@ def remove_checkpoints(run: Run, serials: Collection[int], gives_up: bool = Fals
         if checkpoint.step in run.kept_steps and not gives_up:
             raise RefusedError(f"{what} is kept. Release it with `shardline keep --undo` first.")
     if doomed and doomed[-1] is run.checkpoints[-1]:
-        _give_up_latest(run, [each for each in run.checkpoints if each.serial not in serials])
-    run.checkpoints = [each for each in run.checkpoints if each.serial not in serials]
-    steps = {each.step for each in doomed}
-    run.kept_steps = [step for step in run.kept_steps if step not in steps]
-    run.periodic_steps = [step for step in run.periodic_steps if step not in steps]
+        _give_up_latest(run, [each for each in run.checkpoints if each.serial not in serials], vanished)
+    rest = _without(run, serials)
+    run.checkpoints, run.kept_steps, run.periodic_steps = rest.checkpoints, rest.kept_steps, rest.periodic_steps
 
 
-def remove_run(run: Run, serials: Collection[int]) -> None:
+def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = ()) -> None:
     """Remove all checkpoints, which must be among those that the operator saw, and what the run had been told to keep.
 
     The record itself stays for good. It tells a node that was away to delete the run. And since serials and epochs go
@@ -283,7 +293,7 @@ def remove_run(run: Run, serials: Collection[int]) -> None:
     if unseen := [each.step for each in run.checkpoints if each.serial not in serials]:
         raise RefusedError(f"Run {run.name!r} is being written: it has just committed step {unseen[-1]}.")
     if run.checkpoints:  # otherwise the request is a repeat, and a new run may be starting
-        remove_checkpoints(run, serials, gives_up=True)
+        remove_checkpoints(run, serials, gives_up=True, vanished=vanished)
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
         run.retention, run.rewinds = Retention(), {}
@@ -351,7 +361,7 @@ def pin_restore(
     found, serial = (checkpoint.step, checkpoint.serial) if checkpoint else (0, 0)
     point = ResumePoint(found, serial, _job_of(launch), _is_stale(run, launch, serial))
     pin = Pin(number, step, None if refusal else checkpoint, rewinds, refusal, point, bool(store_refusal))
-    launch.pins = [*launch.pins, pin][-_PINS_MAX:]
+    _add_pin(launch, pin)
     unasked = [*launch.unasked, *range(launch.restores, number)[-_PINS_MAX:]]
     launch.unasked = [each for each in unasked if each != number][-_PINS_MAX:]
     discarding = max(launch.restores - launch.fruitless, 0 if pin.is_fruitless else number + 1)
@@ -375,7 +385,7 @@ def put_back_pins(run: Run, token: str, given: Iterable[GivenPin]) -> None:
         checkpoint = readable(run).get(pin.point.serial)
         if not pin.is_refused and (checkpoint or not pin.point.serial):
             again = Pin(pin.number, pin.asked_step, checkpoint, pin.is_rewind, "", pin.point)
-            launch.pins = [*launch.pins, again][-_PINS_MAX:]
+            _add_pin(launch, again)
         launch.unasked = [each for each in launch.unasked if each != pin.number]
         added = max(pin.number + 1 - launch.restores, 0)
         launch.restores, launch.fruitless = launch.restores + added, launch.fruitless + added
@@ -392,6 +402,8 @@ def release_pins(run: Run, token: str, numbers: Collection[int], rolled_back: in
     """`rolled_back` is given if these restores have ended on every rank. Later snapshots then stay after all."""
     if launch := find_launch(run, token):
         launch.pins = [pin for pin in launch.pins if pin.number not in numbers]
+        if rolled_back is not None:
+            launch.marks = b""
         if rolled_back is not None and all(pin.is_fruitless for pin in launch.pins):
             launch.fruitless = max(launch.fruitless, launch.restores - max(rolled_back, launch.rewound))
 
@@ -408,6 +420,17 @@ def open_serials(run: Run) -> list[int]:
 
 def live_serials(run: Run) -> tuple[int, ...]:
     return (*readable(run), *open_serials(run))
+
+
+def _add_pin(launch: Launch, pin: Pin) -> None:
+    """Make room by folding two equal answers in a row into one pin. If there are none, the oldest pin must go."""
+    pins, replace = list(launch.pins), msgspec.structs.replace
+    for place, (old, new) in enumerate(pairwise(pins) if len(pins) >= _PINS_MAX else ()):
+        is_next = old.number + 1 == new.number - new.repeats
+        if is_next and replace(old, number=new.number, repeats=new.repeats) == new:
+            pins[place : place + 2] = [replace(new, repeats=old.repeats + 1 + new.repeats)]
+            break
+    launch.pins = [*pins, pin][-_PINS_MAX:]
 
 
 def _find_described(run: Run, launch: Launch, step: int | None) -> Checkpoint | None:
@@ -458,9 +481,20 @@ def _set_abandoned(run: Run, serials: list[int]) -> None:
     run.abandoned, run.kept_abandoned = serials, [each for each in serials if each in run.kept_abandoned]
 
 
-def _give_up_latest(run: Run, remaining: list[Checkpoint]) -> None:
+def _without(run: Run, serials: Collection[int]) -> Run:
+    steps = {each.step for each in run.checkpoints if each.serial in serials}
+    return msgspec.structs.replace(
+        run,
+        checkpoints=[each for each in run.checkpoints if each.serial not in serials],
+        kept_steps=[step for step in run.kept_steps if step not in steps],
+        periodic_steps=[step for step in run.periodic_steps if step not in steps],
+    )
+
+
+def _give_up_latest(run: Run, remaining: list[Checkpoint], vanished: Collection[str]) -> None:
     """Like an operator's rewind this fences every launch so far, in case one that seemed to have ended was cut off."""
-    if writers := [each.token for each in run.launches if each.open or may_have_staged_work(run, each)]:
+    present = (each for each in run.launches if each.token not in vanished)
+    if writers := [each.token for each in present if each.open or may_have_staged_work(run, each)]:
         raise RefusedError(
             f"Nothing was removed: run {run.name!r} is being written by launch {writers[-1]!r}. Stop that job first. "
             "If its hosts are gone, try again in a minute."
@@ -483,7 +517,7 @@ def _drop_texts(launch: Launch) -> None:
     """A host that was cut off may yet ask what became of a save. But the warnings of many restarts would fill etcd."""
     launch.last_commit = launch.last_commit and launch.last_commit.in_brief()
     launch.last_snapshot_commit = launch.last_snapshot_commit and launch.last_snapshot_commit.in_brief()
-    launch.failures = [each.in_brief() for each in launch.failures]
+    launch.failures, launch.marks = [each.in_brief() for each in launch.failures], b""
 
 
 def _require_not_undone(launch: Launch, attempt: Attempt) -> None:

@@ -411,8 +411,12 @@ class Records:
 
     def _next_unsettled_copy(self, key: str, committed: Run, settled: Run) -> RecordCopy:
         """Return another version of a commit that is stuck. It still belongs to the term that made it."""
+        record_copy = self._next_record_copy(key, msgspec.msgpack.encode(committed), committed, is_commit=True)
+        removed = {each.serial for each in self.run(settled.name).checkpoints} - rules.readable(settled).keys()
         return msgspec.structs.replace(
-            self._next_record_copy(key, msgspec.msgpack.encode(committed), committed, is_commit=True),
+            record_copy,
+            live_serials=tuple(each for each in record_copy.live_serials if each not in removed),
+            committed_serials=tuple(each for each in record_copy.committed_serials if each not in removed),
             commit_term=self._record_copies[key].commit_term,
             settled_body=msgspec.msgpack.encode(settled),
         )
