@@ -71,13 +71,16 @@ def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
 
 
 class Waiter:
-    let_in_at = moves_from = 0.0
+    let_in_at, moves_from = 0.0, float("inf")
 
     async def send(self, _: Message) -> None:
         pass
 
     def is_stale(self) -> bool:
         return False
+
+    def bytes_moved(self) -> int:
+        return int(max(time.monotonic() - self.moves_from, 0) * MIB / 32)
 
     def idle_seconds(self) -> float:
         return 0 if time.monotonic() > self.moves_from else time.monotonic() - self.let_in_at
