@@ -8,7 +8,7 @@ from shardline.agent.reach import NodeReach
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
-from shardline.errors import AuthenticationError, InternalError, ShardlineError, VersionError
+from shardline.errors import AuthenticationError, CatalogLostError, InternalError, ShardlineError, VersionError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
@@ -155,7 +155,7 @@ class HostLaunch:
     async def _report_status_forever(self) -> None:
         while True:
             await self._has_news.wait()
-            await wait_for_event(self._has_urgent_news, _LINGER_SECONDS)
+            await wait_for_event(self._has_urgent_news, self._pause(_LINGER_SECONDS))
             self._has_news.clear()
             self._has_urgent_news.clear()
             self._is_reporting, began = True, clock.now()
@@ -256,7 +256,7 @@ class HostLaunch:
             except Exception as error:
                 self._note_trouble(error)
                 time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
-                await asyncio.sleep(RETRY_SECONDS)
+                await asyncio.sleep(self._pause(RETRY_SECONDS))
             self._seconds_counted += min(clock.now() - asked_at, 2 * hold) if time_counts else 0
             self.changed.fire()
 
@@ -269,6 +269,10 @@ class HostLaunch:
     def _hold_seconds(self) -> float:
         """Large jobs use longer polls, so that the coordinator's idle load stays the same."""
         return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
+
+    def _pause(self, seconds: float) -> float:
+        """A lost catalog waits for an operator, whose commands must get through among the calls of all hosts."""
+        return self._hold_seconds() if isinstance(self.trouble, CatalogLostError) else seconds
 
     def _must_report_again(self, old: LaunchView | None) -> bool:
         if (view := self.view) is None:

@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 
 from shardline.errors import CatalogLostError
-from shardline.protocol.coordinator_api import Find, Found
+from shardline.protocol.coordinator_api import Find, Found, HostStatus, Watch
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import NodeReport
 from shardline.protocol.operator_api import Recover, Recovered
@@ -47,6 +47,22 @@ def test_many_callers_share_their_reads_of_the_catalog(is_lost: bool, monkeypatc
         assert {type(each) for each in answers} == {CatalogLostError if is_lost else Found}
         assert paths.count("/v3/kv/range") < 20
 
+    cluster.loop.run(script())
+
+
+def test_a_host_calls_no_more_than_twice_a_second_while_the_catalog_is_lost() -> None:
+    sent: list[Message] = []
+
+    async def script() -> None:
+        cluster.start_servers()
+        job = start(cluster, history, Action("save"), Action("save", 60))
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 2, 20)
+        await lose_the_catalog(cluster)
+        with among(cluster.taps, lambda _, target, message: sent.append(message)):
+            await asyncio.sleep(10)
+        assert 0 < sum(isinstance(each, Watch | HostStatus) for each in sent) <= 20
+
+    cluster, history = Cluster(Loop(0), Shape(domains=3)), History()
     cluster.loop.run(script())
 
 
