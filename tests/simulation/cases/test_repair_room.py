@@ -9,7 +9,7 @@ from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Drain, GetStatus, Status
 from simulation.cases.test_cases import finish
 from simulation.cases.test_kept import call, ls
-from simulation.cases.test_upkeep import replace_disk
+from simulation.cases.test_upkeep import fragments_on, replace_disk
 from simulation.cluster import Cluster, Shape
 from simulation.disk import Drive
 from simulation.history import History
@@ -71,3 +71,19 @@ def test_an_old_step_with_no_margin_takes_the_room_of_later_saves_while_a_node_i
         assert await ls(cluster) == [1] * (SAVES + 1)
 
     play(script, Shape(domains=4))
+
+
+@pytest.mark.parametrize("shape", [Shape(domains=6), Shape(domains=8, spares=2)], ids=["4+2 on 6", "4+2 on 8"])
+def test_what_a_smaller_disk_cannot_take_back_never_takes_the_room_of_later_saves(shape: Shape) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await fill(cluster, history)
+        small = cluster.drives["node0"].root.size() // 2
+        before = {name: len(fragments_on(cluster, name)) for name in cluster.drives if name != "node0"}
+        replace_disk(cluster, "node0")
+        cluster.drives["node0"].capacity = RESERVED_BYTES + small
+        await asyncio.sleep(40)
+        assert fragments_on(cluster, "node0")
+        assert {name: len(fragments_on(cluster, name)) for name in before} == before
+        assert await save(cluster, history, 2) == ["committed"] * 2
+
+    play(script, shape)

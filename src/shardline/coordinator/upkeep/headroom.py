@@ -3,8 +3,9 @@
 Retention deletes a checkpoint only after the next one has committed. So if repair filled the disks, no save could
 commit, nothing would be deleted, and the store would stay full for good.
 
-That danger comes from squeezing the share of absent nodes onto the others. So the room is kept only while some node is
-down or draining, never against a segment that has no margin left, and never on a new disk that is still the emptier.
+That danger comes from squeezing one disk's share onto the others, be that disk absent, smaller than before or unable to
+take it. So the room is not kept on a new disk that is still the emptier, nor against a stripe that needs every node.
+It also gives way to a segment that has no margin left.
 """
 
 import statistics

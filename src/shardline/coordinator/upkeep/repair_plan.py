@@ -87,15 +87,16 @@ def assess(up: Sequence[NodeState], fragment_map: FragmentMap, no_room: Containe
     needy = fragment_map.only(np.flatnonzero(lacking))
     writable = [node for node in staying if node.is_writable]
     homeless = needy.among(staying).unplaceable(writable)
-    if no_room and not _are_all_staying(staying, fragment_map):
+    if no_room:
         without_headroom = needy.among(staying).unplaceable([node for node in writable if node.address not in no_room])
-        homeless = np.where(needy.among(up).tolerances() > 0, without_headroom, homeless)
+        keeps = np.array([_keeps_headroom(segment, fragment_map) for segment in needy.segments], np.bool_)
+        homeless = np.where(keeps & (needy.among(up).tolerances() > 0), without_headroom, homeless)
     return Health(tolerates, int(lacking.sum()), int(homeless.sum()))
 
 
-def _are_all_staying(staying: Sequence[NodeState], fragment_map: FragmentMap) -> bool:
-    """If no node is down or draining, repair only puts back what the store has held before."""
-    return set(fragment_map.nodes) <= set(staying)
+def _keeps_headroom(segment: Segment, fragment_map: FragmentMap) -> bool:
+    """If a stripe needs every node of the store, a disk can get only its own share, and never that of another."""
+    return segment.width < len(fragment_map.nodes)
 
 
 def list_jobs(
@@ -137,7 +138,6 @@ def _needs(
         fragment_map.among(up),
     )
     roomy = [address for address in addresses if address not in no_room]
-    keeps_headroom = not _are_all_staying(staying, fragment_map)
     unwritable = {fragment_map.places[node][0] for node in up if not node.is_writable}
     domains = fragment_map.domains | reachable.domains  # a node that is down may have left its address to another
     holders = (fragment_map.among(nodes).intact() for nodes in (staying, awaited))
@@ -159,7 +159,7 @@ def _needs(
                 preferred = underfilled if margin > 0 else ()
                 place = partial(assign, segment, domains=domains, limit=limit, readable=readable, away=away)
                 targets = place(held, damaged, nodes, avoided=avoided, preferred=preferred)
-                if no_room and not keeps_headroom:
+                if no_room and not _keeps_headroom(segment, fragment_map):
                     targets |= place({**held, **targets}, damaged, addresses, avoided=avoided)
                 elif no_room and margin <= 0 and not targets:  # the room for saves gives way, by one fragment at a time
                     targets = dict(islice(place(held, damaged, addresses, avoided=avoided).items(), 1))
