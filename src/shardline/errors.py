@@ -57,6 +57,10 @@ class DiskError(ShardlineError):
     """A storage node could not write or read its disk."""
 
 
+class BadInodeError(DiskError):
+    """A node's file system is damaged where a fragment would have to go. The rest of its disk is well."""
+
+
 class InternalError(ShardlineError):
     """An agent or a server met an exception that it did not expect. Its log has the traceback."""
 

@@ -125,6 +125,7 @@ class Node:
                 self._monitor.require("write")
                 self._require_not_dropping(fragment)  # a deletion that waits for the disk would take the new file
                 async with sending_keepalives(connection, is_stuck=self._monitor.has_stuck_write):
+                    await self._monitor.call("write", self._disk.require_sound_path, fragment)
                     with self._writing_partial(fragment, is_from_job=False) as partial:
                         await self._rebuilder.rebuild(partial, Placement(fragment.segment, holders), request.is_urgent)
             case api.PutRecordCopies(record_copies, run_keys):

@@ -60,6 +60,7 @@ class Overview:
             for node, each in health
             if node.disk_fault
         ]
+        sick += [problems.bad_inode(name, save) for name, save in sorted(self._repair.bad_inodes().items())]
         sick += [problems.slow_node(node.name, each.blame) for node, each in health if each.blame]
         if holders := [node for node, _ in health if self._unissued_bytes(node)]:
             sick.append(self._describe_unissued(holders))

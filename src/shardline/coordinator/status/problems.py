@@ -187,6 +187,13 @@ def record_full(run: str) -> Problem:
     return Problem("large_record", f"The record of run {run!r} has grown too large for etcd.", _SHRINK_THE_RECORD)
 
 
+def bad_inode(name: str, save: SaveId) -> Problem:
+    cause = (
+        f"The file system of {name} is damaged at or in saves/{save.run}/{save.serial}, so repair cannot write there."
+    )
+    return Problem("sick_disk", cause, f"Stop {name}, run `fsck` on its disk, and start it again.")
+
+
 def large_record(run: str, checkpoints: int, share: float) -> Problem:
     cause = (
         f"With its {checkpoints:,} checkpoints, a commit of run {run!r} takes {share:.0%} of what etcd allows in one "

@@ -27,12 +27,12 @@ from shardline.coordinator.records.store import Records
 from shardline.coordinator.upkeep.drain import Drainer
 from shardline.coordinator.upkeep.headroom import headroom_fraction, headroom_of_new_disks, is_short_of_room
 from shardline.coordinator.upkeep.level import underfilled
-from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Health, RepairJob, assess, list_jobs
-from shardline.errors import ShardlineError
+from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Barred, Health, RepairJob, assess, list_jobs
+from shardline.errors import BadInodeError, ShardlineError
 from shardline.format.records import Checkpoint, SaveId
 from shardline.limits import MIB, NODE_POLL_SECONDS, REPAIR_GRACE_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.messages import Done
-from shardline.protocol.node_api import Rebuild
+from shardline.protocol.node_api import Fragment, Rebuild
 from shardline.rpc.client import Client
 from shardline.runtime import clock
 from shardline.runtime.tasks import cancel_all
@@ -45,6 +45,8 @@ _SURVEYED_SECONDS = 4 * NODE_POLL_SECONDS
 """By then a fragment that has been rebuilt is in its node's listing."""
 _AVOID_SECONDS = 30.0
 """After a node has failed to rebuild, others are preferred. Its disk may be well, but its way to other nodes cut."""
+_BARRED_SECONDS = 600.0
+"""A place that a bad inode bars is tried again after this long, or once its node has been restarted or sick."""
 _QUEUE_BYTES, _JOB_BYTES_MIN = 16384 * MIB, 64 * MIB
 """A node is given jobs that read this much, to keep it busy until the next round. Small jobs count as the minimum."""
 _LISTING_SECONDS = 0.1
@@ -104,6 +106,9 @@ class Repair:
         """How often each segment's rebuild has failed since it last succeeded."""
         self._held_until: dict[tuple[int, str], float] = {}
         """By segment and node, until when a job must not be given out again, since it is under way or just ended."""
+        self._barred_at: dict[tuple[Fragment, NodeState], float] = {}
+        """When a node said that a bad inode keeps it from storing the fragment."""
+        self._barred: dict[SaveId, Barred] = {}
         self._avoid_until: dict[str, float] = {}
         self._avoided: set[str] = set()
         self._no_room: set[str] = set()
@@ -136,6 +141,10 @@ class Repair:
                 if self._records.store.draining and not can_repair_more:
                     with contextlib.suppress(ShardlineError):  # a manifest is out of reach, or has been retired
                         await self._drain.release()
+
+    def bad_inodes(self) -> dict[str, SaveId]:
+        """The names of the nodes on which repair has met a bad inode, each with a save that is affected."""
+        return {node.name: fragment.save for fragment, node in self._barred_at}
 
     async def _forget_restarted(self) -> None:
         """A node that has restarted will never answer the rebuild that it was asked for, and may begin it again now."""
@@ -170,6 +179,7 @@ class Repair:
             for finding in self._findings.values():
                 if finding.fragment_map:
                     finding.version = finding.jobs = None
+        self._find_barred()
         # Ask first, or a node that returns while we examine would be rebuilt for being absent from the findings.
         is_urgent_only = self._is_away_for_maintenance()
         await self._examine_changed()
@@ -180,6 +190,19 @@ class Repair:
             (queues[node].retries if self._failures_of(job) else queues[node].fresh).append(job)
         self._queues = dict(queues)
         return self._queues
+
+    def _find_barred(self) -> None:
+        oldest, barred = clock.now() - _BARRED_SECONDS, dict[SaveId, dict[int, list[tuple[int, str]]]]()
+        for (fragment, node), when in list(self._barred_at.items()):
+            if when > max(oldest, node.troubled_at) and node.up and fragment.save in self._findings:
+                bars = barred.setdefault(fragment.save, {}).setdefault(fragment.segment.id, [])
+                bars.append((fragment.index, node.address))
+            else:
+                del self._barred_at[fragment, node]
+        for save, finding in self._findings.items():
+            if barred.get(save) != self._barred.get(save):
+                finding.version = finding.jobs = None
+        self._barred = dict(barred)
 
     def _failures_of(self, job: RepairJob) -> int:
         failures = self._failures.get(job.fragment.save)
@@ -224,7 +247,8 @@ class Repair:
         finding = _Finding(registry.version_of(save), self._nodes_look(), None, registry.up(), self._returning())
         try:
             fragment_map = await self._manifest_store.fragment_map(save)
-            health = await ask(fragment_map, partial(assess, finding.up, no_room=self._no_room))
+            assessment = partial(assess, finding.up, no_room=self._no_room, barred=self._barred.get(save))
+            health = await ask(fragment_map, assessment)
         except ShardlineError:  # the manifest is unreadable, so repair only that, and look again in the next round
             fragment_map, health = (
                 FragmentMap.take(registry.nodes.values(), save, checkpoint.manifest),
@@ -265,6 +289,7 @@ class Repair:
                     avoided=self._avoided,
                     no_room=self._no_room,
                     underfilled=self._underfilled,
+                    barred=self._barred.get(save),
                 )
                 finding.jobs = await ask(fragment_map, listing)
             for node, job in finding.jobs:
@@ -318,6 +343,10 @@ class Repair:
             self._held_until[key], began = math.inf, clock.now()
             try:
                 await self._client.call(self._registry.named(node), request, Done, silence_seconds=TRANSFER_SECONDS)
+            except BadInodeError as error:  # no other fragment need avoid the node, and this one needs another place
+                self._held_until[key] = clock.now() + _SURVEYED_SECONDS
+                log.warning("%s could not rebuild a fragment of run %r: %s", node, save.run, error)
+                self._barred_at |= {(job.fragment, state): clock.now() for state in states}
             except ShardlineError as error:
                 self._held_until[key] = clock.now() + _RETRY_SECONDS
                 if self._failures_of(job):

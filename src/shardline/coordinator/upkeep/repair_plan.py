@@ -2,7 +2,7 @@
 
 import zlib
 from collections import Counter
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain, islice
 from typing import NamedTuple
@@ -21,6 +21,9 @@ _SEGMENTS_AT_ONCE, JOBS_MAX = 4096, 32768
 A 5 TB checkpoint from before failure domains needs several hundred thousand, too many to list in every round.
 """
 _PRIME = (1 << 31) - 1
+
+Barred = Mapping[int, Collection[tuple[int, str]]]
+"""By segment id, the index and address of each fragment that a node cannot store, since a bad inode is in its way."""
 
 
 class RepairJob(NamedTuple):
@@ -50,6 +53,7 @@ def assign(
     away: Container[int] = (),
     avoided: Container[str] = (),
     preferred: Container[str] = (),
+    barred: Collection[tuple[int, str]] = (),
 ) -> dict[int, str]:
     """Find a node for each fragment that is not `held`, in a domain that has fewer than `limit` of them.
 
@@ -61,7 +65,7 @@ def assign(
     used, assigned = Counter(domains[node] for node in held.values()), dict[int, str]()
     lacking = set(range(segment.width)) - held.keys()
     for index in sorted(lacking, key=lambda index: (index in readable, index in away, index not in damaged, index)):
-        taken = {*held.values(), *assigned.values()}
+        taken = {*held.values(), *assigned.values(), *(node for each, node in barred if each == index)}
         if free := [node for node in nodes if used.get(domains[node], 0) < limit and node not in taken]:
             free = [node for node in free if node not in avoided] or free
             choices = [node for node in free if node in preferred] or free
@@ -75,7 +79,9 @@ def _pick(segment: Segment, nodes: Sequence[str]) -> str:
     return min(nodes, key=lambda node: segment.id * zlib.crc32(node.encode()) % _PRIME)
 
 
-def assess(up: Sequence[NodeState], fragment_map: FragmentMap, no_room: Container[str] = ()) -> Health:
+def assess(
+    up: Sequence[NodeState], fragment_map: FragmentMap, no_room: Container[str] = (), barred: Barred | None = None
+) -> Health:
     """What a draining node holds can be read, but does not count as being in place.
 
     `no_room` has the addresses of the nodes that need what they have free for the next saves.
@@ -91,6 +97,11 @@ def assess(up: Sequence[NodeState], fragment_map: FragmentMap, no_room: Containe
         without_headroom = needy.among(staying).unplaceable([node for node in writable if node.address not in no_room])
         keeps = np.array([_keeps_headroom(segment, fragment_map) for segment in needy.segments], np.bool_)
         homeless = np.where(keeps & (needy.among(up).tolerances() > 0), without_headroom, homeless)
+    if barred:  # a place that is barred may be open to another index, so count the jobs that repair can really give out
+        (columns,) = np.nonzero([segment.id in barred for segment in needy.segments])
+        part = needy.only(columns)
+        plans = _plan(part, up, staying, staying, no_room=no_room, barred=barred)
+        homeless[columns] = part.among(staying).lacking() - [len(each.targets) for each in plans]
     return Health(tolerates, int(lacking.sum()), int(homeless.sum()))
 
 
@@ -107,6 +118,7 @@ def list_jobs(
     avoided: Container[str] = (),
     no_room: Container[str] = (),
     underfilled: Container[str] = (),
+    barred: Barred | None = None,
 ) -> list[tuple[str, RepairJob]]:
     """List the jobs, the least margin first, each with the address of the node that should do it."""
     staying, awaited = ([node for node in nodes if not node.is_draining] for nodes in (up, expected))
@@ -116,22 +128,37 @@ def list_jobs(
     parts = (
         fragment_map.only(needy[start : start + _SEGMENTS_AT_ONCE]) for start in range(0, len(needy), _SEGMENTS_AT_ONCE)
     )
-    needs = chain.from_iterable(
-        _needs(save, part, up, staying, awaited, avoided, no_room, underfilled) for part in parts
+    plans = chain.from_iterable(
+        _plan(part, up, staying, awaited, no_room, barred or {}, avoided, underfilled) for part in parts
     )
-    return list(islice(needs, JOBS_MAX))
+    jobs = (
+        (node, RepairJob(plan.margin, Fragment(save, plan.segment, index), plan.holders, plan.sound))
+        for plan in plans
+        for index, node in plan.targets.items()
+    )
+    return list(islice(jobs, JOBS_MAX))
 
 
-def _needs(
-    save: SaveId,
+class _Plan(NamedTuple):
+    segment: Segment
+    margin: int
+    targets: dict[int, str]
+    """The node that should make each fragment."""
+    holders: list[tuple[int, str]]
+    sound: list[str]
+
+
+def _plan(
     fragment_map: FragmentMap,
     up: Sequence[NodeState],
     staying: Sequence[NodeState],
     awaited: Sequence[NodeState],
-    avoided: Container[str],
     no_room: Container[str],
-    underfilled: Container[str],
-) -> Iterator[tuple[str, RepairJob]]:
+    barred: Barred,
+    avoided: Container[str] = (),
+    underfilled: Container[str] = (),
+) -> Iterator[_Plan]:
+    """Yield one plan for each segment."""
     down = [node for node in fragment_map.nodes if node not in up]
     addresses, reachable = (
         [fragment_map.places[node][0] for node in staying if node.is_writable],
@@ -148,21 +175,22 @@ def _needs(
     )
     for segment, margin, copies, damaged, in_place, hoped_for, readable, away in rows:
         held, limit = hoped_for if margin > 0 else in_place, fragment_map.limits[segment.width]
+        targets, bars = dict[int, str](), barred.get(segment.id, ())
         if len(readable | damaged.keys()) >= segment.k:
             # At full width, a damaged fragment is a duplicate. Rebuild it anyway, since readers are still sent to it.
             if len(held) >= segment.width:
-                targets = {index: node for index, node in damaged.items() if node not in unwritable}
+                targets = {i: node for i, node in damaged.items() if node not in unwritable and (i, node) not in bars}
             else:
                 # Replacing a damaged fragment where it lies takes no room.
                 nodes = roomy + [node for node in damaged.values() if node in no_room and node in addresses]
                 # With no margin left, speed comes first, and all nodes together are faster than the emptiest.
                 preferred = underfilled if margin > 0 else ()
-                place = partial(assign, segment, domains=domains, limit=limit, readable=readable, away=away)
+                place = partial(
+                    assign, segment, domains=domains, limit=limit, readable=readable, away=away, barred=bars
+                )
                 targets = place(held, damaged, nodes, avoided=avoided, preferred=preferred)
                 if no_room and not _keeps_headroom(segment, fragment_map):
                     targets |= place({**held, **targets}, damaged, addresses, avoided=avoided)
                 elif no_room and margin <= 0 and not targets:  # the room for saves gives way, by one fragment at a time
                     targets = dict(islice(place(held, damaged, addresses, avoided=avoided).items(), 1))
-            sound = [node for node in in_place.values() if node not in avoided]
-            for index, node in targets.items():
-                yield node, RepairJob(margin, Fragment(save, segment, index), copies, sound)
+        yield _Plan(segment, margin, targets, copies, [node for node in in_place.values() if node not in avoided])
