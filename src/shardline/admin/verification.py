@@ -64,13 +64,25 @@ class _Verifier:
         self._domains: dict[str, str] = {}
         self._unsettled: dict[Segment, dict[tuple[int, str], bool]] = {}
         """For each segment that is still in question, whether each copy that has been read is intact."""
+        self._silent: set[str] = set()
+        self._given_up: set[str] = set()
+        """The addresses of the silent nodes that this look does not ask again."""
+        self._on_trial: set[str] = set()
+        """Those that were silent, are asked again, and have yet to answer."""
 
     async def run(self) -> None:
-        """The collector goes on meanwhile, so a segment of which a copy has gone is located again."""
+        """The collector goes on meanwhile, so a segment of which a copy has gone is located again.
+
+        So is one with a silent node, or nodes that were restarted in turn would seem to have been away all at once.
+        """
         for look in range(_LOOKS):
             placements = (await self._leader.call(LocateAll(self._save), Placements)).placements
             nodes = (await self._leader.call(GetStatus(), Status)).nodes
             self._domains = {named(node.name, node.address): node.domain for node in nodes}
+            back = {node.address for node in nodes if node.up} & self._silent - self._on_trial
+            self._on_trial |= back
+            self._silent -= back
+            self._given_up = set(self._silent)
             if not look:
                 self._total = sum(each.segment.fragment_size * len(each.holders) for each in placements)
                 self._unsettled = {each.segment: {} for each in placements}
@@ -83,23 +95,28 @@ class _Verifier:
     async def _check(self, placement: Placement, is_last: bool) -> None:
         segment, findings, copies = placement.segment, self._findings, self._unsettled[placement.segment]
 
-        async def has_gone(index: int, node: str) -> bool:
-            if (address := split_named(node)[1]) in findings.silent or (index, node) in copies:
+        async def needs_another_look(index: int, node: str) -> bool:
+            if (address := split_named(node)[1]) in self._given_up or (index, node) in copies:
                 return False
+            if address in self._silent:
+                return True
             try:
                 request = Inspect(Fragment(self._save, segment, index))
                 reply = await self._leader.client.call(node, request, Inspected, silence_seconds=TRANSFER_SECONDS)
             except UnavailableError:
-                findings.silent.add(address)
-                return False
+                self._silent.add(address)
+                return True
+            self._on_trial.discard(address)
             if not reply.is_gone:
                 copies[index, node] = reply.is_intact
                 findings.bytes_read += segment.fragment_size
                 findings.damaged.update([] if reply.is_intact else [address])
             return reply.is_gone
 
-        if not any(await asyncio.gather(*starmap(has_gone, placement.holders))) or is_last:
+        if not any(await asyncio.gather(*starmap(needs_another_look, placement.holders))) or is_last:
             intact = [holder for holder in placement.holders if copies.get(holder)]
+            unread = (split_named(node)[1] for index, node in placement.holders if (index, node) not in copies)
+            findings.silent |= self._silent.intersection(unread)
             findings.lacking += segment.width - len({index for index, _ in intact})
             findings.tolerates = min(findings.tolerates, tolerance_of(segment.k, self._domains, intact))
             del self._unsettled[segment]
