@@ -5,6 +5,7 @@
 **Cause.** Nothing read the clock while plain values were searched for arrays and encoded.
 
 **Fix.** Both now read it at each item, and the save fails as it does when its copy overruns. What an adapter does in `adapt` still comes before the limit begins.
+**That part is open.** `test_a_save_whose_adapter_overruns_the_stall_limit_fails` shows it, and is expected to fail. Counting that time would only fail the save afterwards, since the adapters do not read the clock.
 
 **Test.** `tests/integration/save/test_long_values.py`.
 

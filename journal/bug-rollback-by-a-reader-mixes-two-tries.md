@@ -10,6 +10,7 @@ has made the restore since the saving launch joined. The leader fails a save or 
 
 A launch of another size does not count. An evaluator in rank 0's process would otherwise fail every later save, and at the time of the save it looks just like a rollback that the other ranks have yet to make.
 So a rollback that each rank makes through a launch of its own is still unseen, like one from memory.
+**That part is open.** `test_a_save_from_before_a_rollback_by_readers_of_one_rank_joins_none_from_after_it` shows it, and is expected to fail.
 
 **Tests.** `tests/integration/save/test_rollbacks.py`.
 

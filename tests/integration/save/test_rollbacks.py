@@ -90,3 +90,18 @@ def test_a_restore_reads_the_described_step_though_a_commit_has_retired_it(healt
         step, restored = job.restore_tensor(tensor_of(0))
         assert step == 1 and (restored == tensor_of(1)).all()
         eventually(lambda: len(healthy.stored_serials(run)) == 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A restore by a launch of another size goes unseen.")
+def test_a_save_from_before_a_rollback_by_readers_of_one_rank_joins_none_from_after_it(healthy: Cluster) -> None:
+    def begin(rank: int, seed: int) -> Any:
+        return job.ranks[rank].save(10, {"w": split(tensor_of(seed), rank, 2)})
+
+    with healthy.launch(run := secrets.token_hex(8), 2) as job:
+        job.commit(1)
+        first_try = begin(0, 100)
+        for _ in job.ranks:
+            with healthy.launch(run, 1, read_only=True) as reader:
+                reader.restore_tensor(tensor_of(1))
+        outcome = outcome_of([first_try, begin(1, 200)])
+    assert outcome.status != "committed"

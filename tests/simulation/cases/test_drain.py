@@ -110,3 +110,27 @@ def test_a_node_that_was_paused_when_its_drain_ended_keeps_its_files() -> None:
         assert fragments_on(cluster, "node0") == paths
 
     play(script, Shape(domains=3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A drain keeps each stripe's width, and no duplicate.")
+def test_a_drain_moves_a_duplicate_that_gives_a_margin() -> None:
+    """As above, and the domain of the draining node has an empty disk that could take its duplicates."""
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await duplicate_node0(cluster, history, "server3")
+        for name in ("coordinator0", "node1", "node2"):
+            cluster.kill(name)
+        cluster.nodes |= {"node1": "server0", "node2": "server3", "new": "server3"}
+        cluster.drives["new"] = Drive()
+        cluster.start_servers()
+        await asyncio.sleep(10)
+        margins.append(await ls(cluster))
+        await call(cluster, Drain("spare", True), Done)
+        await asyncio.sleep(20)
+        margins.append(await ls(cluster))
+        if await drained(cluster) != ["spare"] or margins[0] != [1, 1]:
+            pytest.fail("The scene is not as it was meant.")
+
+    margins: list[list[int | None]] = []
+    play(script, Shape(domains=3))
+    assert margins[1] == margins[0]
