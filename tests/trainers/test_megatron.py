@@ -109,6 +109,28 @@ def test_a_job_that_is_killed_with_one_of_its_hosts_resumes_from_its_snapshot(cl
     assert [(each.step, each.rescued) for each in cluster.listing("run")] == [(3, True), (6, False)]
 
 
+def test_a_run_resumes_from_its_imported_export(healthy: Cluster, four: MegatronJob, tmp_path: Path) -> None:
+    start(four, healthy, "exported", **SPLIT).train(1, 2, 3)
+    four.call("commit", 3)
+    losses = four.train(*LATER_STEPS)
+    shardline(healthy, "export", "exported", tmp_path / "backup", "--format", "dcp")
+    shardline(healthy, "import", tmp_path / "backup", "brought-back", "--step", 3, "--trust-pickle")
+    assert resume(four, healthy, "brought-back", **SPLIT) == losses
+
+
+def test_a_run_in_bf16_resumes_in_fp32_with_its_main_weights(healthy: Cluster, four: MegatronJob) -> None:
+    start(four, healthy, "to-fp32", bf16=True).train(1, 2, 3)
+    four.call("commit", 3)
+    _, *optimizer_state = four.call("embeddings")[0]
+    losses = four.train(*LATER_STEPS)
+    start(four, healthy, "to-fp32", site="restart", seed=2).call("warnings")
+    four.call("load_with_cast")
+    assert not any(four.call("warnings"))
+    for weights, *others in four.call("embeddings"):
+        assert np.array_equal(others, optimizer_state) and np.array_equal(weights, optimizer_state[-1])
+    assert four.train(*LATER_STEPS) == close_to(losses, 0.01)
+
+
 def test_a_checkpoint_of_megatron_is_imported_and_resumes(healthy: Cluster, four: MegatronJob, tmp_path: Path) -> None:
     four.call("build", **SPLIT)
     four.train(1, 2, 3)
@@ -223,25 +245,3 @@ def test_what_cannot_be_saved_in_place_is_refused(healthy: Cluster, four: Megatr
         with pytest.raises(RuntimeError, match=f"InvalidInputError: .*{complaint}"):
             four.call("save_unsupported", what)
         four.train(1)
-
-
-def test_a_run_resumes_from_its_imported_export(healthy: Cluster, four: MegatronJob, tmp_path: Path) -> None:
-    start(four, healthy, "exported", **SPLIT).train(1, 2, 3)
-    four.call("commit", 3)
-    losses = four.train(*LATER_STEPS)
-    shardline(healthy, "export", "exported", tmp_path / "backup", "--format", "dcp")
-    shardline(healthy, "import", tmp_path / "backup", "brought-back", "--step", 3, "--trust-pickle")
-    assert resume(four, healthy, "brought-back", **SPLIT) == losses
-
-
-def test_a_run_in_bf16_resumes_in_fp32_with_its_main_weights(healthy: Cluster, four: MegatronJob) -> None:
-    start(four, healthy, "to-fp32", bf16=True).train(1, 2, 3)
-    four.call("commit", 3)
-    _, *optimizer_state = four.call("embeddings")[0]
-    losses = four.train(*LATER_STEPS)
-    start(four, healthy, "to-fp32", site="restart", seed=2).call("warnings")
-    four.call("load_with_cast")
-    assert not any(four.call("warnings"))
-    for weights, *others in four.call("embeddings"):
-        assert np.array_equal(others, optimizer_state) and np.array_equal(weights, optimizer_state[-1])
-    assert four.train(*LATER_STEPS) == close_to(losses, 0.01)
