@@ -226,9 +226,9 @@ class LaunchState:
         launch, roster = self._launch, self._membership.digest
         if launch is None or launch.roster is not None or roster is None or self._why_fenced():
             return
-        complete = partial(rules.complete_launch, token=launch.token, roster=roster, marks=self._membership.marks())
+        token, marks = launch.token, self._membership.marks()
         with contextlib.suppress(LaunchError):  # fenced meanwhile, which the view will say
-            await self._records.update(self._id.run, complete)
+            await self._records.update(self._id.run, lambda run: rules.complete_launch(run, token, roster, marks))
 
     async def _settle_pins(self) -> None:
         token = self._id.token
