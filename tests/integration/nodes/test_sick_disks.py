@@ -38,10 +38,8 @@ class Disks:
         self._switches = {name: cluster.local.dir / f"{name}.ailment" for name in ailments}
         self.heal()
         for name, switch in self._switches.items():
-            cluster.local.process(name).argv[1:3] = [
-                str(Path(__file__).parents[2].joinpath("support", "sick_node.py")),
-                str(switch),
-            ]
+            argv, script = cluster.local.process(name).argv, Path(__file__).parents[2] / "support" / "sick_node.py"
+            argv[1 : argv.index("node")] = [str(script), str(switch)]
             cluster.local.kill(name)
         eventually(lambda: sum(not node.up for node in cluster.status().nodes) == len(ailments))
         for name in ailments:
