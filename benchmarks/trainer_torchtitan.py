@@ -23,7 +23,8 @@ from typing import Any
 from shardline.local import LocalStore
 from shardline.rpc.host_channel import stop_agent
 
-sys.path.append(str(Path(__file__).parents[1] / "tests"))  # It has what makes torchtitan run on the CPU.
+# These have what makes torchtitan run on the CPU.
+sys.path.extend(str(Path(__file__).parents[1] / each) for each in ("tests", "tests/support"))
 from trainers.torchtitan_jobs import Job, digest_of, record
 
 INTERVAL = 2

@@ -86,8 +86,9 @@ class _Snapshots:
                     asked[event.launch] = event.at
                 case record.Flushed(exit_code=0) if snapshot := self._newest(event.launch, asked[event.launch]):
                     yield _Claim("flush", snapshot, event.at, "`flush` had succeeded", event.at)
-                case record.Finished(error="") if snapshot := self._newest_heard_by(event):
-                    yield _Claim("told", snapshot, event.at, "`close` had returned", -inf)
+                case record.Finished() if not event.error or self._tells_of_a_skip(event):
+                    if snapshot := self._newest_heard_by(event):
+                        yield _Claim("told", snapshot, event.at, "`close` had told of no loss of it", -inf)
 
     def _newest(self, launch: int, before: float) -> Save | None:
         """Return the newest snapshot that was held, or staged with no mirror asked for, and not rolled back."""

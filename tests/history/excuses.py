@@ -13,6 +13,9 @@ from history import record
 from history.record import Entry
 
 CATALOG_FAULTS = ("empty catalog", "old catalog")
+NO_WITNESSES = "needs a record copy on witnesses"
+_NODES_PAUSED_SECONDS = 20.0
+"""An outage of anything else begins with a pause of most nodes, of up to 11 s. The leader must then hear them again."""
 
 
 @dataclass
@@ -27,8 +30,12 @@ class Excuses:
         self.used = Counter[str]()
         self._troubles = _find_troubles(history)
         faults = (each for each in history if isinstance(each, record.Fault | record.Lifted))
-        self._outage_edges = [each.at for each in faults if each.kind == "outage"]
-        """The beginnings and ends in turn, since those faults never overlap."""
+        edges = [each for each in faults if each.kind == "outage"]  # they never overlap, so they begin and end in turn
+        ends = [*(each.at for each in edges[1::2]), inf]
+        self._without_nodes = [
+            (each.at, end if each.target.endswith("nodes") else min(end, each.at + _NODES_PAUSED_SECONDS))
+            for each, end in zip(edges[::2], ends, strict=False)
+        ]
         self._first: float = history[0].at if history else 0
         self._last: float = history[-1].at if history else 0
 
@@ -43,8 +50,7 @@ class Excuses:
 
     def too_few_witnesses(self, text: str, began: float, ended: float) -> bool:
         """Whether such a call was refused for lack of witnesses while most nodes were taken away."""
-        spans = zip(self._outage_edges[::2], [*self._outage_edges[1::2], inf], strict=False)
-        holds = "needs a record copy on witnesses" in text and any(a < ended and began < b for a, b in spans)
+        holds = NO_WITNESSES in text and any(a < ended and began < b for a, b in self._without_nodes)
         return self.allow("rewind with too few witnesses", holds)
 
     def lost_catalog(self, began: float, ended: float) -> bool:

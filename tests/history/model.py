@@ -10,7 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 from history import record
-from history.excuses import CATALOG_FAULTS, Excuses
+from history.excuses import CATALOG_FAULTS, NO_WITNESSES, Excuses
 from history.record import Entry, Launch
 
 REFUSALS = ("InvalidInputError", "RefusedError")
@@ -214,6 +214,9 @@ class Model:
                 self.rewinds_of[event.run].append(self._operators[-1])
             case record.Rewound():
                 self._operators[-1].ended = event
+                # The repetition of a rewind that has happened changes no latest step, so it never gets this refusal.
+                if event.exit_code == EXIT_REFUSED and NO_WITNESSES in event.text:
+                    self._operators[-1].is_refused = not self._operators[-1].overwrite
                 self._operators[-1].known = inf if event.exit_code else event.at
 
     def save_of(self, event: record.Saving | record.Refused | record.Returned | record.Staged | record.Decided) -> Save:

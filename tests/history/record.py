@@ -125,7 +125,7 @@ class Saving(OfSave):
     """Whether the program has not looked at the save before. It then cannot know `busy`, and says yes."""
     is_snapshot: bool = False
     may_lack_an_arena: bool = False
-    """Two of the rank's snapshots had no outcome yet, or the mirror of its last whole one had failed."""
+    """The rank has begun three snapshots. Two had no outcome yet, or the mirror of its last whole one had failed."""
     is_behind_others: bool = False
     """Whether any save or snapshot of the rank still had no outcome. For a save, `busy` leaves snapshots out."""
 

@@ -30,7 +30,7 @@ class SnapshotRank(Rank):
         Path("/proc/self/comm").write_text(self._name)
         super().__init__(launch, rank, line)
         self._meddler, self._state = Meddler(random.Random(launch.seed - rank)), self._new_state()
-        self._rollbacks = self._failures = 0
+        self._rollbacks = self._failures = self._snapshots = 0
         self._unheard: list[tuple[Save, record.Saving]] = []
         self._last_commit: int | None = None
         self._last_whole: str | None = None
@@ -135,6 +135,8 @@ class SnapshotRank(Rank):
         statuses = [status_of(save) for save, _ in self._unheard]
         last_whole = [self._last_whole, *(each for each in statuses if each in record.WHOLE)][-1]
         call.may_lack_an_arena = statuses.count(None) >= 2 or (self._launch.mirror and last_whole == "staged")
+        call.may_lack_an_arena &= self._snapshots >= 3  # it takes one for each arena
+        self._snapshots += is_snapshot
         self._note(call)
         self._meddler.next, began = copying, self._stopwatch.seconds
         with self._refusable(step, [], rollbacks):

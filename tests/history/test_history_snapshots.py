@@ -29,6 +29,12 @@ class Snapshots(Story):
         self.add(*(record.Saving(launch, rank, step, False, is_snapshot=True) for rank in range(ranks)))
         return self.add(*(record.Decided(launch, rank, step, status) for rank in range(ranks)))
 
+    def snapshot_in_vain(self, step: int) -> Self:
+        """It is skipped, and `close` raises for it."""
+        self.add(*(record.Saving(1, rank, step, True, is_snapshot=True) for rank in RANKS))
+        self.add(*(record.Decided(1, rank, step, "skipped") for rank in RANKS))
+        return self.add(record.Finished(1, 0, f"The last snapshot, of step {step}, did not commit (skipped)."))
+
     def die(self) -> Self:
         return self.add(record.Gone(1, 0))
 
@@ -92,6 +98,8 @@ STORIES = {
     "a skip with nothing in flight": ("skip", Snapshots().snapshot(1, 3, "skipped")),
     "a save that is skipped for a snapshot": ("skip", Snapshots().save(1, 3, ("skipped",) * 2)),
     "a close that commits nothing": ("told", Snapshots().add(record.Finished(1, 0)).restart(1)),
+    "a close that tells of a skip": ("", Snapshots().snapshot_in_vain(3).restart(2)),
+    "a close that tells of a skip, and commits nothing": ("told", Snapshots().snapshot_in_vain(3).restart(1)),
     "a close that raises for no cause": ("errors", Snapshots().add(record.Finished(1, 0, "not saved"))),
     "a flush that the loss of both hosts undoes": (
         "flush",

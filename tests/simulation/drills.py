@@ -6,12 +6,13 @@ not. snapshot_checks.py judges what the restart has resumed from, and this file 
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from random import Random
 
 from shardline.admin.client import until_committed
-from shardline.agent.save.state import StateOnHost
+from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
 from shardline.limits import SNAPSHOT_KEPT_SECONDS
@@ -334,12 +335,11 @@ class Drill:
         for host, launch in everywhere:
             for part in (each for each in launch.saves.parts() if each.attempt.is_snapshot):
                 copies = (each for _, other in everywhere if other.id == launch.id for each in other.saves.parts())
-                ranks = {
-                    rank
-                    for each in copies
-                    if each.attempt == part.attempt and each.state is not StateOnHost.STAGING and not each.is_unusable
-                    for rank in each.stagings
-                }
+                whole = [each for each in copies if each.attempt == part.attempt]
+                whole = [each for each in whole if each.state is not StateOnHost.STAGING]
+                ranks = {rank for each in whole if not _is_damaged(each) for rank in each.stagings}
+                damaged = Counter(rank for each in whole if _is_damaged(each) for rank in each.stagings)
+                ranks |= {rank for rank, count in damaged.items() if count > 1}  # no host can bring a third copy
                 member = next(iter(launch.workers.values())).member
                 idle_seconds = cluster.processes[f"agent@{host}"].now() - launch._last_worker_left
                 kept_seconds = max(member.save_deadline, SNAPSHOT_KEPT_SECONDS) + _ABANDON_SECONDS
@@ -388,6 +388,10 @@ class Drill:
     def _fail(self, what: str, detail: str) -> None:
         self._cluster.violate("progress", what, detail)
         raise _FailedError
+
+
+def _is_damaged(part: HostSaveState) -> bool:
+    return part.failure is not None and "Its copy in memory is damaged" in part.failure.outcome.reason
 
 
 async def _drill(progress: Progress, plots: int) -> None:

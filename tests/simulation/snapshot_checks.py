@@ -35,6 +35,7 @@ def check_skip(cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[
         # One arena has the newest held snapshot, so it takes two more that have no outcome, or whose mirrors failed.
         whole = [each.status for each in calls if each.status in _WHOLE]
         is_crowded = len(in_flight) >= _ARENAS - 1 or (is_mirrored and whole[-1:] == ["staged"])
+        is_crowded &= _count_needed(calls[:-1], in_flight, is_mirrored) >= _ARENAS
         if all(each.is_snapshot for each in in_flight) and not is_crowded:
             cluster.violate("safety", "save skipped for a snapshot", f"rank {calls[-1].rank} had an arena for it")
     elif not in_flight:
@@ -42,6 +43,13 @@ def check_skip(cluster: Cluster, calls: Sequence[SaveCall], in_flight: Sequence[
         last = next(each for each in reversed(calls) if each.status in _WHOLE)
         if not cluster.excuses("skip after a mirror that failed", is_mirrored and last.status == "staged"):
             cluster.violate("progress", "needless skip", f"rank {last.rank} had heard every outcome, and {last}")
+
+
+def _count_needed(calls: Sequence[SaveCall], in_flight: Sequence[SaveCall], is_mirrored: bool) -> int:
+    """How many arenas a rank may need: for its newest held snapshot, for those since, and for any with no outcome."""
+    best = ("held",) if is_mirrored else _WHOLE
+    newest = max((number for number, each in enumerate(calls) if each.status in best), default=0)
+    return len(in_flight) + sum(each.status in _WHOLE for each in calls[newest:])
 
 
 def check_close(cluster: Cluster, calls: Sequence[SaveCall], restores: int, error: Exception | None) -> None:
@@ -199,7 +207,9 @@ class SnapshotChecks:
         copies = min(len(old.hosts), 2 if call.status == "held" else 1)
         holders = (self._copies[old.name, call.attempt, rank].keys() for rank in range(old.world_size))
         most_lost = max(len(lost & each) for each in holders)
+        said = (text for time, _, text in cluster.trace if began <= time <= restore.ended)
         is_kept = self._kept_until.get((old.run, version.step), -math.inf) >= began
+        is_kept = is_kept and any(f"An operator has kept step {version.step} " in text for text in said)
         unable_seconds = _SAMPLE_SECONDS * len(_between(self._cannot_commit, began, restore.ended))
         return (
             cluster.excuses("every copy of a part lost or out of reach", most_lost >= copies)
@@ -212,7 +222,9 @@ class SnapshotChecks:
         stopping = {agent.machine for agent in self._cluster.told_to_stop} & old.hosts
         waits = [(old.failed - _PROMISED_SILENCE_SECONDS, restore.ended, {each}) for each in stopping]
         for each in (each for each in self._history.restores if each.launch.run == old.run and each.launch is not old):
-            waits.append((each.began, min(each.ended, restore.ended), each.launch.hosts))
+            # A restore that never returned has no end, and may be far older than the snapshot.
+            since = max(each.began, old.failed - _PROMISED_SILENCE_SECONDS)
+            waits.append((since, min(each.ended, restore.ended), each.launch.hosts))
         return any(
             _SAMPLE_SECONDS * sum(since <= at <= until and not waiting & cut for at, cut in self._unreachable[host])
             >= _SILENCE_SECONDS

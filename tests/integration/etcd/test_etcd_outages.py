@@ -65,6 +65,8 @@ def test_a_member_that_is_gone_for_good_is_started_on_an_empty_directory(members
     latest = write(members, b"without B")
     members.kill(C)
     assert_all_wait_for(members, C, B)
+    with pytest.raises(AssertionError, match="in vain"):  # no length of silence may let it vote
+        wait_for(lambda: runs_etcd(members, B), 8)
     swap_disk(members, C, "empty")
     members.start(C)
     members.await_serving(*EVERYONE)

@@ -71,7 +71,7 @@ def run(monkeypatch: pytest.MonkeyPatch) -> Iterator[Run]:
 
 
 class Waiter:
-    let_in_at, moves_from = 0.0, float("inf")
+    let_in_at = moves_from = 0.0
 
     async def send(self, _: Message) -> None:
         pass
@@ -80,7 +80,8 @@ class Waiter:
         return False
 
     def bytes_moved(self) -> int:
-        return int(max(time.monotonic() - self.moves_from, 0) * MIB / 32)
+        """It never crawls on average, as when a host freezes after a burst. So only `idle_seconds` shows a pause."""
+        return int(time.monotonic() * MIB)
 
     def idle_seconds(self) -> float:
         return 0 if time.monotonic() > self.moves_from else time.monotonic() - self.let_in_at

@@ -252,7 +252,7 @@ def test_snapshots_whose_copies_differ_stop_the_job_and_close_says_so(healthy: C
 
     job = healthy.launch("differing", 2)
     for save in [take(ckpt, 1) for ckpt in job.ranks]:
-        save.wait(PATIENCE)
+        assert save.wait(PATIENCE)._status == "failed"  # reading `status` would count as handling the failure
     for ckpt in job.ranks:
         with pytest.raises(NotSavedError, match="same everywhere"):
             ckpt.close()
