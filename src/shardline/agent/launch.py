@@ -8,7 +8,7 @@ from shardline.agent.reach import NodeReach
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import WorkerChannel
-from shardline.errors import AuthenticationError, InternalError, ShardlineError, VersionError
+from shardline.errors import AuthenticationError, CatalogLostError, InternalError, ShardlineError, VersionError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
 from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
@@ -104,10 +104,10 @@ class HostLaunch:
 
     async def run(self) -> None:
         """Return once the workers have gone, their saves and snapshots are over, and the coordinator knows."""
-        self._background.spawn(self._report_status_forever())
-        self._background.spawn(self._keep_watching())
-        self._background.spawn(self._reach.run(self._nodes_in_doubt))
-        self._background.spawn(self._context.leader.send_heartbeats(self._hold_seconds))
+        self._background.keep_running(self._report_status_forever)
+        self._background.keep_running(self._keep_watching)
+        self._background.keep_running(lambda: self._reach.run(self._nodes_in_doubt))
+        self._background.keep_running(lambda: self._context.leader.send_heartbeats(self._hold_seconds))
         while not await self.changed.until(self._is_finished, _LINGER_SECONDS):
             self._fail_stranded_saves()
 
@@ -134,7 +134,7 @@ class HostLaunch:
         upload = self.view.upload if self.view else None
         accepted = upload.attempt if upload and not upload.attempt.is_snapshot else None
         # Only a rewind ends a whole snapshot at once. Any other restore leaves it until some rank's call has returned.
-        pins = [pin for pin in self.view.pins if pin.number == number] if self.view else []
+        pins = [pin for pin in self.view.pins if pin.answers(number)] if self.view else []
         spares_snapshots = any(pin.is_fruitless or not pin.is_rewind for pin in pins)
         undone = (part for part in self.saves.own.values() if not (spares_snapshots and part.status))
         return any(worker.member.rank in part.stagings and part.attempt != accepted for part in undone)
@@ -155,7 +155,7 @@ class HostLaunch:
     async def _report_status_forever(self) -> None:
         while True:
             await self._has_news.wait()
-            await wait_for_event(self._has_urgent_news, _LINGER_SECONDS)
+            await wait_for_event(self._has_urgent_news, self._pause(_LINGER_SECONDS))
             self._has_news.clear()
             self._has_urgent_news.clear()
             self._is_reporting, began = True, clock.now()
@@ -256,7 +256,7 @@ class HostLaunch:
             except Exception as error:
                 self._note_trouble(error)
                 time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
-                await asyncio.sleep(RETRY_SECONDS)
+                await asyncio.sleep(self._pause(RETRY_SECONDS))
             self._seconds_counted += min(clock.now() - asked_at, 2 * hold) if time_counts else 0
             self.changed.fire()
 
@@ -269,6 +269,10 @@ class HostLaunch:
     def _hold_seconds(self) -> float:
         """Large jobs use longer polls, so that the coordinator's idle load stays the same."""
         return _HOLD_SECONDS * max([1, *(each.member.world_size / 3072 for each in self.workers.values())])
+
+    def _pause(self, seconds: float) -> float:
+        """A lost catalog waits for an operator, whose commands must get through among the calls of all hosts."""
+        return self._hold_seconds() if isinstance(self.trouble, CatalogLostError) else seconds
 
     def _must_report_again(self, old: LaunchView | None) -> bool:
         if (view := self.view) is None:
