@@ -30,6 +30,7 @@ from shardline.format.segments import Segment
 from shardline.limits import NODE_POLL_SECONDS
 from shardline.protocol.listing import pack_holding
 from shardline.protocol.node_api import Rebuild
+from shardline.rpc.config import split_named
 from shardline.runtime import clock
 from shardline.storage.placement import Stripe, placement_order
 
@@ -69,9 +70,9 @@ class Store:
     def run(self, name: str) -> Run:
         return self.runs[name]
 
-    async def call(self, node: str, request: Rebuild, *_: object, **__: object) -> None:
-        segment, ends = request.fragment.segment, []
-        sources = [source for _, source in request.holders[: segment.k]]
+    async def call(self, address: str, request: Rebuild, *_: object, **__: object) -> None:
+        (node, _address), segment, ends = split_named(address), request.fragment.segment, []
+        sources = [split_named(source)[0] for _, source in request.holders[: segment.k]]
         uses = [(source, "out", segment.fragment_size) for source in sources]
         for name, way, size in [*uses, (node, "in", segment.k * segment.fragment_size)]:
             link = self.domains[name], way

@@ -340,3 +340,44 @@ One drill now lets its copies differ, and the bug is caught within ten faults. A
 In seed 14004238 the store committed a killed job's snapshot at its second try, within the 10 s in which a check allows only two writes to the catalog. The rescue was right, so the check was wrong to call that store idle.
 Our first replacement watched for 10 s more. A second reader showed that it let a planted fight of 19 s pass, and proposed to allow only the rescue's own writes.
 The check now subtracts four writes for each rescue that commits in those 10 s. In that seed it fails on a planted write every second, and on one every 3 s.
+
+## The changes since 9c4015d
+
+A second reader, who wrote none of them, read every change to a test, check or excuse that existed on 9c4015d. Each `bug-*.md` has its author's reasons.
+"Narrowed" means that the change was needed but allowed more than it had to, and that the reader has made it stricter. Nobody else has read those edits.
+
+| Change | Why the old one had to go | Verdict |
+|---|---|---|
+| `test_etcd_outages.py`: the tests of the shortcut | They required a member to vote while another was silent, which an old disk can do too. | Narrowed. The faults are the same, and all three members must now have the write. But the new tests looked only once at a member that waits, so one now watches it for 8 s. |
+| `test_imports.py`: more than 36 puts | With three nodes lost, 36 is the right number. | As strict. The count was there to show that segments were given up, and nine distinct segments show that directly. |
+| `test_node_registry.py`: the oracle of `unplaceable` | It counted two copies of one fragment as two places. | Accepted. It still demands equality. With duplicates it takes the product's choice of copies, whose validity and size the same test checks by brute force. It does not check that this choice leaves the most room. |
+| `test_cloned_store.py`: `--force` lists no deletion | A commit that only a left-out node knows must be listed. | As strict. The list is exact, and the plan still takes nothing from that node. |
+| `test_stuck_commits.py`: a restart goes back after 35 s | That was the loss of a held snapshot. | Stricter, with a bound on both sides. The four delays tested a sampling of the check that is gone. |
+| The drill "host and partner": 15 s from the restart | Silence before a restore must not count. | As strict as that rule allows. The store needs 10 of the 15 s. |
+| The drill "memory given back" (seed 41003614) | A damaged mirror is no copy, and the silent host may return. | Narrowed. It left out every copy that the agent had given up for any reason. It now leaves out only a damaged one, and not if both copies of the part are damaged. |
+| Simulator: "every copy of a part lost or out of reach" | It counted any two hosts, and silence before the restore. | Narrowed. The new one counted from the start of any other restore of the run, so one that never returned let faults from long before the snapshot count. As before, nothing counts until 10 s before the job's failure. |
+| Simulator: "snapshot would replace a kept step" | It rested on the leader's word alone. | Narrowed. The new one also held if the step was kept only after the restore, or if the job could overwrite it. It now needs both the catalog's list and the refusal. |
+| Both checkers: full disks for five minutes | Two ailing domains at any moment were an excuse. | Stricter. Two sick domains are still enough, however many others are well. |
+| Simulator: no excuse for an arena that a save took, a lost catalog, a restore of a missing step or a late rank's admission, and no replacing of a step that was kept after a rewind | Each hid a bug. | Stricter. |
+| Both checkers: a save may be skipped for snapshots | Never skipping it lost the held snapshot. | Narrowed. Two snapshots in flight, or one failed mirror, were enough even with an arena free. There must now be three snapshots that can need one. |
+| The planted bug `save-skipped-for-snapshots` | Its line is gone, and its behaviour is now partly right. | Accepted. It skips a save that has a free arena. |
+| Simulator: `close` after a skipped snapshot | It accepted silence. | Stricter. |
+| History checker: `close` may raise for a skipped snapshot | That error is now right. | Narrowed. The error also lifted the claim that `close` has committed the newest whole snapshot. That claim holds again, and two stories show it. |
+| Simulator: a snapshot may commit after a restore that raised | Discarding it was the bug. | As strict. A commit after a restore that returned on any rank is still a violation. |
+| History checker: a rewind may be refused for lack of witnesses (new) | 9c4015d refused it too, but no fault had taken most nodes away. The refusal costs only time, and limits.md now states it. | Narrowed. It held throughout outages that spare the nodes, and now covers only their opening pause. An operator's rewind that is refused so, without `overwrite`, must also have no effect. Five stories show both. |
+| History checker: paused hosts need 5 s, and paused nodes or a save that fenced nobody excuse nothing | They hid lost snapshots. | Stricter. |
+| Simulator's auditor: `rm` beside a stuck commit | That `rm` used to wait, and its checkpoint is not one that the commit retires. | As strict. What the commit retires is protected as before. |
+| `test_links.py`: `Waiter.bytes_moved` | Admission now asks for it. | Narrowed. A frozen host also crawled, so its test no longer depended on `idle_seconds`. The stand-in now never crawls, like the simulator's. |
+| `intruder.py`, `test_fuzz.py`, `test_security.py`, `test_tls.py`, `test_recover.py`: tags and write keys | The protocol has changed. | As strict. Every frame that is sent after a handshake has valid tags, so it still reaches the parser and the handler. A job may now `Ping` a node, which hosts need. |
+| `test_copies.py` and `test_snapshots.py`: copies that differ | They expected a blend to commit, or a snapshot to be held that could not commit. | Stricter, but one had dropped its assertion on the outcome. It now requires "failed". |
+| The tests of a save with no arena, and two of `flush` | They demanded that a save takes a needed arena. | As strict. The scenes are kept, and a new one has the old race. |
+| `test_snapshots.py`: a restore that raised, and the warning of `close` | They expected the loss, and a warning alone. | As strict. The error is still demanded where a rank has returned, and `test_closing.py` has the unread skip. |
+| `test_monitoring.py`: a failed commit is counted | Its way to make one fail was a bug. | As strict. The count must equal that in the log. |
+| `test_node.py`: a shortage in `inspect` | "Not intact" was a wrong answer. | Stricter. |
+| One thread for each gloo group | The race is in torch. | Accepted. No assertion has changed, but no test has torch's two threads any more. |
+| `test_sharing.py`, `test_planner.py`, `test_many_names.py`, `test_rebuild.py`, `test_placement.py`, `test_node_health.py`, the simulator's worker, network and etcd, and the planted `restart-does-not-wait` | Signatures, addresses and lines have changed. | The same assertions. |
+
+Two older excuses of the history checker are wider than the store now needs, and were left, since there was no time for the long runs that narrowing them needs.
+A snapshot may be skipped if a later save may have taken its arena, and any lost catalog excuses a lost snapshot.
+
+Two benchmarks had to follow, with the same measurements and limits: `repair.py` reads named addresses, and `trainer_torchtitan.py` has `tests/support` on its path.
