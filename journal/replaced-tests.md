@@ -374,6 +374,7 @@ A second reader, who wrote none of them, read every change to a test, check or e
 | `test_snapshots.py`: a restore that raised, and the warning of `close` | They expected the loss, and a warning alone. | As strict. The error is still demanded where a rank has returned, and `test_closing.py` has the unread skip. |
 | `test_monitoring.py`: a failed commit is counted | Its way to make one fail was a bug. | As strict. The count must equal that in the log. |
 | `test_node.py`: a shortage in `inspect` | "Not intact" was a wrong answer. | Stricter. |
+| `test_snapshots_mended.py`: the stand-in for `Records.update` | It crashed on a change that is a `partial`. | Mended by the reader, with the same assertions. |
 | One thread for each gloo group | The race is in torch. | Accepted. No assertion has changed, but no test has torch's two threads any more. |
 | `test_sharing.py`, `test_planner.py`, `test_many_names.py`, `test_rebuild.py`, `test_placement.py`, `test_node_health.py`, the simulator's worker, network and etcd, and the planted `restart-does-not-wait` | Signatures, addresses and lines have changed. | The same assertions. |
 

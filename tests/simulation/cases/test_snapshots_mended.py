@@ -558,7 +558,7 @@ def test_the_leader_does_not_open_a_snapshot_again_whose_commit_has_yet_to_hear_
     """A save closes the snapshot in the catalog and fails, all while the snapshot's commit waits for the run's lock."""
 
     async def close_first(records: Records, name: str, change: Callable[[Run], object]) -> object:
-        if change.__qualname__.startswith("commit.") and not closed:
+        if getattr(change, "__qualname__", "").startswith("commit.") and not closed:
             closed.append(name)
             await update(records, name, lambda run: setattr(run.launches[-1], "open", None))
             await asyncio.sleep(1)
