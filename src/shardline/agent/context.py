@@ -35,6 +35,8 @@ class AgentContext:
         self.coding_buffers = coding_buffers()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
+        self.another_run_saves: Callable[[str], bool] = lambda _: False
+        """Whether a job of another run than this one has workers on this host, and may save."""
         self._background = TaskScope()
 
     @property

@@ -11,7 +11,7 @@ from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import AuthenticationError, InternalError, ShardlineError, VersionError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.timeline import NAME_LENGTH_MAX
-from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS
+from shardline.limits import MIB, RETRY_SECONDS, SILENT_WORKER_SECONDS, SNAPSHOT_KEPT_SECONDS, STRANDED_KEPT_SECONDS
 from shardline.protocol.agent_api import Contents, Decided, Fenced, LaunchNews, Resolve
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -88,6 +88,8 @@ class HostLaunch:
         self._last_worker_left = clock.now()
         self._seconds_counted = 0.0
         """How much time has counted against the launch's snapshots since its last worker left this host."""
+        self._seconds_stranded = 0.0
+        """The time in which the store served this host, but not others that a held snapshot needs."""
 
     def present(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if not worker.member.left]
@@ -122,7 +124,7 @@ class HostLaunch:
 
     def remove(self, worker: Worker) -> None:
         worker.member.left, worker.restore = True, None
-        self._last_worker_left, self._seconds_counted = clock.now(), 0.0
+        self._last_worker_left, self._seconds_counted, self._seconds_stranded = clock.now(), 0.0, 0.0
         self.report_status(urgently=not self.present())
 
     def stage(self, worker: Worker, staging: Staging, trouble: Exception | None = None) -> None:
@@ -243,11 +245,12 @@ class HostLaunch:
             watch.untold_seconds = 0 if self._untold_since is None else clock.now() - self._untold_since
             if old and old.upload:
                 watch.uploaded = old.upload.serial, self.saves.bytes_uploaded(old.upload)
-            asked_at, time_counts = clock.now(), False
+            asked_at, time_counts, is_stranded = clock.now(), False, False
             try:
                 watched = await self._context.leader.call(watch, Watched, held_seconds=hold)
                 self.view, self._partner, self.trouble = watched.view or old, watched.partner, None
                 answered_at, time_counts = watched.answered_at, watched.time_counts and not self._reach.is_cut_off
+                is_stranded = watched.is_stranded
                 if watched.view:
                     self._take_news(old, watched.view)
                 self.act()
@@ -257,7 +260,9 @@ class HostLaunch:
                 self._note_trouble(error)
                 time_counts = isinstance(error, AuthenticationError | VersionError)  # it serves, but never this agent
                 await asyncio.sleep(RETRY_SECONDS)
-            self._seconds_counted += min(clock.now() - asked_at, 2 * hold) if time_counts else 0
+            seconds = min(clock.now() - asked_at, 2 * hold) if time_counts else 0
+            self._seconds_counted += 0 if is_stranded else seconds
+            self._seconds_stranded += seconds if is_stranded else 0
             self.changed.fire()
 
     def _nodes_in_doubt(self) -> NodeSet | None:
@@ -324,7 +329,10 @@ class HostLaunch:
         parts, left = self.saves.parts(), self._last_worker_left
         # A snapshot's commit begins only when the workers have gone, and an outage of the store does not count.
         patience = max([SNAPSHOT_KEPT_SECONDS, *(each.member.save_deadline for each in self.workers.values())])
-        if any(part.attempt.is_snapshot for part in parts) and self._seconds_counted < patience:
+        # Nor does an outage of other hosts. But those may be lost, so it does once the memory is wanted, or in the end.
+        counts_all = self._seconds_stranded > STRANDED_KEPT_SECONDS or self._context.another_run_saves(self.id.run)
+        seconds = self._seconds_counted + (self._seconds_stranded if counts_all else 0)
+        if any(part.attempt.is_snapshot for part in parts) and seconds < patience:
             return False
         last_hope = max([left, *(part.deadline for part in parts if not part.attempt.is_snapshot)])
         is_settled = not parts and not self._has_news.is_set() and not self._is_reporting

@@ -16,6 +16,8 @@ from shardline.runtime.tasks import run_all
 
 _PAUSE_SECONDS = 2.0
 _NODES_ASKED = 8
+_PADDING_BYTES = 10_000
+"""More than a jumbo frame. A path with a wrong MTU carries small requests, and no checkpoint."""
 
 
 class NodeReach:
@@ -34,7 +36,7 @@ class NodeReach:
 
     async def _answers(self, node: str) -> bool:
         try:
-            await self._client.call(node, Ping(), Done)
+            await self._client.call(node, Ping(bytes(_PADDING_BYTES)), Done, into=memoryview(bytearray(_PADDING_BYTES)))
         except ShardlineError:
             return False
         return True

@@ -77,6 +77,12 @@ class Agent:
             for name, launch in self._launches.items()
             if name != own
         )
+        self._context.another_run_saves = lambda run: any(
+            not worker.member.read_only
+            for name, launch in self._launches.items()
+            if name.run != run
+            for worker in launch.present()
+        )
 
     def stop(self) -> None:
         """Have `run` return once nothing would be lost. The newest snapshot is committed first."""

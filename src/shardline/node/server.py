@@ -138,6 +138,9 @@ class Node:
             case api.DropDuplicates():
                 async with sending_keepalives(connection, is_stuck=self._monitor.has_stuck_write):
                     await self._drop_duplicates(request)
+            case api.Ping(padding) if padding:
+                await connection.send(Done(), memoryview(padding))
+                return None
             case api.GetRecordCopies():
                 return api.RecordCopies(list(self._disk.record_copies.values()))
             case api.GetOrigin():

@@ -306,7 +306,12 @@ class LaunchView(msgspec.Struct):
     is_forgotten: bool = False
     """The catalog has no record of the launch, so it can pin nothing for a restore."""
     barred_sequence: int = 0
-    """The newest snapshot would replace a kept step. An agent that must stop does not wait for it or for older ones."""
+    """An agent that must stop does not wait for this snapshot or for older ones.
+
+    It would replace a kept step, or it waits for silent hosts.
+    """
+    summons: int = 0
+    """A change ends the hosts' held calls, so that their next ones tell somebody who waits that they have no news."""
     hindrance: str = ""
     """What the restore in `awaits_upload` waits for, unless that is making progress."""
 
@@ -320,6 +325,8 @@ class Watched(Message):
     """By the leader's clock."""
     time_counts: bool = False
     """Whether the store is serving, while nobody waits for the launch's snapshots and their commit gets no further."""
+    is_stranded: bool = False
+    """A held snapshot needs other hosts, which do not reach the store."""
 
 
 class GetUploadAssignment(Message):

@@ -124,6 +124,9 @@ class RecordCopies(Message):
 class Ping(Message):
     """Answered by `Done`, without a look at the disk."""
 
+    padding: bytes = b""
+    """It comes back as the answer's payload, which shows that large packets pass both ways."""
+
 
 class Cursor(msgspec.Struct, frozen=True, array_like=True):
     """How much of a node's index a leader has heard. The leader only hands it back."""

@@ -49,7 +49,7 @@ def test_a_snapshot_with_a_damaged_mirror_is_kept_while_the_host_of_that_part_ma
             assert await restored_step(cluster, history) == 2
         else:
             await Drill(cluster, history, MODEL).run([])  # its check of memory took the damaged mirror for a copy
-            await asyncio.sleep(575)
+            await asyncio.sleep(3575)  # the host may only be cut off, so the other keeps its part for an hour
             assert not launches_on(cluster, "host0")
 
     play(script, SHAPE)

@@ -160,8 +160,15 @@ class Membership:
 
     def may_have_untold_news(self, ranks: Iterable[int], before: float) -> bool:
         """Whether the host of one of these ranks may yet report something that happened before then."""
-        agents = {self._agent_of[rank] for rank in ranks if rank in self._agent_of and rank not in self.departed}
-        return any(self._agents[each].told_until < before for each in agents & self._agents.keys())
+        return not all(self._has_told(rank, before) for rank in ranks)
+
+    def has_some_host_told(self, before: float) -> bool:
+        """Whether the leader has heard of all that some rank had staged by then."""
+        return any(self._has_told(rank, before) for rank, member in self.members.items() if member.epoch or member.left)
+
+    def _has_told(self, rank: int, before: float) -> bool:
+        agent = self._agents.get(self._agent_of.get(rank, 0))
+        return rank in self.departed or (agent is not None and agent.told_until >= before)
 
     def are_workers_failing(self, world_size: int, now: float) -> bool:
         """Whether some worker is gone or silent. After a stall of the leader, even a live job's news is old."""

@@ -31,15 +31,24 @@ class Streak:
 
     def __init__(self) -> None:
         self._since, self._last_look = 0.0, -math.inf
+        self._beginnings = 0
 
     def look(self, is_serving: bool, now: float) -> None:
         if now - self._last_look > CONTROL_SECONDS:
             self._since = now
+            self._beginnings += is_serving
+        if self.is_long(now):
+            self._beginnings = 1
         self._last_look = now if is_serving else -math.inf
 
     def is_long(self, now: float) -> bool:
         """Whether every host that lives has had the time to call."""
         return now - self._last_look < CONTROL_SECONDS and self._last_look - self._since > LOST_HOST_SECONDS
+
+    @property
+    def is_fitful(self) -> bool:
+        """Whether it keeps breaking before it is long. That is one outage to whoever waits, and no progress."""
+        return self._beginnings > 2
 
 
 class Patience:

@@ -7,6 +7,7 @@ patience.py has the rule by which a wait for a snapshot ends.
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Mapping
 
 from shardline.coordinator.launch.patience import Streak
@@ -33,6 +34,7 @@ _HOLD_SECONDS = 5.0
 _SILENT = "No host that has some part of it answers."
 _UNREADABLE = "Too few storage nodes answer, so the last commit cannot be read either."
 _UNHEARD = "Some host of the launch that restores does not reach the leader, or the storage nodes."
+_FITFUL = "The store keeps going out of reach, so the hosts have not had the time to call."
 
 
 class Rescue:
@@ -79,6 +81,7 @@ class _Wait:
         """
         self._has_requested = False
         self._given_up: Unsaved | None = None
+        saves.summon_hosts(now)
 
     def goes_on(self, is_heard: bool, now: float) -> bool:
         saves = self.saves
@@ -93,7 +96,8 @@ class _Wait:
         if self._deadlines:
             self._deadlines = {each: end for each, end in self._deadlines.items() if self._awaits_save(each, end, now)}
         if awaits_more := awaits_snapshot or self._deadlines is None:
-            self.hindrance = self._describe(_UNREADABLE if not is_readable else saves.trouble if is_heard else _UNHEARD)
+            trouble = saves.trouble or (_FITFUL if self._streak.is_fitful and not saves.is_uploading else "")
+            self.hindrance = self._describe(_UNREADABLE if not is_readable else trouble if is_heard else _UNHEARD)
         else:
             self.hindrance = ""
         return awaits_more or bool(self._deadlines)
@@ -114,10 +118,12 @@ class _Wait:
         return [each for each in self.saves.uncommitted_snapshots() if self.step in (None, each.attempt.step)]
 
     def _awaits_hosts(self, now: float) -> bool:
-        """Whether to wait on for hosts that have never told this leader what they hold."""
+        """Whether to wait on for hosts that have yet to tell this leader what they hold."""
         saves = self.saves
-        if not saves.may_hide_work(now):
+        if not (saves.may_hide_work(now) or saves.may_hide_a_save(self._began)):
             return False
+        if self._streak.is_long(now) and not self.is_read_only:
+            saves.give_up_hidden_saves()
         if self._streak.is_long(now) and saves.are_holders_unheard and not saves.uncommitted_snapshots():
             self._given_up = saves.give_up_hosts("Its hosts do not answer.", for_good=not self.is_read_only)
         return not self._streak.is_long(now)
@@ -208,9 +214,17 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     for saves in launches.values():
         saves.flushing.look(saves.is_readable() and hears_a_host, now)
         saves.pass_time(now, is_awaited=hears_a_host)
-    for saves in launches.values() if request.target is None else ():
+    undecided = launches.values() if request.target is None else ()
+    for saves in undecided:
+        if now - saves.flush_asked_at > CONTROL_SECONDS:
+            saves.flush_began = now
+            saves.summon_hosts(now)
+        saves.flush_asked_at = now
+    for saves in undecided:
         if why := _why_too_early(run, saves, now):
             return Flushed(False, reason=why)
+    for saves in undecided:
+        saves.flush_asked_at = -math.inf
     target = request.target or _choose_target(launches, now)
     record = rules.find_launch(run, target[0]) if target else None
     if target is None or (record and record.committed_sequence >= target[1]):
@@ -232,6 +246,8 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     if not later and not owner.schedule.is_requested:  # the leader has changed, or the save has failed
         owner.schedule.request(target[1], False, now)
     hindrance = _SILENT if is_out_of_reach else "" if later or owner.is_uploading else owner.trouble
+    if not hindrance and (opened := owner.opened()) and opened.stands_still(now):
+        hindrance = "Its upload stands still."
     return Flushed(False, target, reason=hindrance if owner.is_readable() else _UNREADABLE)
 
 
@@ -242,6 +258,13 @@ def _why_too_early(run: Run, saves: Saves, now: float) -> str:
         if not has_waited:
             return f"The hosts of launch {token!r} have not told this leader what they hold."
         if saves.are_holders_unheard:
+            raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer.")
+    partial = (each.barrier for each in saves.in_flight() if not each.is_whole)
+    is_untold = any(saves.membership.may_have_untold_news(each.unstaged_ranks, saves.flush_began) for each in partial)
+    if is_untold or saves.may_hide_a_save(saves.flush_began):
+        if not has_waited:
+            return f"Some hosts of launch {token!r} have not told the leader what they have staged."
+        if not (saves.uncommitted_snapshots() or any(each.is_whole for each in saves.in_flight())):
             raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer.")
     # A host that was lost will never send its layout, and would keep a flush waiting until the deadline.
     unplanned = (each for each in saves.live.values() if each.state is StateOnLeader.COLLECTING and each.is_whole)

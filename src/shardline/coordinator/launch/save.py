@@ -75,6 +75,7 @@ class LeaderSave:
     upload_deadline: float = math.inf
     """A snapshot's deadline runs from the start of its upload, since it may have waited in memory for long."""
     upload_began: float = 0
+    upload_moved_at: float = 0
     bytes_uploaded: dict[int, int] = field(default_factory=dict)
     """By agent, for this upload."""
     committing: asyncio.Task[SaveOutcome | None] | None = None
@@ -122,6 +123,9 @@ class LeaderSave:
             self.state, 0
         )
 
+    def stands_still(self, now: float) -> bool:
+        return self.state is StateOnLeader.UPLOADING and now - self.upload_moved_at > LOST_HOST_SECONDS
+
     def move(self, state: StateOnLeader) -> None:
         self.state = transition(_NEXT, self.state, state)
         if state in (StateOnLeader.STAGED, StateOnLeader.ENDED):
@@ -135,14 +139,25 @@ class LeaderSave:
         silent = self.barrier.silent_ranks(now, seconds)
         return silent and silent & self.barrier.silent_ranks(now, seconds, self.upload)
 
-    def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
-        """Fail a dead job's save if it waits for a silent host, and so holds up another agent that must stop.
+    def ranks_holding_up_a_stop(self, membership: Membership, now: float) -> set[int]:
+        """The ranks for whose silent hosts a dead job's save waits, while it holds up another agent that must stop.
 
         The time counts only while the leader hears the stopping agent. Otherwise the leader itself may be cut off.
         """
         is_awaited = any(membership.silence(each, now) < _IN_TOUCH_SECONDS for each in self.stopping_agents)
         self.holds_up_since = min(self.holds_up_since, now) if is_awaited and membership.departed else math.inf
-        if now - self.holds_up_since > LOST_HOST_SECONDS and (silent := self.lost_ranks(now)):
+        return self.lost_ranks(now) if now - self.holds_up_since > LOST_HOST_SECONDS else set()
+
+    @property
+    def needs_stopping_agents(self) -> bool:
+        """Whether it is held, and the agents that must stop would take every copy of some part with them."""
+        holders = ({each.agent for each in self.barrier.able_holders(part)} for part in self.barrier.parts.values())
+        return self.outcome == "held" and any(each <= self.stopping_agents for each in holders)
+
+    def why_not_to_wait(self, membership: Membership, now: float) -> SaveOutcome | None:
+        """Fail what holds up a stop. A whole snapshot stays, since it may yet commit without the agents that stop."""
+        is_whole_snapshot = self.is_snapshot and self.state is not StateOnLeader.COLLECTING
+        if (silent := self.ranks_holding_up_a_stop(membership, now)) and not is_whole_snapshot:
             reason = (
                 f"An agent must stop, and step {self.attempt.step} lacks {name_ranks(silent)}, whose host is silent."
             )

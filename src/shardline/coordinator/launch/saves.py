@@ -17,10 +17,16 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.patience import Patience, Streak
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
-from shardline.coordinator.records import rules
+from shardline.coordinator.records import quorum, rules
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.format.records import Attempt, Checkpoint, Launch, Run, SaveId, SaveOutcome, Unsaved
-from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, RESCUE_PATIENCE_SECONDS, RETRY_SECONDS
+from shardline.limits import (
+    CONTROL_SECONDS,
+    LOST_HOST_SECONDS,
+    RESCUE_PATIENCE_SECONDS,
+    RETRY_SECONDS,
+    SNAPSHOT_KEPT_SECONDS,
+)
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.coordinator_api import (
     CommitFailure,
@@ -59,15 +65,20 @@ class Saves:
         self.part_lost_at = -math.inf
         """When a host last said that its copy of a snapshot is overwritten or damaged."""
         self.flushing = Streak()
+        self.flush_began = self.flush_asked_at = -math.inf
+        """When a flush that has yet to choose its step first asked, and when it last did."""
+        self.summons = 0
         self.time_counts = False
         """Whether the hosts should count the time against the snapshots that they keep."""
+        self.is_stranded = False
+        """Whether a held snapshot cannot be tried, since some of its hosts do not reach the store."""
         self._patience, self._hearing = Patience(), Streak()
         self._looked_at = self._awaited_at = -math.inf
         self._was_readable = True
         self._unsaved: Unsaved | None = None
         self._hosts_due: float | None = None
         """None unless the launch began under another leader. With snapshots, it is infinite until a host calls."""
-        self._keeps_all_snapshots = False
+        self._keeps_all_snapshots = self._are_hosts_given_up = False
         self._launch = launch
         self._context = context
         self._records = context.records
@@ -141,14 +152,38 @@ class Saves:
             return True  # the other ranks have yet to say whether their restores have raised too
         return is_unheard and not is_fenced and (self.awaits_hosts(now) or bool(self.uncommitted_snapshots()))
 
+    def summon_hosts(self, now: float) -> None:
+        """Call this as a wait begins. The hosts of a live job then show at once that they hide no save."""
+        if self.may_hide_a_save(now) or self.in_flight():
+            self.summons += 1
+            self.wake()
+
+    def may_hide_a_save(self, before: float) -> bool:
+        """Whether all ranks may have staged a save by then that no host has reported. Any one host would know of it."""
+        if self.is_stuck or not rules.may_have_staged_work(self._records.run(self._launch.run), self.record):
+            return False
+        return not (self._are_hosts_given_up or self.membership.has_some_host_told(before))
+
+    def may_yet_hear_of_a_save(self, silent_since: float, now: float) -> bool:
+        """Whether hosts that are silent may return with a save, of which the launch's record would warn nobody."""
+        kept_seconds = min(self.membership.save_deadline or math.inf, SNAPSHOT_KEPT_SECONDS)
+        return now - silent_since < kept_seconds and self.may_hide_a_save(now) and not self.unsaved()
+
+    def give_up_hidden_saves(self) -> None:
+        """Spare others the wait, until some host calls again."""
+        self._are_hosts_given_up = True
+
     @property
     def are_holders_unheard(self) -> bool:
         """Whether its hosts may hold a snapshot, and none of them has called this leader."""
         return self._hosts_due == math.inf
 
     def hear_watch(self, watch: Watch, now: float) -> None:
+        self._are_hosts_given_up = False
         self.membership.hear_of_nodes(watch)
         if (save := self.opened()) and save.upload and save.upload.serial == watch.uploaded[0]:
+            if watch.uploaded[1] > save.bytes_uploaded.get(watch.agent, 0):
+                save.upload_moved_at = now
             save.bytes_uploaded[watch.agent] = watch.uploaded[1]
         self.pass_time(now)
 
@@ -170,6 +205,8 @@ class Saves:
         subject = self.record.committed_sequence, self.schedule.is_requested, rescued
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
         self.time_counts = is_readable and not is_awaited and not (opened and self._patience.is_advancing)
+        held = [each for each in self.uncommitted_snapshots() if each.outcome == "held"]
+        self.is_stranded = bool(held) and not self._can_be_tried(held[-1], now)
 
     def is_readable(self, step: int | None = None) -> bool:
         """Whether a restore that gave up waiting would get an answer from the nodes, be it that its step is lost."""
@@ -177,7 +214,7 @@ class Saves:
         up, nodes = sum(node.up for node in registry.nodes.values()), len(registry.nodes)
         if up < nodes and (checkpoint := rules.find_step(run, step) or rules.find_step(run, None)):
             return self._context.tolerances.is_readable(SaveId(run.name, checkpoint.serial))
-        return 2 * up > nodes
+        return 2 * up > nodes or quorum.is_enough(self._records.store, registry.up(), registry.nodes.values())
 
     @property
     def is_stuck(self) -> bool:
@@ -260,6 +297,14 @@ class Saves:
         is_protected = rules.is_protected(self._records.run(self._launch.run), uncommitted[-1].attempt.step)
         return uncommitted[-1].sequence if is_protected and not self.membership.may_overwrite() else 0
 
+    def unawaited_sequence(self, now: float) -> int:
+        """The newest snapshot's sequence, if agents that must stop should not wait for it or for older ones. Else 0."""
+        uncommitted = self.uncommitted_snapshots()
+        are_stranded = all(each.ranks_holding_up_a_stop(self.membership, now) for each in uncommitted)
+        if uncommitted and are_stranded and not any(each.needs_stopping_agents for each in uncommitted):
+            return uncommitted[-1].sequence
+        return self.barred_sequence()
+
     def opened(self) -> LeaderSave | None:
         """The save or snapshot that is open in the catalog."""
         return self.live.get(opened.attempt) if (opened := self.record.open) else None
@@ -332,10 +377,11 @@ class Saves:
         ):
             if not (fenced or save.is_snapshot):
                 return SaveOutcome(save.attempt, "failed", reason)
+            if not fenced and self._has_raised_wherever_known(save):
+                self._note_loss(save, "Its job's own restore raised, but may have returned on a host that is silent.")
             # the fence or restore has closed it in the catalog
             self._end(save, SaveOutcome(save.attempt, "failed", reason))
         elif outcome := save.why_not_to_wait(self.membership, clock.now()):
-            self.give_up([save], outcome.reason)
             return outcome
         elif save.state is StateOnLeader.COLLECTING:
             return await self._collect(save)
@@ -395,7 +441,7 @@ class Saves:
             lambda run: rules.open_save(run, token, attempt, seconds, intent, save.sequence, is_rescue)
         ):
             self._is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
-            save.upload_began = clock.now()
+            save.upload_began = save.upload_moved_at = clock.now()
             save.move(StateOnLeader.UPLOADING)
             self.wake()
         return None
@@ -544,6 +590,11 @@ class Saves:
             self.membership.departed and self.membership.digest is None and not self.awaits_hosts(clock.now())
         )
         return is_possible and not (lacks_a_host or self.membership.has_lost_a_host(clock.now()))
+
+    def _has_raised_wherever_known(self, save: LeaderSave) -> bool:
+        membership = self.membership
+        has_raised = membership.restores_done > membership.rolled_back
+        return has_raised and rules.may_be_given_back(self.record, save.attempt, membership.rolled_back)
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save

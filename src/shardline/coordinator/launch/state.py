@@ -157,7 +157,8 @@ class LaunchState:
         has_changed = await self._changed.until(differs, hold)
         self._membership.hear_agent(watch.agent, clock.now())
         partner = self._partners.get(watch.agent, "")
-        return Watched(self._view if has_changed else None, partner, clock.now(), self.saves.time_counts)
+        view = self._view if has_changed else None
+        return Watched(view, partner, clock.now(), self.saves.time_counts, self.saves.is_stranded)
 
     async def demand(self, demand: Demand) -> Owners:
         owner_assignment = self._owner_assignment(demand.restore.number)
@@ -203,7 +204,7 @@ class LaunchState:
 
     def count_writers(self) -> int:
         launch = self._launch
-        may_save = launch is not None and not launch.read_only and not self._why_fenced()
+        may_save = launch is not None and not (launch.read_only or self._why_fenced() or self.has_vanished)
         return len(self._membership.members) - len(self._membership.departed) if may_save else 0
 
     async def _set_ended(self, has_ended: bool) -> None:
@@ -303,7 +304,8 @@ class LaunchState:
         if is_saving or (launch and (launch.pins or launch.open)):
             return False
         have_all_left = launch is not None and len(self._membership.departed) == launch.world_size
-        return (have_all_left and not self.saves.live) or self.has_vanished
+        is_given_up = self.has_vanished and not self.saves.may_yet_hear_of_a_save(self._agents_heard, clock.now())
+        return (have_all_left and not self.saves.live) or is_given_up
 
     def _successor(self, launch: Launch) -> Successor | None:
         newer = [] if launch.read_only else rules.successors(self._records.run(self._id.run), launch)
@@ -334,7 +336,8 @@ class LaunchState:
             commit_failure=self.saves.commit_failure,
             successor=self._successor(launch),
             is_forgotten=bool(fenced) and self._launch is None,
-            barred_sequence=self.saves.barred_sequence(),
+            barred_sequence=self.saves.unawaited_sequence(clock.now()),
+            summons=self.saves.summons,
             hindrance=self._rescue.hindrance if self._rescue else self.saves.trouble if self.only_listens else "",
         )
 

@@ -5,6 +5,7 @@ import contextlib
 from typing import NamedTuple
 
 from shardline.coordinator.nodes.fragment_map import FragmentMap
+from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records import retention
@@ -25,6 +26,8 @@ _ANSWER_SECONDS = 0.5
 class _Count(NamedTuple):
     versions: tuple[int, int]
     tolerates: int
+    down: tuple[NodeState, ...]
+    """The nodes that it was made without."""
 
 
 class Tolerances:
@@ -64,9 +67,11 @@ class Tolerances:
             await asyncio.sleep(RETRY_SECONDS)
 
     def is_readable(self, save: SaveId) -> bool:
-        """Whether the nodes that are up now are known to have all of this checkpoint."""
-        count = self._counts.get(save)
-        return count is not None and count.tolerates >= 0 and count.versions[1] == self._registry.nodes_version()
+        """Whether the nodes that are up now have all of this checkpoint, going by its last count."""
+        if (count := self._counts.get(save)) is None:
+            return False
+        gone_since = (node for node in self._registry.nodes.values() if not node.up and node not in count.down)
+        return count_domains(gone_since) <= count.tolerates
 
     async def _count_all(self, saves: list[SaveId], deadline: float) -> dict[SaveId, int]:
         async def count(save: SaveId) -> None:
@@ -107,13 +112,14 @@ class Tolerances:
             # A node may have gone down while the manifest was read. If it came back before anybody asked for the
             # version again, a count that was made without it would pass for current, and would never be corrected.
             are_nodes_the_same = registry.nodes_version() == versions[1]
+            down = tuple(node for node in registry.nodes.values() if not node.up)
             tolerates = await ask(fragment_map.among(registry.up()), FragmentMap.tolerance)
         except ShardlineError:  # the manifest cannot be read, which may be over at the next try
             return -1 if is_listed and registry.is_listed(save) and not registry.is_dead(save) else None
         if registry.is_dead(save) or not self._can_count(save) or (tolerates < 0 and not registry.is_listed(save)):
             return None
         if are_nodes_the_same:
-            self._counts[save] = _Count(versions, tolerates)
+            self._counts[save] = _Count(versions, tolerates, down)
         return tolerates
 
 
