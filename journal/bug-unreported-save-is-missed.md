@@ -11,6 +11,8 @@ A save that all ranks have staged is known to every host. So a restore or a flus
 The leader ends the hosts' held calls as the wait begins, so a live job answers within a round trip. `flush` also waits for the hosts that a partly reported save lacks, and fails if they stay silent.
 The leader keeps a launch whose hosts all fell silent at once for up to ten minutes, since they keep a save until its deadline.
 
+`flush` also exited with 0 when the newest snapshot had been given up before it came. It now fails, until a newer launch has saved.
+
 The tests are in `tests/simulation/cases/test_serving.py`.
 
 ## What it costs

@@ -6,7 +6,7 @@ import math
 import pytest
 
 from shardline.agent.launch import HostLaunch
-from shardline.errors import ShardlineError, UnavailableError
+from shardline.errors import NotSavedError, ShardlineError, UnavailableError
 from simulation.cases.test_outages import (
     SHAPE,
     change_leader,
@@ -214,6 +214,15 @@ def test_a_flush_does_not_miss_a_save_whose_hosts_are_cut_off(hosts: list[str], 
             heal(cluster)
         result = await asyncio.wait_for(flushing, 30)
         assert result == 2 if returns else isinstance(result, ShardlineError)
+
+    play(script, SHAPE)
+
+
+def test_a_flush_fails_if_the_snapshot_was_lost_before_it_came() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        lose_the_hosts(cluster, await hold_step_2(cluster, history))
+        assert await step_of(restart(cluster, history), history, 15) == 1
+        assert isinstance(await asyncio.wait_for(flush(cluster), 5), NotSavedError)
 
     play(script, SHAPE)
 

@@ -226,6 +226,8 @@ def flush(request: Flush, run: Run, launches: Mapping[str, Saves], hears_a_host:
     for saves in undecided:
         saves.flush_asked_at = -math.inf
     target = request.target or _choose_target(launches, now)
+    for lost in filter(None, (each.lost_snapshot() for each in launches.values())) if target is None else ():
+        raise _not_saved(run, lost.reason)
     record = rules.find_launch(run, target[0]) if target else None
     if target is None or (record and record.committed_sequence >= target[1]):
         return Flushed(True, target, run.checkpoints[-1].step if run.checkpoints else None)
