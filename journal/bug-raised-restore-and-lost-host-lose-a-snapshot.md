@@ -10,4 +10,7 @@ A fix would have each rank's `restore` wait, before it returns, until the catalo
 
 The restart is now warned, on every rank, with the step and the reason. That is no fix.
 
-`tests/simulation/cases/test_serving.py` has a test of the warning, and the expected failure `test_a_restore_that_raised_on_every_rank_and_a_lost_host_do_not_cost_a_held_snapshot`.
+One part of it is fixed. The leader took a host for lost after any 10 s of silence, so the snapshot also went when the hosts returned from the outage one by one.
+Now only a restart or an agent that must stop gives that host up, after its own 10 s, or else the expiry of the pin does.
+
+`tests/simulation/cases/test_serving.py` has tests of that part and of the warning, and the expected failure `test_a_restore_that_raised_on_every_rank_and_a_lost_host_do_not_cost_a_held_snapshot`.

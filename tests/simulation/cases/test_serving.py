@@ -269,8 +269,7 @@ def test_a_held_snapshot_whose_other_hosts_never_return_is_freed_for_another_run
     play(script, Shape(domains=3, hosts=3))
 
 
-async def raise_in_a_restore_and_lose_a_host(cluster: Cluster, history: History) -> Job:
-    """Return the restart."""
+async def raise_in_a_restore_unheard(cluster: Cluster, history: History) -> None:
     actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
     job = Job(cluster, history, MODEL, Program(actions, 2, timeout=4, uses_all_hosts=True))
     assert await outcomes(job, 2) == ["committed", "held"]
@@ -279,12 +278,30 @@ async def raise_in_a_restore_and_lose_a_host(cluster: Cluster, history: History)
     cut_off(cluster, cluster.hosts)
     await job.changed.until(lambda: len(job.errors) == 2, 60)
     job.kill()
+
+
+async def raise_in_a_restore_and_lose_a_host(cluster: Cluster, history: History) -> Job:
+    """Return the restart."""
+    await raise_in_a_restore_unheard(cluster, history)
     cluster.power_off("host1")
     cluster.network.cuts.clear()
     cluster.network.retransmit()
     await asyncio.sleep(5)
     cluster.hosts = ["host0"]
     return restart(cluster, history)
+
+
+def test_a_restore_that_raised_in_an_outage_costs_no_snapshot_if_the_hosts_return_one_by_one() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await raise_in_a_restore_unheard(cluster, history)
+        await asyncio.sleep(15)
+        heal(cluster)
+        cut_off(cluster, ["host1"])
+        await asyncio.sleep(20)
+        heal(cluster)
+        assert await step_of(restart(cluster, history), history, 20) == 2
+
+    play(script, Shape(domains=3, hosts=2, is_warm=False))
 
 
 def test_a_restart_is_warned_if_a_restore_that_raised_and_a_lost_host_have_cost_a_snapshot() -> None:

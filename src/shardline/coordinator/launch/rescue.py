@@ -103,7 +103,8 @@ class _Wait:
         return awaits_more or bool(self._deadlines)
 
     def warning(self) -> str:
-        lost, record = self._given_up or self.saves.lost_snapshot(), self.saves.record
+        saves = self.saves
+        lost, record = self._given_up or saves.lost_snapshot() or saves.snapshot_in_doubt(), saves.record
         if lost is None or (lost.step is not None and self.step not in (None, lost.step)):
             return ""
         what = "any snapshot" if lost.step is None else f"the snapshot of step {lost.step}"
@@ -123,7 +124,7 @@ class _Wait:
         if not (saves.may_hide_work(now) or saves.may_hide_a_save(self._began)):
             return False
         if self._streak.is_long(now) and not self.is_read_only:
-            saves.give_up_hidden_saves()
+            saves.give_up_hidden_work()
         if self._streak.is_long(now) and saves.are_holders_unheard and not saves.uncommitted_snapshots():
             self._given_up = saves.give_up_hosts("Its hosts do not answer.", for_good=not self.is_read_only)
         return not self._streak.is_long(now)
@@ -259,7 +260,7 @@ def _why_too_early(run: Run, saves: Saves, now: float) -> str:
     if saves.may_hide_work(now):
         if not has_waited:
             return f"The hosts of launch {token!r} have not told this leader what they hold."
-        if saves.are_holders_unheard:
+        if saves.are_holders_unheard or saves.snapshot_in_doubt():
             raise _not_saved(run, f"The hosts of launch {token!r} may have one, and do not answer.")
     partial = (each.barrier for each in saves.in_flight() if not each.is_whole)
     is_untold = any(saves.membership.may_have_untold_news(each.unstaged_ranks, saves.flush_began) for each in partial)

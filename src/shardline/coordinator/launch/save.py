@@ -146,7 +146,10 @@ class LeaderSave:
         """
         is_awaited = any(membership.silence(each, now) < _IN_TOUCH_SECONDS for each in self.stopping_agents)
         self.holds_up_since = min(self.holds_up_since, now) if is_awaited and membership.departed else math.inf
-        return self.lost_ranks(now) if now - self.holds_up_since > LOST_HOST_SECONDS else set()
+        return self.lost_ranks(now) if self.has_held_up_a_stop(now) else set()
+
+    def has_held_up_a_stop(self, now: float) -> bool:
+        return now - self.holds_up_since > LOST_HOST_SECONDS
 
     @property
     def needs_stopping_agents(self) -> bool:

@@ -50,6 +50,7 @@ log = logging.getLogger(__name__)
 
 _ENDINGS_REMEMBERED = 4096
 _NEWS_KEPT = 32
+_IN_DOUBT = "Its job's own restore raised, but may have returned on a host that is silent."
 
 
 class Saves:
@@ -147,8 +148,7 @@ class Saves:
         """Like `awaits_hosts`, but it never gives up hosts that may have the rest of a snapshot, or a later one."""
         is_unheard = self._hosts_due is not None and self.membership.digest != self.record.roster
         is_fenced = rules.why_fenced(self._records.run(self._launch.run), self.record)
-        has_raised = self.membership.restores_done > self.membership.rolled_back
-        if has_raised and not is_fenced and any(map(self._may_be_given_back, self.live.values())):
+        if not is_fenced and self._snapshots_in_doubt():
             return True  # the other ranks have yet to say whether their restores have raised too
         return is_unheard and not is_fenced and (self.awaits_hosts(now) or bool(self.uncommitted_snapshots()))
 
@@ -169,9 +169,10 @@ class Saves:
         kept_seconds = min(self.membership.save_deadline or math.inf, SNAPSHOT_KEPT_SECONDS)
         return now - silent_since < kept_seconds and self.may_hide_a_save(now) and not self.unsaved()
 
-    def give_up_hidden_saves(self) -> None:
-        """Spare others the wait, until some host calls again."""
+    def give_up_hidden_work(self) -> None:
+        """A restart goes on without word from the hosts. Others need not wait either, until some host calls."""
         self._are_hosts_given_up = True
+        self.give_up(self._snapshots_in_doubt(), _IN_DOUBT)
 
     @property
     def are_holders_unheard(self) -> bool:
@@ -257,6 +258,10 @@ class Saves:
         if for_good:
             self._unsaved, self._hosts_due = lost, None
         return lost
+
+    def snapshot_in_doubt(self) -> Unsaved | None:
+        newest = self._snapshots_in_doubt()[-1:]
+        return Unsaved(newest[0].attempt.step, newest[0].sequence, _IN_DOUBT) if newest else None
 
     def lost_snapshot(self) -> Unsaved | None:
         """The launch's newest snapshot, if that can never commit, and nothing later has taken its place."""
@@ -377,8 +382,8 @@ class Saves:
         ):
             if not (fenced or save.is_snapshot):
                 return SaveOutcome(save.attempt, "failed", reason)
-            if not fenced and self._has_raised_wherever_known(save):
-                self._note_loss(save, "Its job's own restore raised, but may have returned on a host that is silent.")
+            if not fenced and self._is_in_doubt(save):
+                self._note_loss(save, _IN_DOUBT)
             # the fence or restore has closed it in the catalog
             self._end(save, SaveOutcome(save.attempt, "failed", reason))
         elif outcome := save.why_not_to_wait(self.membership, clock.now()):
@@ -582,19 +587,25 @@ class Saves:
 
     def _may_be_given_back(self, save: LeaderSave) -> bool:
         """The hosts keep a snapshot that a restore has discarded until that restore returns, since it may raise."""
-        if save.state is StateOnLeader.COLLECTING:
+        if save.state is StateOnLeader.COLLECTING or save.is_given_up:
             return False
         is_possible = rules.may_be_given_back(self.record, save.attempt, self.membership.rolled_back)
+        if self._is_in_doubt(save) and not save.has_held_up_a_stop(clock.now()):
+            return is_possible  # only somebody who waits may give a silent host up
         # A new leader knows nothing of the ranks whose host was lost before it came.
         lacks_a_host = (
             self.membership.departed and self.membership.digest is None and not self.awaits_hosts(clock.now())
         )
         return is_possible and not (lacks_a_host or self.membership.has_lost_a_host(clock.now()))
 
-    def _has_raised_wherever_known(self, save: LeaderSave) -> bool:
-        membership = self.membership
-        has_raised = membership.restores_done > membership.rolled_back
-        return has_raised and rules.may_be_given_back(self.record, save.attempt, membership.rolled_back)
+    def _is_in_doubt(self, save: LeaderSave) -> bool:
+        """Whether a restore has discarded this snapshot, and has raised on every rank that has said how it ended."""
+        membership, attempt, record = self.membership, save.attempt, self.record
+        has_raised = membership.restores_done > attempt.restores >= max(membership.rolled_back, record.rewound)
+        return has_raised and attempt.is_snapshot and bool(rules.why_undone(record, attempt))
+
+    def _snapshots_in_doubt(self) -> list[LeaderSave]:
+        return [each for each in self.snapshots() if self._is_in_doubt(each) and not each.is_given_up]
 
     def _is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save
