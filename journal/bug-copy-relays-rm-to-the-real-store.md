@@ -4,7 +4,7 @@
 
 **Cause.** A coordinator believed the addresses in its catalog, and a copy's catalog has the real ones.
 
-**Fix.** The nodes' `--store` is the one thing that an operator must change to run a copy, so that decides who belongs together. Each coordinator remembers the random process ids of the nodes that have called it. A leader counts a node as down unless that process has called it, or lists its address. A standby sends some of those ids with each relayed request, and the leader serves it only if it knows one of them. This holds for SQLite and for etcd, even under the same URL, and needs no write to the catalog.
+**Fix.** The nodes' `--store` is the one thing that an operator must change to run a copy, so that decides who belongs together. Each coordinator remembers the random process ids of the nodes that have called it. A leader counts a node as down unless that process has called it. A standby sends some of those ids with each relayed request, and the leader serves it only if it knows one of them. This holds for SQLite and for etcd, even under the same URL, and needs no write to the catalog.
 
 **Test.** `tests/simulation/cases/test_rehearsals.py`.
 

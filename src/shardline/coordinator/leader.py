@@ -72,9 +72,7 @@ class Leader:
         self._records.write_bytes_max = None if settings.is_catalog_embedded else REQUEST_BYTES_MAX
         self._tolerances, self._maintenance = context.tolerances, context.maintenance
         self._admission = context.registry.admission
-        self._admission.is_listed_by = lambda node_report: (
-            settings.address in node_report.coordinators or reach.was_called_by(node_report.process_id)
-        )
+        self._admission.is_listed_by = lambda node_report: reach.was_called_by(node_report.process_id)
         self._repair = Repair(client, context.records, context.registry, context.manifest_store)
         self._collector = GarbageCollector(client, context.registry, context.manifest_store)
         self._handlers = handlers.Handlers(context, self._repair, settings.address, settings.pin_seconds)

@@ -19,8 +19,8 @@ from simulation.loop import Loop
 REHEARSAL = "shardline://rehearsal:7000"
 
 
-def start_copy(cluster: Cluster) -> None:
-    cluster.start_coordinator("rehearsal", copy_etcd(cluster), "rehearsal:7000", url="the store's etcd")
+def start_copy(cluster: Cluster, advertises: str = "rehearsal:7000") -> None:
+    cluster.start_coordinator("rehearsal", copy_etcd(cluster), advertises, url="the store's etcd")
     for name in cluster.nodes:
         drive = Drive()
         drive.root = copy.deepcopy(cluster.drives[name].root)
@@ -70,6 +70,30 @@ def test_a_node_that_has_another_name_for_its_coordinator_is_used() -> None:
         cluster.start_coordinator("coordinator0", cluster.etcd, "another-name:7000")
         cluster.start_servers()
         await commit(cluster, History())
+
+    cluster = Cluster(Loop(0), Shape(domains=3))
+    cluster.loop.run(script())
+
+
+def test_a_copy_whose_coordinator_has_the_same_name_at_another_site_leaves_the_real_nodes_alone() -> None:
+    """The real nodes list "coordinator0:7000", which at the copy's site means another machine, as 127.0.0.1 does."""
+
+    async def remove() -> None:
+        await LeaderClient(Client(TOKEN), REHEARSAL, patience=20).call(
+            Remove("main", [1], is_dry_run=False, gives_up="run"), Done
+        )
+
+    async def script() -> None:
+        cluster.start_servers()
+        await commit(cluster, History())
+        await asyncio.sleep(5)
+        assert (before := real_files(cluster))
+        cluster.kill("coordinator0")
+        start_copy(cluster, advertises="coordinator0:7000")
+        await asyncio.sleep(10)
+        await cluster.new_process("rm", "desk").spawn(remove())
+        await asyncio.sleep(10)
+        assert real_files(cluster) == before
 
     cluster = Cluster(Loop(0), Shape(domains=3))
     cluster.loop.run(script())

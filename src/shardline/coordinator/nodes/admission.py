@@ -3,6 +3,7 @@
 A refused node counts as silent. The leader sends it no record copies or fragments, and believes nothing that it says.
 """
 
+import asyncio
 import logging
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from typing import NamedTuple
 from shardline.coordinator.records import lineage, recovery
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.records import RecordCopy, Term
+from shardline.limits import NODE_HEARTBEAT_SECONDS_MAX
 from shardline.protocol.node_api import NodeReport, Origin
 from shardline.protocol.operator_api import RefusedInfo
 from shardline.runtime import clock
@@ -41,7 +43,9 @@ class _Vote(NamedTuple):
 class Admission:
     def __init__(self) -> None:
         self.is_listed_by: Callable[[NodeReport], bool] = lambda _: True
-        """Whether a node has this coordinator in its `--store`."""
+        """Whether a node has this coordinator in its `--store`. Only a call shows that, since an address such as
+        127.0.0.1 means another machine to each."""
+        self._awaited_callers: set[int] = set()
         self.store_id: str | None = None
         self.lineage: tuple[Term, ...] = ()
         self.members: Collection[str] = ()
@@ -61,10 +65,20 @@ class Admission:
         """The refused nodes that can be asked for their record copies at the address that they give."""
         return [each for each in self.refused() if self._refusals[each.name, each.address].has_record_copies]
 
+    async def await_first_call(self, node_report: NodeReport) -> bool:
+        """Give a node's process one chance to call, if it or this one has only just started. Return whether it has."""
+        if self.is_listed_by(node_report) or node_report.process_id in self._awaited_callers:
+            return False
+        self._awaited_callers.add(node_report.process_id)
+        deadline = clock.now() + NODE_HEARTBEAT_SECONDS_MAX
+        while not self.is_listed_by(node_report) and clock.now() < deadline:  # noqa: ASYNC110
+            await asyncio.sleep(0.02)
+        return self.is_listed_by(node_report)
+
     def require_own_node(self, node_report: NodeReport) -> None:
         """The catalog of a copy of a store has the addresses of the real nodes, which must never get its records.
 
-        Such a node counts as down and is not refused, since one that has another name for us will call in a moment.
+        Such a node counts as down and is not refused, since one of ours may yet call.
         """
         if not self.is_listed_by(node_report):
             raise UnavailableError(

@@ -330,6 +330,8 @@ class NodeRegistry:
                 asked = clock.now()
                 node_report = await self._call_for_report(node, request)
                 node.answer_seconds.append(clock.now() - asked)
+                if await self.admission.await_first_call(node_report):
+                    node_report = await self._call_for_report(node, request)
                 await self._vet(node, node_report)
             except (AuthenticationError, VersionError) as error:
                 reason = f"{error} Start the node as the others are started."
