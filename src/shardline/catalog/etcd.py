@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import Any
 
 from shardline.catalog.gateway import Gateway, encode, require_safe_version, split_url
-from shardline.catalog.interface import Entry, TooLargeError
+from shardline.catalog.interface import Entry
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.runtime import clock
 
@@ -19,9 +19,6 @@ RETRY_SECONDS = 3.0
 """Long enough for most elections."""
 
 RETRY_PAUSE_SECONDS = 0.05
-
-_TOO_LARGE = "etcdserver: request is too large", "received message larger than max"
-"""etcd says the first before it proposes a write. gRPC says the second of one that is far too large to pass on."""
 
 _PROBE_KEY = "probe"
 """It is only ever read."""
@@ -62,12 +59,7 @@ class EtcdCatalog:
         # it answers a read as soon as there is a new leader. On a slow disk, the read also keeps writes from piling up.
         self.get(_PROBE_KEY)
         # Sent again, a transaction that had succeeded would fail its own expectations and report None.
-        try:
-            reply = self._call("kv/txn", request, repeatable=False)
-        except (InvalidInputError, UnavailableError) as error:
-            if any(words in str(error.__cause__ or error) for words in _TOO_LARGE):
-                raise TooLargeError(str(error)) from error
-            raise
+        reply = self._call("kv/txn", request, repeatable=False)
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     def close(self) -> None:
@@ -87,10 +79,16 @@ class EtcdCatalog:
             try:
                 with self._connect(self._endpoints[chosen], self._token, needs_gate=self._has_gates) as gateway:
                     # Asking this first also finds a dead or paused member before a write is in doubt.
-                    require_safe_version(gateway.get("/version")["etcdserver"])
-                    self._require_no_impostor(gateway, chosen)
+                    about = gateway.get("/version")
+                    # That reply has no proof. A member with a gate has checked its own version before it started.
+                    if not gateway.has_gate:
+                        self._require_no_impostor(chosen)
+                        if not isinstance(about, dict) or "etcdserver" not in about:
+                            raise UnavailableError(f"What answers at {self._endpoints[chosen]} is not etcd.")
+                        require_safe_version(str(about["etcdserver"]))
                     sent = True
                     reply = gateway.call(method, request)
+                    self._has_gates |= gateway.has_proved
                 self._troubles = {}
                 return reply
             except UnavailableError as error:
@@ -100,18 +98,19 @@ class EtcdCatalog:
                     raise UnavailableError(". ".join(troubles[each] for each in sorted(troubles))) from error
             clock.sleep(RETRY_PAUSE_SECONDS)
 
-    def _require_no_impostor(self, gateway: Gateway, chosen: int) -> None:
+    def _require_no_impostor(self, chosen: int) -> None:
         """If one member has a gate then all have, and what answers without one is a stranger on a member's port."""
-        if gateway.has_gate:
-            self._has_gates = True
-        elif not self._has_asked_all:
+        if not self._has_asked_all:
             for endpoint in self._endpoints[:chosen] + self._endpoints[chosen + 1 :]:
                 with self._connect(endpoint, self._token) as other:
-                    with suppress(UnavailableError, InvalidInputError):
+                    with suppress(UnavailableError):
                         other.get("/version")
-                    self._has_gates |= other.has_gate
+                    if other.has_gate:
+                        with suppress(UnavailableError):
+                            other.get("/version")  # this time with proofs
+                    self._has_gates |= other.has_proved
             self._has_asked_all = True
-        if self._has_gates and not gateway.has_gate:
+        if self._has_gates:
             raise UnavailableError(f"What answers at {self._endpoints[chosen]} is not a member that Shardline runs.")
 
 

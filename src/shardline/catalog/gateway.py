@@ -5,15 +5,19 @@ The gateway sends keys and values as base64 and 64-bit numbers as strings, and o
 
 import hashlib
 import hmac
+import io
 import json
 import re
 import secrets
+import socket
 import ssl
+import time
 from base64 import b64encode
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any, Self
 from urllib.parse import unquote, urlsplit
 
+from shardline.catalog.interface import TooLargeError
 from shardline.errors import InvalidInputError, UnavailableError, VersionError
 from shardline.rpc.auth.tls import etcd_context, etcd_tls_folder
 
@@ -24,6 +28,12 @@ CALL_SECONDS = 8.0
 """The wait for a member that has just shown itself alive, since its disk may be busy. etcd gives up after 7 s."""
 
 GRPC_INVALID_ARGUMENT = 3
+
+_TOO_LARGE = "etcdserver: request is too large", "received message larger than max"
+"""etcd says the first before it proposes a write. gRPC says the second of one that is far too large to pass on."""
+
+_WAITS_PER_REPLY = 4
+"""A whole reply may take so many times as long as one wait. Otherwise a stranger could hold us with a trickle."""
 
 CHALLENGE_HEADER, PROOF_HEADER = "Shardline-Challenge", "Shardline-Proof"
 """Members that Shardline runs send a challenge on each connection. Any other etcd sends none, and gets no proof."""
@@ -53,6 +63,30 @@ class Proofs:
         return hmac.digest(self._key, json.dumps([self._requests, *said]).encode(), "sha256").hex()
 
 
+class _HurriedReader(io.RawIOBase):
+    def __init__(self, source: Any, seconds: float) -> None:
+        self._source, self._deadline = source, time.monotonic() + seconds
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> Any:
+        if time.monotonic() > self._deadline:
+            raise TimeoutError("timed out")
+        return self._source.readinto(buffer)
+
+    def close(self) -> None:
+        self._source.close()
+        super().close()
+
+
+class _HurriedResponse(HTTPResponse):
+    def __init__(self, sock: socket.socket, *arguments: Any, **options: Any) -> None:
+        super().__init__(sock, *arguments, **options)
+        seconds = _WAITS_PER_REPLY * (sock.gettimeout() or CALL_SECONDS)
+        self.fp = io.BufferedReader(_HurriedReader(self.fp.detach(), seconds))
+
+
 class Gateway:
     """One connection to the member at `url`, made on first use. Nothing is ever sent twice.
 
@@ -76,12 +110,15 @@ class Gateway:
         self._timeout = timeout
         self._needs_gate, self._member = needs_gate or bool(member), member
         self._proofs: Proofs | None = None
+        self.has_proved = False
+        """Whether a reply has carried its proof. Anybody can claim to have a gate."""
         if scheme == "https":
             if tls is None and (folder := etcd_tls_folder()):
                 tls = etcd_context(folder, ssl.PROTOCOL_TLS_CLIENT)
             self._connection: HTTPConnection = HTTPSConnection(address, timeout=timeout, context=tls)
         else:
             self._connection = HTTPConnection(address, timeout=timeout)
+        self._connection.response_class = _HurriedResponse
 
     def __enter__(self) -> Self:
         return self
@@ -103,7 +140,10 @@ class Gateway:
         return self._request("POST", f"/v3/{method}", body, needs_leader, max(self._timeout, CALL_SECONDS))
 
     def _request(self, verb: str, path: str, body: bytes, needs_leader: bool, timeout: float) -> Any:
-        """The first request gets the challenge. From then on, only a reply that carries its proof is believed."""
+        """The first request gets the challenge. From then on, only a reply that carries its proof is believed.
+
+        So the first request is a `get`, whose failure says only that the member is unavailable.
+        """
         headers, proofs = {NEEDS_LEADER_HEADER: "true"} if needs_leader else {}, self._proofs
         if proofs:
             proof = proofs.of_request(f"{verb} {path}", needs_leader, len(body), digest := digest_of(body))
@@ -114,17 +154,23 @@ class Gateway:
             self._connection.request(verb, path, body or None, headers)
             response = self._connection.getresponse()
             reply = json.loads(answer := response.read())
-        except (OSError, HTTPException, ValueError) as error:
+        except (OSError, HTTPException, ValueError, RecursionError, MemoryError, OverflowError) as error:
             raise UnavailableError(f"etcd at {self._url} did not answer: {error}") from error
         if proofs:
             self._require_proof(proofs, response.getheader(PROOF_HEADER) or "", response.status, answer)
+            self.has_proved = True
         elif challenge := response.getheader(CHALLENGE_HEADER):
             self._proofs = Proofs(self._token, challenge, secrets.token_hex(16))
         elif self._needs_gate:
             raise UnavailableError(f"What answers at {self._url} is not a member that Shardline runs.")
         if response.status == 200:
             return reply
+        reply = reply if isinstance(reply, dict) else {}
         refusal = f"etcd at {self._url} refused {path}: {reply.get('message')}"
+        if verb == "GET" or (self.has_gate and not proofs):
+            raise UnavailableError(refusal)
+        if any(words in refusal for words in _TOO_LARGE):
+            raise TooLargeError(refusal)
         raise (InvalidInputError if reply.get("code") == GRPC_INVALID_ARGUMENT else UnavailableError)(refusal)
 
     def _require_proof(self, proofs: Proofs, header: str, status: int, body: bytes) -> None:

@@ -71,7 +71,7 @@ class Admission:
             return False
         self._awaited_callers.add(node_report.process_id)
         deadline = clock.now() + NODE_HEARTBEAT_SECONDS_MAX
-        while not self.is_listed_by(node_report) and clock.now() < deadline:  # noqa: ASYNC110
+        while not self.is_listed_by(node_report) and clock.now() < deadline:
             await asyncio.sleep(0.02)
         return self.is_listed_by(node_report)
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from shardline.errors import InvalidInputError
 from shardline.local.etcd.wal import EMPTY, read_position
 
-_CLIENT_SOCKET, _PEER_SOCKET = "trial-client:0", "trial-peer:0"
+_CLIENT_SOCKET, _PEER_SOCKET = TRIAL_SOCKETS = "trial-client:0", "trial-peer:0"
 
 TRIAL_OPTIONS = f"--listen-client-urls=unix://{_CLIENT_SOCKET}", f"--listen-peer-urls=unix://{_PEER_SOCKET}"
 """With these, and without the members' certificate, etcd reads its directory but can exchange no vote with anybody."""
@@ -35,9 +35,10 @@ def require_ours(data_dir: Path, peer_urls: Collection[str]) -> None:
     listed = [url for url in peer_urls if any(_contains(path, f'"{url}"'.encode()) for path in files)]
     if 2 * len(listed) <= len(peer_urls):
         raise InvalidInputError(
-            f"{data_dir} holds an etcd that has other members than --member names, or no TLS between them. Nothing in "
-            "it was changed. Choose another --dir. If that etcd was this store's, stop all members, empty their "
-            "directories, start them, and run `shardline recover`."
+            f"{data_dir} holds an etcd that is damaged, has other members than --member names, or has no TLS between "
+            "them. Nothing in it was changed. Choose another --dir. If it is this member's, and the other members "
+            "accept their directories, empty only this one and start the member, which then catches up. If they all "
+            "refuse theirs, stop them, empty their directories, start them, and run `shardline recover`."
         )
 
 

@@ -18,7 +18,7 @@ from shardline.catalog.gateway import Gateway, encode, require_safe_version, spl
 from shardline.errors import InvalidInputError, UnavailableError
 from shardline.local.etcd.beacon import run_beacon
 from shardline.local.etcd.certificate import PeerTls
-from shardline.local.etcd.directory import TRIAL_OPTIONS, fails_to_start, require_ours
+from shardline.local.etcd.directory import TRIAL_OPTIONS, TRIAL_SOCKETS, fails_to_start, require_ours
 from shardline.local.etcd.gate import ETCD_SOCKET, WAITING_FILE, start_gate
 from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
 from shardline.local.etcd.wal import EMPTY, Position, read_position
@@ -30,6 +30,9 @@ from shardline.runtime.files import sync_directory
 POLL_SECONDS = 0.05
 CATCH_UP_SECONDS = 300.0
 PR_SET_PDEATHSIG = 1
+
+RETRIAL_SECONDS = 3.0
+"""What kept etcd from starting may pass, as a full disk does."""
 
 HANDOVER_SECONDS = 10.0
 """For the gate and the learner of a member that was just killed to let go of its ports."""
@@ -156,18 +159,19 @@ def _await_turn(
     """Return how to start and with whom. To rejoin, we are by then enrolled as a learner with no data."""
     everyone = [me, *others]
     said = ""
-    needs_trial = bool(others)
+    needs_trial, tried_at = bool(others), 0.0
     with run_beacon(me.name, me.peer_url, WaitingMember(read_position(data_dir)), keys.peers.server) as beacon:
         while True:
             sightings = {other.name: _sight(other, keys) for other in others}
             verdict = decide(me.name, beacon.state, sightings)
+            needs_trial |= verdict is StartDecision.AWAIT_MAJORITY and time.monotonic() - tried_at > RETRIAL_SECONDS
             # A member that failed only once it was etcd would fall silent, or keep coming back to the head of the line.
             if needs_trial and beacon.state.position != EMPTY and verdict is not StartDecision.REJOIN:
                 argv = [*_etcd_argv(binary, me, everyone, founding=False), *TRIAL_OPTIONS, f"--data-dir={data_dir}"]
                 log.info("%s tries etcd on its directory, cut off from the others", me.name)
                 with _child(argv, workdir) as trial:
                     beacon.state = replace(beacon.state, is_damaged=fails_to_start(trial, workdir))
-                needs_trial = False
+                needs_trial, tried_at = False, time.monotonic()
                 continue
             if (news := _describe(me, verdict, sightings)) != said:
                 log.info("%s (%s)", said := news, beacon.state)
@@ -214,6 +218,7 @@ def _sight(member: EtcdMember, keys: _Keys) -> Sighting:
         # A member publishes its client URLs through Raft before it opens to clients.
         has_served=any(entry.get("clientURLs") for entry in reply or ()),
         leads=status is not None and status.get("leader") == status["header"]["member_id"],
+        voters=sum(not entry.get("isLearner") for entry in reply or ()),
     )
 
 
@@ -308,4 +313,5 @@ def _child(argv: Sequence[str], workdir: Path) -> Iterator[subprocess.Popen[byte
         finally:
             child.kill()
             child.wait()
-            (workdir / ETCD_SOCKET).unlink(missing_ok=True)  # or the next etcd would find it in use
+            for name in (ETCD_SOCKET, *TRIAL_SOCKETS):
+                (workdir / name).unlink(missing_ok=True)  # or the next etcd would find it in use

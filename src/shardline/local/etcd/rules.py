@@ -7,7 +7,8 @@ that was rolled back can look like any other, so a member relies on its own only
 - Otherwise we wait to hear from every member. With one bad disk at most, each committed write is still
   on some good one. The freshest logs start, one by one, until they are just a majority: then no leader is
   elected without the vote of the freshest of all. The rest find a majority, and join as new members.
-- A member whose etcd cannot start on its directory has the one bad disk. It says so, and leaves the line.
+- A member whose etcd cannot start on its directory has the one bad disk. It says so, and leaves the line
+  until a later try succeeds.
 
 A silent member is waited for, however long that takes. It may be the only one that has a committed write, since a
 snapshot of another's whole disk cannot be told from the disk itself.
@@ -27,6 +28,8 @@ class RunningMember:
     has_served: bool
     """Whether its cluster ever got far enough to take a client's write."""
     leads: bool
+    voters: int = 0
+    """How many voters it lists, if it has said. A member that is rejoining is not among them."""
 
 
 @dataclass(frozen=True)
@@ -48,7 +51,7 @@ class StartDecision(Enum):
     REJOIN = "the others are a majority: joining them as a new member"
     AWAIT_SILENT = "waiting: a silent member may hold writes that we lack. Start it, on an empty directory if need be"
     AWAIT_FRESHER = "waiting: a member with a fresher log goes first"
-    AWAIT_MAJORITY = "waiting: etcd cannot start on our directory, so the others must start without us"
+    AWAIT_MAJORITY = "waiting: etcd cannot start on our directory. Make room if its disk is full. We keep trying"
     AWAIT_ABDICATION = "waiting: a leader without a majority has yet to step down"
     AWAIT_DATA = "waiting: the members that have any data are too few for a majority"
 
@@ -61,6 +64,10 @@ def decide(name: str, me: WaitingMember, others: Mapping[str, Sighting]) -> Star
     # Count every running member, even a doubtful one. Counting too many only costs a wait. Counting too few would start
     # more than a bare majority, and the stale members could then outvote the freshest.
     if len(running) >= majority:
+        return StartDecision.REJOIN
+    # etcd counts its majority among its present voters, and a leader that has that one will never step down.
+    # Should we count wrongly, no harm is done: a member rejoins only once a write has committed without it.
+    if any(seen.leads and 0 < seen.voters < 2 * len(running) for seen in running):
         return StartDecision.REJOIN
     if None in others.values():
         return StartDecision.AWAIT_SILENT

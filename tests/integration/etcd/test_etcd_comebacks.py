@@ -1,0 +1,79 @@
+"""A member that waits comes back by itself once nothing is in its way."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from etcd_cluster import TOKEN, etcd_cluster, patiently, wait_for
+
+from integration.etcd.test_etcd_member import EVERYONE, read, write
+from shardline.catalog.gateway import Gateway
+from shardline.errors import InvalidInputError
+from shardline.local.etcd.directory import require_ours
+from shardline.local.etcd.member import is_serving
+from shardline.local.etcd.rules import RunningMember, Sighting, StartDecision, WaitingMember, decide
+from shardline.local.etcd.wal import EMPTY, Position
+
+
+def test_members_whose_etcd_could_not_start_for_a_while_try_again(tmp_path: Path) -> None:
+    """A database that is unreadable for a while stands in for a full disk, which takes root to make."""
+    with etcd_cluster(tmp_path, 3) as members:
+        latest = write(members, b"latest")
+        members.kill(*EVERYONE)
+        databases = {name: members.members[name].dir / "member/snap/db" for name in EVERYONE}
+        for name, database in databases.items():
+            database.rename(tmp_path / f"{name}.db")
+            database.write_bytes(b"\xff" * 65536)
+        members.start(*EVERYONE)
+        wait_for(lambda: all(StartDecision.AWAIT_MAJORITY.value in members.log(name) for name in EVERYONE))
+        for name, database in databases.items():
+            (tmp_path / f"{name}.db").rename(database)
+        wait_for(lambda: all(is_serving(url, TOKEN) for url in members.urls.values()), 60)
+        assert [read(members, name) for name in EVERYONE] == [latest] * 3
+
+
+def test_three_of_five_rejoin_a_leader_that_has_a_majority_of_the_voters_that_are_left(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 5) as members:
+        statuses = {name: members.status(name) for name in members.members}
+        followers = [name for name, status in statuses.items() if status["leader"] != status["header"]["member_id"]]
+        first, second, third, last = followers[:4]
+
+        def resign(name: str) -> None:
+            with Gateway(members.urls[last], TOKEN) as gateway:
+                member_id = statuses[name]["header"]["member_id"]
+                if any(each["ID"] == member_id for each in gateway.call("cluster/member/list", {})["members"]):
+                    gateway.call("cluster/member/remove", {"ID": member_id})
+
+        for name in first, second:  # as if each were killed while it rejoins
+            members.kill(name)
+            patiently(lambda: resign(name))  # noqa: B023
+            shutil.rmtree(members.members[name].dir)
+        members.kill(third)
+        latest = write(members, b"on two of three voters")
+        members.start(first, second, third)
+        wait_for(lambda: all(is_serving(url, TOKEN) for url in members.urls.values()), 60)
+        assert [read(members, name) for name in members.members] == [latest] * 5
+
+
+@pytest.mark.parametrize(
+    ("voters", "leads", "verdict"),
+    [
+        (3, True, StartDecision.REJOIN),
+        (4, True, StartDecision.AWAIT_ABDICATION),
+        (5, True, StartDecision.AWAIT_ABDICATION),
+        (3, False, StartDecision.RESUME),
+    ],
+)
+def test_only_a_leader_with_a_majority_of_its_voters_is_joined(
+    voters: int, leads: bool, verdict: StartDecision
+) -> None:
+    others: dict[str, Sighting] = {"b": WaitingMember(EMPTY), "c": WaitingMember(EMPTY)}
+    others |= {"d": RunningMember(True, leads, voters), "e": RunningMember(True, False, voters)}
+    assert decide("a", WaitingMember(Position(2, 9)), others) is verdict
+
+
+def test_the_refusal_of_one_directory_advises_emptying_only_that_one(tmp_path: Path) -> None:
+    with etcd_cluster(tmp_path, 1) as members:
+        write(members, b"any")
+    with pytest.raises(InvalidInputError, match="empty only this one"):
+        require_ours(members.members["etcd-0"].dir, ["https://127.0.0.1:1"])
