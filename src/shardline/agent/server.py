@@ -24,6 +24,7 @@ from shardline.protocol.coordinator_api import LaunchId, RestoreId
 from shardline.protocol.messages import Done, Failure, Message, as_shardline_error
 from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, PutMirror, Warm
 from shardline.rpc import host_proof
+from shardline.rpc.auth.names import AgentKey
 from shardline.rpc.config import named
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_address import service_address
@@ -64,7 +65,7 @@ class Agent:
         self._store, self._token = store, token
         self._is_service = self._is_relieved = False
         self._peer_listener = peer_listener
-        self._name = f"agent-{clock.new_id():x}"
+        self._key = AgentKey()
         self._context = AgentContext(store, token, self._address_of(peer_listener), is_warm, host)
         self._batches = calls.Batches(self._context)
         self._launches: dict[LaunchId, HostLaunch] = {}
@@ -173,10 +174,11 @@ class Agent:
                 await asyncio.sleep(1)
 
     def _address_of(self, peer_listener: socket.socket | None) -> str:
-        return named(self._name, "{}:{}".format(*peer_listener.getsockname())) if peer_listener else ""
+        return named(self._key.name, "{}:{}".format(*peer_listener.getsockname())) if peer_listener else ""
 
     async def _serve_peers(self, listener: socket.socket) -> None:
-        await serve(listener, self._token, Request, self._serve_peer, Request, role="agent", name=self._name)
+        key = self._key
+        await serve(listener, self._token, Request, self._serve_peer, Request, role="agent", name=key.name, key=key)
 
     async def _serve_peer(self, request: Request, connection: Connection) -> Message | None:
         if isinstance(request, IsWarm):

@@ -25,7 +25,9 @@ class Identity(Message):
 
     role: str = ""
     name: str = ""
-    """A node's name, or an agent's random id. Coordinators have none, since a client takes any of them."""
+    """A node's name, or the hash of an agent's key. Coordinators have none, since a client takes any of them."""
+    proof: bytes = b""
+    """An agent's public key, and its signature of this handshake."""
 
 
 class Queued(Message):

@@ -64,7 +64,7 @@ class GetBlocks(Message):
 
     save: SaveId
     segments: Segments
-    """At least the segments that contain the wanted blocks."""
+    """At least the segments that contain the wanted blocks. An owner takes their holders only from the leader."""
     partition: Partition
     wanted: RunList
     """The runs of the partition to send. They are in one section, unless there are `strips`."""

@@ -17,6 +17,7 @@ from shardline.errors import AuthenticationError, ShardlineError, UnavailableErr
 from shardline.limits import JOB_REQUEST_BYTES_MAX, MESSAGE_BYTES_MAX, QUEUED_SECONDS, RETRY_SECONDS, TRANSFER_SECONDS
 from shardline.protocol.messages import Failure, Identity, Message, Queued, as_shardline_error
 from shardline.rpc.auth.handshake import greet_client
+from shardline.rpc.auth.names import AgentKey
 from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.config import family_of, parse_address
 from shardline.rpc.connection import Connection
@@ -129,6 +130,7 @@ async def serve(
     *,
     role: str = "",
     name: str = "",
+    key: AgentKey | None = None,
 ) -> NoReturn:
     """`requests` is the union of the messages that `handle` takes. The job token allows only those in `for_jobs`."""
     decoder, tls, identity = msgspec.msgpack.Decoder(requests), tls_from_environment(), Identity(role, name)
@@ -159,7 +161,7 @@ async def serve(
 
     async def serve_one(sock: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
-            await greet_client(connection, token, tls, identity)
+            await greet_client(connection, token, tls, identity, key)
             admit()
             await attend(connection)
 

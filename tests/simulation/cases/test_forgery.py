@@ -45,7 +45,8 @@ async def count_taken(cluster: Cluster, fragment: Fragment, **key: int) -> int:
     async def forge() -> int:
         segment, taken = fragment.segment, 0
         records = [memoryview(bytearray(segment.fragment_size)) for _ in range(segment.width)]
-        encode(segment, spans_of(bytearray(segment.size)), records)
+        zeros = bytearray(segment.size)  # spans keep no memory alive
+        encode(segment, spans_of(zeros), records)
         for index, payload in enumerate(records):
             with contextlib.suppress(AuthenticationError):
                 request = PutFragment(Fragment(fragment.save, segment, index), **key)

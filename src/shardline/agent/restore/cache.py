@@ -41,6 +41,7 @@ class CachedPartition:
         """For each section whose load has begun, the segment that its blocks are checked against."""
         self.data = memoryview(memory)
         self.checksums = np.zeros(len(self.data) // BLOCK_BYTES, np.uint64)
+        self.locating = asyncio.Lock()
         self.users = 0
         self.last_used = self.last_needed = self.last_load_began = clock.now()
         self._places = [0, *accumulate(stop - start for start, stop in partition.runs)]

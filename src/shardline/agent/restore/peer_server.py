@@ -11,7 +11,7 @@ import numpy as np
 
 from shardline.agent.restore.cache import KEEP_SECONDS, CachedPartition, PartitionCache
 from shardline.agent.save.warm_cache import WarmCache
-from shardline.errors import DataLossError, ShardlineError, UnavailableError
+from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.parsing import require
 from shardline.format.records import SaveId
 from shardline.format.segments import Blocks, Segment, are_intact
@@ -27,7 +27,7 @@ from shardline.limits import (
 from shardline.plan.restore.fetches import FEW_READERS, BlockRun, by_section, sections_of, size_of
 from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES_MAX
 from shardline.protocol.agent_api import AgentTraffic
-from shardline.protocol.coordinator_api import Progress, RestoreId, Watermark
+from shardline.protocol.coordinator_api import Locate, Placements, Progress, RestoreId, Watermark
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
 from shardline.rpc.client import LeaderClient
@@ -65,6 +65,8 @@ class PeerServer:
         self._failed_keepers = Backoff(KEEP_SECONDS)
         self._watched: set[RestoreId] = set()
         self._background = TaskScope()
+        self._located: dict[SaveId, tuple[float, dict[Segment, Segments]]] = {}
+        """When the leader last said where a save's segments are, and what it has said of each."""
 
     async def serve(self, request: GetBlocks, connection: Connection) -> None:
         async def reassure(waiting_since: float) -> None:
@@ -84,7 +86,7 @@ class PeerServer:
                     connection.silence_seconds = CONTROL_SECONDS  # others wait for the buffer
                     await self._send(request, connection, parts_of(request.wanted, buffer), checksums)
                     return
-        async with self._holding(request, reassure) as cached:
+        async with self._holding(request, reassure, None) as cached:
             checksums = b"" if request.strips is not None else cached.checksums_of(request.wanted)
             await self._send(request, connection, list(cached.parts(request.wanted)), checksums)
 
@@ -100,7 +102,7 @@ class PeerServer:
                     if cutter:
                         await maybe_in_thread(cutter.size, cutter.cut, parts_of(request.wanted, buffer), out)
                     return
-        async with self._holding(request, go_on_waiting) as cached:
+        async with self._holding(request, go_on_waiting, request.segments) as cached:
             if cutter:
                 await maybe_in_thread(cutter.size, cutter.cut, cached.parts(request.wanted), out)
             else:
@@ -119,7 +121,8 @@ class PeerServer:
             cache, is_done = self._cache, partial(self._cache.has_dropped, save, partition, since)
             await cache.changed.until(lambda: is_done() or cache.has_spare_room(save, partition), None)
             if not is_done() and (cached := cache.take(save, partition, {})):
-                await asyncio.wait([self._start_loading(cached, section, segments())])
+                segment = segments().placement_at(section * SECTION_BYTES).segment
+                await asyncio.wait([self._start_loading(cached, section, segment, segments())])
 
         extents = (
             (partition, runs[0][0] // SECTION_BYTES) for partition in partitions for runs in by_section(partition.runs)
@@ -131,6 +134,15 @@ class PeerServer:
 
     def forget_idle(self) -> None:
         self._cache.forget_idle(self._reader.is_restoring)
+        for save, (at, _) in list(self._located.items()):
+            if clock.now() - at > KEEP_SECONDS and not self._reader.is_restoring(save):
+                del self._located[save]
+
+    def note_located(self, save: SaveId, located: Placements) -> None:
+        _, known = self._located.get(save, (0, {}))
+        for placement, first in zip(located.placements, located.first_sections, strict=True):
+            known[placement.segment] = Segments([placement], [first])
+        self._located[save] = clock.now(), known
 
     def _is_warm(self, request: GetBlocks) -> bool:
         """Whether to serve this straight from the warm cache, which is done only for blocks that few hosts want."""
@@ -163,9 +175,12 @@ class PeerServer:
 
     @contextlib.asynccontextmanager
     async def _holding(
-        self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]]
+        self, request: GetBlocks, reassure: Callable[[float], Awaitable[None]], located: Segments | None
     ) -> AsyncIterator[CachedPartition]:
-        """Wait until the wanted blocks are in memory. Meanwhile, tell `reassure` since when storage is awaited."""
+        """Wait until the wanted blocks are in memory. Meanwhile, tell `reassure` since when storage is awaited.
+
+        `located` must come from the leader. It is None for a peer's request.
+        """
         cache = self._cache
         sections = (section for first, stop in sections_of(request.wanted) for section in range(first, stop))
         segments = {section: request.segments.placement_at(section * SECTION_BYTES).segment for section in sections}
@@ -174,7 +189,7 @@ class PeerServer:
                 await reassure(clock.now())
         cached.users += 1
         try:
-            loads = [self._start_loading(cached, section, request.segments) for section in segments]
+            loads = [self._start_loading(cached, section, segment, located) for section, segment in segments.items()]
             while pending := [load for load in loads if not load.done()]:
                 if (await asyncio.wait(pending, timeout=PEER_KEEPALIVE_SECONDS))[1]:
                     await reassure(cached.last_load_began)
@@ -205,18 +220,39 @@ class PeerServer:
             self._watched.remove(restore)
             self._cache.changed.fire()
 
-    def _start_loading(self, cached: CachedPartition, section: int, segments: Segments) -> asyncio.Task[None]:
+    def _start_loading(
+        self, cached: CachedPartition, section: int, segment: Segment, located: Segments | None
+    ) -> asyncio.Task[None]:
         def on_done(load: asyncio.Task[None]) -> None:
             if load.cancelled() or load.exception():
                 del cached.loads[section], cached.segments[section]
+                if cached.save in self._located:  # its holders may have changed
+                    self._located[cached.save][1].pop(segment, None)
             self._cache.settle(cached)
 
+        async def load() -> None:
+            await self._load(cached, cached.extents[section], located or await self._locate(cached, segment))
+
         if section not in cached.loads:
-            cached.segments[section] = segments.placement_at(section * SECTION_BYTES).segment
-            cached.loads[section] = asyncio.create_task(self._load(cached, cached.extents[section], segments))
+            cached.segments[section] = segment
+            cached.loads[section] = asyncio.create_task(load())
             cached.loads[section].add_done_callback(on_done)
             cached.last_load_began = clock.now()
         return cached.loads[section]
+
+    async def _locate(self, cached: CachedPartition, segment: Segment) -> Segments:
+        """Say where the segment is, on the leader's word. A peer that could say so could fill the cache for all."""
+
+        def known() -> Segments | None:
+            return self._located[cached.save][1].get(segment) if cached.save in self._located else None
+
+        async with cached.locating:
+            if not known():
+                request = Locate(cached.save, sections_of(cached.partition.runs))
+                self.note_located(cached.save, await self._leader.call(request, Placements))
+            if not (located := known()):
+                raise NotFoundError("The leader knows of no such segment in that part of the save.")
+            return located
 
     async def _load(self, cached: CachedPartition, runs: tuple[BlockRun, ...], segments: Segments) -> None:
         """Load blocks from this host's warm cache, or else from another host's, or else from the nodes.

@@ -279,5 +279,6 @@ class BlockFetcher:
             self._locate_error = error
             raise
         self._locate_error = None
+        self._context.peer_server.note_located(self._save, located)
         self._segments = Segments(located.placements, located.first_sections)
         self._has_warm_caches = any(placement.warm_address for placement in located.placements)

@@ -20,6 +20,7 @@ from shardline.limits import KIB
 from shardline.native.openssl import CertificateRefusedError
 from shardline.protocol import PROTOCOL_VERSION
 from shardline.protocol.messages import Done, Identity
+from shardline.rpc.auth.names import AgentKey, is_proved
 from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
 from shardline.rpc.auth.tokens import is_job_token, job_token
 from shardline.rpc.config import split_named
@@ -63,7 +64,9 @@ async def greet_server(connection: Connection, token: str, tls: Tls | None, addr
             raise ConnectionError(_DAMAGED)
         raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
     connection.use_keys(_derive(token, b"to server", said), _derive(token, b"to client", said))
-    require_identity(await connection.receive(_IDENTITY_DECODER, 4 * KIB), wanted)
+    require_identity(found := await connection.receive(_IDENTITY_DECODER, 4 * KIB), wanted)
+    if role == "agent" and wanted.name and not is_proved(wanted.name, found.proof, said):
+        raise ConnectionError("what answers at its address lacks that agent's key")
     await connection.send(Done())
 
 
@@ -73,7 +76,9 @@ def require_identity(found: Identity, wanted: Identity) -> None:
         raise ConnectionError(f"{found.name or f'a {found.role}'} answers at its address")
 
 
-async def greet_client(connection: Connection, token: str, tls: Tls | None, identity: Identity) -> None:
+async def greet_client(
+    connection: Connection, token: str, tls: Tls | None, identity: Identity, key: AgentKey | None = None
+) -> None:
     ours = _greeting(tls is not None)
     ours += _checksum(ours)
     await connection.write(memoryview(ours))
@@ -93,7 +98,7 @@ async def greet_client(connection: Connection, token: str, tls: Tls | None, iden
     if not is_known:
         raise ConnectionRefusedError("wrong token")
     connection.use_keys(_derive(token, b"to client", said), _derive(token, b"to server", said))
-    await connection.send(identity)
+    await connection.send(Identity(identity.role, identity.name, key.prove(said)) if key else identity)
     await connection.receive(_DONE_DECODER, KIB)  # until this comes, the proof may be one that a stranger has borrowed
     connection.is_operator = not is_job_token(token)
 
