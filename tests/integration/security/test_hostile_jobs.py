@@ -44,7 +44,7 @@ RUNS = ((SECTION_BYTES, SECTION_BYTES + BLOCK_BYTES),)
     ids=["holders", "warm address", "first section"],
 )
 def test_an_owner_caches_nothing_from_a_place_that_a_peer_names(forged: Segments) -> None:
-    asked = []
+    asked: list[object] = []
 
     async def read(_: SaveId, placement: Placement, blocks: tuple[int, ...], out: memoryview) -> Any:
         asked.append((placement.holders, blocks))

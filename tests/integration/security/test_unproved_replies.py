@@ -94,7 +94,8 @@ def test_a_write_that_a_stranger_calls_too_large_stays_in_doubt(etcd: EtcdCluste
     lie = f"{TOO_LARGE}\r\n".encode()
     with in_the_middle(etcd.ports["etcd-0"], note, lambda data: lie if writes else data) as address:
         write()
-    assert writes and patiently(lambda: etcd.catalog().get("in doubt"))
+    written = patiently(lambda: etcd.catalog().get("in doubt"))
+    assert writes and written
 
 
 @pytest.mark.parametrize("size", [1600 << 10, 3 << 20])
