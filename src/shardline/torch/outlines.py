@@ -14,21 +14,30 @@ import numpy as np
 import torch
 
 from shardline import Keyed, PerRank, Shard
-from shardline.adapter import Tensor, is_outline, outline_key, pack_value
+from shardline.adapter import Contents, Tensor, is_outline, numpy_dtype, outline_key, pack_value
 from shardline.torch.low_bit import is_low_bit
 from shardline.torch.tensors import PLAIN_TYPES, name_of
 
-EXTRA_STATE = "_extra_state"
 PLAIN_MAPPINGS = dict, OrderedDict, Counter, defaultdict
+LONE_ARRAY = outline_key([""]), (True,)
+"""The key and the value that are saved under an extra state which is one NumPy array, and not a tensor."""
+
+
+def is_extra_state(name: str) -> bool:
+    return name.rpartition(".")[2] == "_extra_state"
 
 
 class Regrown(dict[str, Any]):
     """Stands for a branch during a restore. It has room for each saved leaf, by its name within the branch."""
 
+    kept: Any = None
+    """The branch as it was, if the entries that only it has are to stay."""
+
     def branch(self) -> Any:
         """Call this when the leaves are filled."""
         (key,) = filter(is_outline, self)
-        return _map_leaves(self[key][0], self._leaf, in_outline=True)
+        _add_absent(branch := _map_leaves(self[key][0], self._leaf, in_outline=True), self.kept)
+        return branch
 
     def _leaf(self, path: str, is_array: bool) -> Any:
         return np.asarray(self[path]) if is_array else self[path]
@@ -47,7 +56,9 @@ def outline_of(branch: Any) -> tuple[str, tuple[Any]] | None:
     return outline_key(leaves), outline
 
 
-def regrown(name: str, held: Any, saved: Sequence[Tensor], blank: Callable[[Tensor], Any]) -> Regrown | None:
+def regrown(
+    name: str, held: Any, saved: Sequence[Tensor], blank: Callable[[Tensor], Any], options: Contents | None = None
+) -> Regrown | None:
     """`saved` is all that is under `name`. Return None if that has no outline, or if the ranks saved different ones."""
     paths = {each.name.removeprefix(f"{name}."): each for each in saved}
     outlines = list(filter(is_outline, paths))
@@ -56,20 +67,44 @@ def regrown(name: str, held: Any, saved: Sequence[Tensor], blank: Callable[[Tens
     leaves = dict(_leaves_of(held))
     if any(map(_is_own_kind, leaves.values())):
         return None
-    return Regrown({path: room_for(each, leaves.get(path), blank) for path, each in paths.items()})
+    grown = Regrown({path: room_for(each, leaves.get(path), blank, options) for path, each in paths.items()})
+    if options and options.skips_missing:  # The new leaves are asked for, so that the restore reports them.
+        taken = {each for path in paths for each in _beginnings(path)}
+        new = (path for path in leaves if path and path not in taken and paths.keys().isdisjoint(_beginnings(path)))
+        grown.update({path: leaves[path] for path in new})
+        grown.kept = held
+    return grown
 
 
-def room_for(saved: Tensor, held: Any, blank: Callable[[Tensor], Any]) -> Any:
+def has_saved_leaves(name: str, held: Any, saved: Sequence[Tensor]) -> bool:
+    """Whether the branch has just the leaves that were saved under `name`."""
+    return {f"{name}.{path}" for path, _ in _leaves_of(held)} == {e.name for e in saved if not is_outline(e.name)}
+
+
+def is_replaceable(held: Any) -> bool:
+    """Whether a saved value of another form may take its place."""
+    is_usual = held is None or type(held) in (*PLAIN_TYPES, *PLAIN_MAPPINGS, np.ndarray)
+    return is_usual or (_is_branch(held) and not any(_is_own_kind(leaf) for _, leaf in _leaves_of(held)))
+
+
+def room_for(saved: Tensor, held: Any, blank: Callable[[Tensor], Any], options: Contents | None = None) -> Any:
     """Return what is held if it can take what was saved, and otherwise a blank. Only its owner can shard a tensor."""
     if not saved.is_array:
         return held if type(held) is tuple else None
-    if isinstance(held, np.ndarray):
-        return held if (str(held.dtype), held.shape) == (saved.dtype, saved.shape) else np.asarray(blank(saved))
-    if not isinstance(held, torch.Tensor):
+    if not isinstance(held, np.ndarray | torch.Tensor):
         return blank(saved)
-    if type(held) not in PLAIN_TYPES or (name_of(held.dtype), held.shape) == (saved.dtype, saved.shape):
+    if isinstance(held, torch.Tensor) and type(held) not in PLAIN_TYPES:
         return held
-    return blank(saved).to(held.device)
+    dtype = str(held.dtype) if isinstance(held, np.ndarray) else name_of(held.dtype)
+    now, grown = Tensor(saved.name, dtype, tuple(held.shape)), Tensor(saved.name, dtype, saved.shape)
+    if (dtype, now.shape) == (saved.dtype, saved.shape) or (options and options.fits(now, saved)):
+        return held
+    room = grown if options and options.fits(grown, saved) else saved
+    return blank_array(room) if isinstance(held, np.ndarray) else blank(room).to(held.device)
+
+
+def blank_array(saved: Tensor) -> Any:
+    return np.empty(saved.shape, numpy_dtype(saved.dtype))
 
 
 def order_of(branch: Any) -> tuple[str, tuple[str, ...]] | None:
@@ -85,6 +120,28 @@ def reorder(branch: OrderedDict[Any, Any], order: Sequence[str]) -> None:
     keys = {f"{key}": key for key in branch}
     for key in order:
         branch.move_to_end(keys[key])
+
+
+def _beginnings(path: str) -> Iterator[str]:
+    while path:
+        yield path
+        path = path.rpartition(".")[0]
+
+
+def _add_absent(branch: Any, held: Any) -> None:
+    if not (_is_branch(branch) and _is_branch(held)) or isinstance(branch, list) != isinstance(held, list):
+        return
+    if isinstance(branch, list):
+        for item, old in zip(branch, held, strict=False):
+            _add_absent(item, old)
+        branch += held[len(branch) :]
+        return
+    keys = {f"{key}": key for key in branch}
+    for key, old in held.items():
+        if f"{key}" in keys:
+            _add_absent(branch[keys[f"{key}"]], old)
+        else:
+            branch[key] = old
 
 
 def _is_own_kind(leaf: Any) -> bool:

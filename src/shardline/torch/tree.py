@@ -46,16 +46,20 @@ from shardline.torch.optimizers import (
     shape_by_position,
 )
 from shardline.torch.outlines import (
-    EXTRA_STATE,
+    LONE_ARRAY,
     PLAIN_MAPPINGS,
     Regrown,
+    blank_array,
+    has_saved_leaves,
+    is_extra_state,
+    is_replaceable,
     order_of,
     outline_of,
     regrown,
     reorder,
     room_for,
 )
-from shardline.torch.tensors import PLAIN_TYPES, Sharder, data_of, name_of
+from shardline.torch.tensors import Sharder, data_of, name_of
 from shardline.torch.values import from_plain, to_plain
 from shardline.torch.wholes import may_be_whole, settle_whole
 
@@ -93,6 +97,8 @@ class Tree:
             self._enter(name, value)
         elif isinstance(value, np.ndarray):
             self._add(name, value)
+            if is_extra_state(name):
+                self._add_outline(name, value, LONE_ARRAY)
         elif _is_array(value):
             shards = [value] if isinstance(value, Shard) else value
             self.shards[name] = [self._viewed(name, each) for each in shards]
@@ -133,14 +139,14 @@ class Tree:
 
     def _enter(self, name: str, branch: Any) -> None:
         self._visit_entries(f"{name}.", branch)
-        if name.endswith(EXTRA_STATE):
+        if is_extra_state(name):
             self._add_outline(name, branch, outline_of(branch))
         elif type(branch) is not dict and self._keeps_order(name):
             self._add_outline(name, branch, order_of(branch))
 
     def _keeps_order(self, name: str) -> bool:
         """The program's own dicts stay as it made them. Extra state and optimizer state have whole outlines."""
-        while name and name not in self.objects and not name.endswith(EXTRA_STATE):
+        while name and name not in self.objects and not is_extra_state(name):
             name = name.rpartition(".")[0]
         return name in self.objects and name not in self._numbered
 
@@ -249,12 +255,8 @@ class Template(Tree):
         self._settle_branch("", self._state)
 
     def _visit(self, name: str, value: Any) -> None:
-        if name.endswith(EXTRA_STATE):  # `set_extra_state` takes whatever `get_extra_state` gave.
-            if (whole := self._checkpoint.get(name)) is None:
-                if (grown := regrown(name, value, self._contents(f"{name}."), blank)) is not None:
-                    self._stand_ins[name] = grown
-            elif value is None or type(value) in (*PLAIN_TYPES, *PLAIN_MAPPINGS, np.ndarray):
-                self._stand_ins[name] = room_for(whole, value, blank)
+        if is_extra_state(name) and name not in self.objects:
+            self._make_room_for_extra_state(name, value)
         elif isinstance(value, np.ndarray | list | dict) and self._was_saved_whole(name) and may_be_whole(value):
             if isinstance(value, np.ndarray) or value:
                 self._wholes.add((name, id(value)))
@@ -262,6 +264,21 @@ class Template(Tree):
                 return
             self._saved_of_short_branches.add(name)
         super()._visit(name, self._stand_ins.get(name, value))
+
+    def _make_room_for_extra_state(self, name: str, value: Any) -> None:
+        """`set_extra_state` takes whatever `get_extra_state` gave. A program's own dict stays if it fits."""
+        if whole := self._checkpoint.get(name):
+            if is_replaceable(value):
+                was_array = self._checkpoint.get(f"{name}.{LONE_ARRAY[0]}") and not isinstance(value, torch.Tensor)
+                make: Any = blank_array if was_array else blank
+                self._stand_ins[name] = room_for(whole, value, make, self._checkpoint)
+            return
+        saved, owner = self._contents(f"{name}."), name
+        while owner and owner not in self.objects and not hasattr(self._branches.get(owner), "_metadata"):
+            owner = owner.rpartition(".")[0]
+        may_replace = owner or not has_saved_leaves(name, value, saved)
+        if may_replace and (grown := regrown(name, value, saved, blank, self._checkpoint)) is not None:
+            self._stand_ins[name] = grown
 
     def _was_saved_whole(self, name: str) -> bool:
         saved = self._checkpoint.get(name)

@@ -68,6 +68,7 @@ class Fitting:
         if unknown := options.keys() - RestoreOptions.__optional_keys__:
             raise TypeError(f"A restore has no option {min(unknown)!r}.")
         self._missing = _choice("missing", options.get("missing", "raise"), "raise", "skip")
+        self.skips_missing = self._missing == "skip"
         self._unexpected = _choice("unexpected", options.get("unexpected", "ignore"), "ignore", "report", "raise")
         self._may_cast = bool(_choice("cast", options.get("cast", False), False, True))
         patterns = options.get("resize", ())
@@ -116,7 +117,7 @@ class Fitting:
         pairs = ((wanted[name], saved[name]) for name in sorted(wanted.keys() & saved.keys()))
         refuse_mismatches(
             missing if self._missing == "raise" else [],
-            [reason for ours, theirs in pairs if not self._fits(ours, theirs) and (reason := why_unfit(ours, theirs))],
+            [reason for ours, theirs in pairs if not self.fits(ours, theirs) and (reason := why_unfit(ours, theirs))],
             unexpected if self._unexpected == "raise" else [],
         )
         flat.arrays = [array for box, array in zip(flat.boxes, flat.arrays, strict=True) if box.name in saved]
@@ -124,7 +125,7 @@ class Fitting:
         flat.slots = [slot for slot in flat.slots if slot.name in saved]
         return missing, unexpected
 
-    def _fits(self, wanted: Tensor, saved: Tensor) -> bool:
+    def fits(self, wanted: Tensor, saved: Tensor) -> bool:
         if not (wanted.is_array and saved.is_array):
             return wanted.dtype == saved.dtype
         may_resize = len(wanted.shape) == len(saved.shape) and wanted.name in self._resize

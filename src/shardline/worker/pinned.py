@@ -44,7 +44,7 @@ class Contents:
     """A checkpoint's tensors and plain values, under the names that they have after any `rename`."""
 
     def __init__(self, saved: list[Tensor], fitting: Fitting) -> None:
-        self.new_name = fitting.new_name
+        self.new_name, self.fits, self.skips_missing = fitting.new_name, fitting.fits, fitting.skips_missing
         self._saved = fitting.renamed(saved)
         self._names = sorted(self._saved)
 

@@ -138,6 +138,39 @@ def test_an_object_s_ordered_dict_keeps_its_order(healthy: Cluster, ckpt: Checkp
     dcp.load({"mixer": Mixer()}, storage_reader=reader)
 
 
+@pytest.mark.parametrize("key", ["loader_extra_state", "_extra_state"])
+def test_a_program_s_own_entry_is_filled_in_place_whatever_its_key(ckpt: Checkpointer, key: str) -> None:
+    (old := Mixer()).turns["web"] = 7
+    ckpt.commit(1, {"a": {key: old}, "b": {key: {"tokens": 7}}})
+    mixer, progress = Mixer(), {"tokens": 0}
+    state: Any = {"a": {key: mixer}, "b": {key: progress}}
+    ckpt.restore(state, unexpected="raise")
+    assert state["a"][key] is mixer and state["b"][key] is progress
+    assert (mixer.turns["web"], progress) == (7, {"tokens": 7})
+
+
+ONES, HALVES = torch.ones(2), torch.ones(2).bfloat16()
+EXTRAS: dict[str, tuple[Any, Any, Any, Any]] = {
+    "skip": ({"a": {0: ONES}}, {"a": {1: 4}, "new": 5}, {"missing": "skip"}, {"a": {0: ONES, 1: 4}, "new": 5}),
+    "cast": ({"a": ONES}, {"a": HALVES * 0}, {"cast": True}, {"a": HALVES}),
+    "cast and grow": (ONES, HALVES[:0], {"cast": True}, HALVES),
+    "resize": ({"a": ONES}, {"a": torch.zeros(3)}, {"resize": ["*.a"]}, {"a": torch.tensor([1.0, 1, 0])}),
+    "array": (np.arange(3), None, {}, np.arange(3)),
+    "emptied list": ([], [torch.zeros(2)], {}, []),
+}
+"""What is saved, what a fresh module has, the options, and what the module must get."""
+
+
+@pytest.mark.parametrize("case", EXTRAS)
+def test_extra_state_obeys_the_options_and_keeps_its_kind(ckpt: Checkpointer, case: str) -> None:
+    saved, fresh, options, expected = copy.deepcopy(EXTRAS[case])
+    ckpt.commit(1, {"m": Logging(saved, copy.copy)})
+    ckpt.restore({"m": (module := Logging(fresh, copy.copy))}, unexpected="raise", **options)
+    assert repr(module.extra) == repr(expected)
+    assert ckpt.last_restore
+    assert ckpt.last_restore.missing == (("m._extra_state.a.1", "m._extra_state.new") if case == "skip" else ())
+
+
 def test_groups_go_on_sharing_a_rate_that_is_a_tensor(ckpt: Checkpointer) -> None:
     def build(rate: float) -> Any:
         model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 2, bias=False))
@@ -197,6 +230,20 @@ def restore_on_another_split(store: str, run: str) -> None:
 
 def test_fsdp_over_tensor_parallelism_that_does_not_divide_the_rows(healthy: Cluster) -> None:
     on_ranks(healthy, 6, restore_on_another_split, secrets.token_hex(8))
+
+
+def load_uneven_rows_through_dcp(store: str, run: str) -> None:
+    mesh, model = init_device_mesh("cpu", (3, 2), mesh_dim_names=("dp", "tp")), nn.Linear(1, 13, bias=False)
+    model.weight.data[:, 0] = torch.arange(13)
+    fully_shard(parallelize_module(model, mesh["tp"], ColwiseParallel()), mesh=mesh["dp"])
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, {"model": model})
+    with pytest.raises(dcp.CheckpointException, match="DCP misplaces the strided shards"):
+        dcp.load({"model": model}, storage_reader=StorageReader(store, run, timeout=20))
+
+
+def test_dcp_load_refuses_rows_that_dcp_misplaces(healthy: Cluster) -> None:
+    on_ranks(healthy, 6, load_uneven_rows_through_dcp, secrets.token_hex(8))
 
 
 def test_a_strided_tensor_is_placed_as_it_was_cut_or_is_refused() -> None:

@@ -20,6 +20,7 @@ from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
 from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.checkpoint.utils import _DistWrapper
 from torch.distributed.tensor import DTensor
+from torch.distributed.tensor._utils import compute_local_shape_and_global_offset
 from torch.futures import Future
 
 from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, RefusedError, Shard, UnavailableError
@@ -324,10 +325,14 @@ def _load_value(planner: Any, item: dcp.ReadItem, value: object) -> None:
 
 
 def _refuse_strided(planner: object) -> None:
-    """Raise if a rank holds several boxes of a DTensor. DCP plans for one, and would load the wrong bytes silently."""
+    """Raise unless a rank holds just the box of a DTensor that DCP plans for. It would load wrong bytes silently."""
     sharder = Sharder()
     for name, value in getattr(planner, "state_dict", {}).items():
-        if isinstance(value, DTensor) and (placing := sharder.placing(name, value)) and len(placing.boxes) > 1:
+        if not isinstance(value, DTensor) or not (placing := sharder.placing(name, value)):
+            continue
+        held = [(tuple(offset), tuple(placing.local_shape)) for offset, _ in placing.boxes if all(placing.local_shape)]
+        sizes, offsets = compute_local_shape_and_global_offset(value.shape, value.device_mesh, value.placements)
+        if held != ([(tuple(offsets), tuple(sizes))] if all(sizes) else []):
             raise InvalidInputError(f"DCP misplaces the strided shards of {name!r}. Use shardline.torch.Checkpointer.")
 
 
