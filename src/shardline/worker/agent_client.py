@@ -16,12 +16,12 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from shardline.errors import ShardlineError, UnavailableError
+from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
 from shardline.format.records import SaveOutcome
 from shardline.limits import CONTROL_SECONDS, RETRY_SECONDS, WORKER_HEARTBEAT_SECONDS
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
-from shardline.protocol.messages import Failure, Message
+from shardline.protocol.messages import Done, Failure, Message
 from shardline.rpc.host_channel import Channel, SharedMemory
 from shardline.worker.continuity import memory_of
 from shardline.worker.copy_thread import CopyThread, Latch
@@ -107,6 +107,8 @@ class AgentClient:
         last_channel, losses = None, list[float]()
         try:
             while True:
+                if self._closed.is_set:
+                    raise InvalidInputError("This Checkpointer was closed in the middle of the call.")
                 try:
                     answer, memory, channel = self._answers.get(timeout=min(max(deadline - time.monotonic(), 0), 1e6))
                 except queue.Empty:
@@ -138,6 +140,7 @@ class AgentClient:
 
     def close(self) -> None:
         self._closed.set()
+        self._answers.put(_Received(api.Answer(0, Done()), None, None))  # This wakes an `ask` that a handler has left.
         self.locked(self._hang_up)
         self._copy_thread.close()
         # The caller may have the lock, and the thread cannot end then.

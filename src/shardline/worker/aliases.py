@@ -25,7 +25,7 @@ _PAIRED_MAX = 64
 _OVERLAP_WORK_MAX = 10_000
 
 
-class _Span(NamedTuple):
+class Span(NamedTuple):
     """Where an array's items are. All lie in the bytes [start, stop) of `memory`, which is None for the host's."""
 
     memory: Hashable
@@ -37,14 +37,20 @@ class _Span(NamedTuple):
     itemsize: int
 
     @classmethod
-    def of(cls, array: Array | DeviceArray) -> "_Span":
+    def of(cls, array: Array | DeviceArray) -> "Span":
         memory, first, strides = (
             (None, array.ctypes.data, array.strides) if isinstance(array, np.ndarray) else array.location()
         )
-        reaches = [stride * (length - 1) for stride, length in zip(strides, array.shape, strict=True)]
+        return cls.at(memory, first, strides, array.shape, array.itemsize)
+
+    @classmethod
+    def at(
+        cls, memory: Hashable, first: int, strides: tuple[int, ...], shape: tuple[int, ...], itemsize: int
+    ) -> "Span":
+        reaches = [stride * (length - 1) for stride, length in zip(strides, shape, strict=True)]
         start = first + sum(reach for reach in reaches if reach < 0)
-        stop = start + sum(map(abs, reaches)) + array.itemsize
-        return cls(memory, start, stop, first, array.shape, strides, array.itemsize)
+        stop = start + sum(map(abs, reaches)) + itemsize
+        return cls(memory, start, stop, first, shape, strides, itemsize)
 
     def may_overlap_itself(self) -> bool:
         covered = self.itemsize
@@ -54,7 +60,7 @@ class _Span(NamedTuple):
             covered += stride * (length - 1)
         return False
 
-    def may_overlap(self, other: "_Span") -> bool:
+    def may_overlap(self, other: "Span") -> bool:
         """Both are in one memory. Two columns of a matrix do not overlap, though their ranges of bytes do."""
         return bool(np.may_share_memory(self._unreadable(), other._unreadable(), _OVERLAP_WORK_MAX))  # type: ignore[arg-type]
 
@@ -67,7 +73,7 @@ class _Span(NamedTuple):
 class _Checked(DeviceArray):
     """Stands for an array that shares memory. It keeps a checksum of each part that is written, and no copy."""
 
-    def __init__(self, name: str, dtype: str, array: Array | DeviceArray, span: _Span) -> None:
+    def __init__(self, name: str, dtype: str, array: Array | DeviceArray, span: Span) -> None:
         self.dtype, self.shape, self.itemsize = dtype, array.shape, array.itemsize
         self.name, self.span = name, span
         self._array = np.asarray(array)[..., None].view(np.uint8) if isinstance(array, np.ndarray) else array
@@ -108,7 +114,7 @@ class Aliases:
     """Make it before the state is filled. In `flat`, it puts a stand-in for each array that shares memory."""
 
     def __init__(self, flat: FlatState) -> None:
-        spans = {number: _Span.of(array) for number, array in enumerate(flat.arrays) if _has_bytes(array)}
+        spans = {number: Span.of(array) for number, array in enumerate(flat.arrays) if _has_bytes(array)}
         self._checked: list[_Checked] = []
         for number in sorted(_sharing(spans)):
             box = flat.boxes[number]
@@ -136,26 +142,29 @@ class Filled:
     def __init__(self, arrays: Iterable[Array | Typed | DeviceArray]) -> None:
         """`arrays` is read only if it is needed."""
         self._unread = iter(arrays)
-        self._spans: defaultdict[Hashable, list[_Span]] = defaultdict(list)
+        self._spans: defaultdict[Hashable, list[Span]] = defaultdict(list)
         self._bounds: dict[Hashable, NDArray[np.int64]] = {}
 
     def claim(self, array: Array | Typed | DeviceArray) -> bool:
         """Return whether the array has its memory to itself. If so, that counts as filled from now on."""
-        for each in map(_untyped, self._unread):
-            if _has_bytes(each):
-                self._spans[(span := _Span.of(each)).memory].append(span)
         if not _has_bytes(array := _untyped(array)):
             return True
-        spans = self._spans[(span := _Span.of(array)).memory]
-        if (bounds := self._bounds.get(span.memory)) is None:
-            bounds = np.array([(each.start, each.stop) for each in spans], np.int64).reshape(-1, 2)
-        near = np.flatnonzero((bounds[:, 0] < span.stop) & (span.start < bounds[:, 1]))
-        if span.may_overlap_itself() or any(span.may_overlap(spans[number]) for number in near):
-            self._bounds[span.memory] = bounds
+        if self.overlaps(span := Span.of(array)) or span.may_overlap_itself():
             return False
-        spans.append(span)
-        self._bounds[span.memory] = np.concatenate([bounds, [(span.start, span.stop)]])
+        self._spans[span.memory].append(span)
+        self._bounds[span.memory] = np.concatenate([self._bounds[span.memory], [(span.start, span.stop)]])
         return True
+
+    def overlaps(self, span: Span) -> bool:
+        for each in map(_untyped, self._unread):
+            if _has_bytes(each):
+                self._spans[(other := Span.of(each)).memory].append(other)
+        spans = self._spans[span.memory]
+        if span.memory not in self._bounds:
+            self._bounds[span.memory] = np.array([(each.start, each.stop) for each in spans], np.int64).reshape(-1, 2)
+        bounds = self._bounds[span.memory]
+        near = np.flatnonzero((bounds[:, 0] < span.stop) & (span.start < bounds[:, 1]))
+        return any(span.may_overlap(spans[number]) for number in near)
 
 
 def one_object_error(first: str, other: str) -> InvalidInputError:
@@ -166,7 +175,7 @@ def one_object_error(first: str, other: str) -> InvalidInputError:
     )
 
 
-def _sharing(spans: dict[int, _Span]) -> set[int]:
+def _sharing(spans: dict[int, Span]) -> set[int]:
     """Return the numbers of those that may overlap themselves or another."""
     found = {number for number, span in spans.items() if span.may_overlap_itself()}
     for numbers in _clusters(spans):
@@ -179,7 +188,7 @@ def _sharing(spans: dict[int, _Span]) -> set[int]:
     return found
 
 
-def _clusters(spans: dict[int, _Span]) -> Iterator[list[int]]:
+def _clusters(spans: dict[int, Span]) -> Iterator[list[int]]:
     """Group the numbers so that the ranges of bytes of two groups never meet."""
     by_memory = defaultdict(list)
     for number in sorted(spans, key=lambda number: spans[number].start):

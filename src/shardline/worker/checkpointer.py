@@ -346,11 +346,7 @@ class Checkpointer:
         If the program is leaving with an exception other than `sys.exit(0)`, this waits only for a local copy, so that
         the job can restart, and the agent finishes the upload. But a save made after the exception is waited for.
         """
-        try:
-            self._finish(exception_on_its_way())
-        except NotSavedError:
-            note_failed_close(sys._getframe().f_back)
-            raise
+        self._finish(exception_on_its_way())
 
     def __enter__(self) -> Self:
         return self
@@ -577,6 +573,7 @@ class Checkpointer:
         if is_crash(leaving, self._called_at):
             self._close(waits=False)
         elif error := self._close(waits=True):
+            note_failed_close(error)
             raise error
 
     def _close(self, waits: bool) -> NotSavedError | None:

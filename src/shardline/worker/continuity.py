@@ -1,6 +1,7 @@
 """Tracks what a rank has resumed from, which its launch's first save must continue. See format/resuming.py."""
 
 import os
+from collections import defaultdict, deque
 
 import msgspec
 import numpy as np
@@ -9,6 +10,8 @@ from shardline.errors import InvalidInputError, NotSavedError
 from shardline.format.records import RestoreMark, ResumePoint, SaveOutcome
 from shardline.format.resuming import RESUME_POINTS_MAX, why_not_continuing
 from shardline.rpc.config import parse_store
+
+_CLOSED_MAX = 16
 
 
 class InvalidSaveError(NotSavedError, InvalidInputError):
@@ -23,6 +26,8 @@ class ProcessMemory:
         """An array, so that DCP's background process can share it. It has `last_writer` and then `point`."""
         self.last_restores: dict[int, RestoreMark] = {}
         """By the world size of the launch that made it."""
+        self.closed: defaultdict[int, deque[int]] = defaultdict(lambda: deque(maxlen=_CLOSED_MAX))
+        """By world size, the epochs of the last launches that the process has closed."""
 
     @property
     def last_writer(self) -> int:
@@ -56,6 +61,7 @@ class Continuity:
         self._may_be_accepted = False
         self._epoch = self._world_size = 0
         self._mark_at_joining: RestoreMark | None = None
+        self._closed_at_joining: tuple[int, ...] = ()
         self._refusal: tuple[tuple[ResumePoint, ...], str] | None = None
 
     @property
@@ -74,10 +80,15 @@ class Continuity:
         """The process's last restore, if another launch of as many ranks has made it since this one joined.
 
         That may be a rollback, so saves from before it must not join those from after it. A launch of another size
-        does not count. It may be an evaluator on one rank, and the ranks would then never agree again.
+        does not count. It may be an evaluator on one rank, and the ranks would then never agree again. For the same
+        reason the mark names the launches that the process has closed, through which only other ranks may have read.
         """
         mark = self._memory.last_restores.get(self._world_size)
-        return mark if mark and mark != self._mark_at_joining and mark.epoch != self._epoch else None
+        mark = mark if mark and mark != self._mark_at_joining and mark.epoch != self._epoch else None
+        closed = self._memory.closed[self._world_size].copy()
+        if left := tuple(epoch for epoch in closed if epoch not in self._closed_at_joining):
+            return msgspec.structs.replace(mark or RestoreMark(0, 0), left=left)
+        return mark
 
     def not_saved(self, message: str) -> NotSavedError:
         return (InvalidSaveError if self.refusal else NotSavedError)(message)
@@ -90,6 +101,7 @@ class Continuity:
     def note_joined(self, epoch: int, world_size: int, is_writer: bool, run_has_checkpoints: bool) -> None:
         self._epoch, self._world_size = epoch, world_size
         self._mark_at_joining = self._memory.last_restores.get(world_size)
+        self._closed_at_joining = tuple(self._memory.closed[world_size].copy())
         self._run_has_checkpoints = run_has_checkpoints
         if is_writer:
             self._memory.last_writer = epoch
@@ -104,6 +116,10 @@ class Continuity:
             self._memory.remember(point)
         if len(self._own) > RESUME_POINTS_MAX:
             del self._own[min(self._own.values(), key=lambda each: (not each.is_stale, each.serial)).serial]
+
+    def note_closed(self) -> None:
+        if self._epoch:
+            self._memory.closed[self._world_size].append(self._epoch)
 
     def note_save(self) -> None:
         self._may_be_accepted = True

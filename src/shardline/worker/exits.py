@@ -8,7 +8,8 @@ import math
 import os
 import sys
 import threading
-from types import FrameType
+from collections.abc import Iterator
+from typing import Any
 
 _FIRST_SEEN = "_shardline_first_seen"
 """Set on the exception itself. Holding on to the exception would keep its frames alive, and all of their tensors."""
@@ -16,6 +17,8 @@ _LEAVES_UNCAUGHT = "RAISE", "RERAISE", "RETURN"
 """A `return` in the block comes after the end of the handling. One that comes first shows that it is no such block."""
 
 _failed_at_exit: list[int] = []
+_has_had_its_turn = False
+"""Whether `atexit` has called `_exit_with_an_error`."""
 
 
 def exception_on_its_way() -> BaseException | None:
@@ -27,11 +30,8 @@ def exception_on_its_way() -> BaseException | None:
 
 def note_exceptions_in_progress(now: float) -> None:
     """A save is beginning. If that is in an `except` or a `finally`, note that the exception came first."""
-    error, seen = sys.exception() or _uncaught(), set()
-    while error is not None and id(error) not in seen:
-        seen.add(id(error))
+    for error in _with_contexts(sys.exception() or _uncaught()):
         vars(error).setdefault(_FIRST_SEEN, now)
-        error = error.__context__
 
 
 def is_crash(error: BaseException | None, last_save_began: float) -> bool:
@@ -41,15 +41,27 @@ def is_crash(error: BaseException | None, last_save_began: float) -> bool:
     return bool(vars(error).get(_FIRST_SEEN, math.inf) > last_save_began)
 
 
-def note_failed_close(caller: FrameType | None) -> None:
-    """If `atexit` itself has called `close`, nobody can catch the error, and Python would still exit with 0."""
-    if caller is None and not threading.main_thread().is_alive():
-        _failed_at_exit.append(os.getpid())
+def note_failed_close(error: BaseException) -> None:
+    """If the error leaves an exit function uncaught, Python only gives it to `unraisablehook`, and exits with 0."""
+    if threading.main_thread().is_alive():
+        return
+    earlier = sys.unraisablehook
+
+    def hook(unraisable: Any) -> None:
+        if any(each is error for each in _with_contexts(unraisable.exc_value)):
+            _failed_at_exit.append(os.getpid())
+        earlier(unraisable)
+        if _has_had_its_turn:  # The program registered its function before it imported the library.
+            _exit_with_an_error()
+
+    sys.unraisablehook = hook
 
 
 @atexit.register
 def _exit_with_an_error() -> None:
     """This runs after all that the program has registered since it imported the library."""
+    global _has_had_its_turn
+    _has_had_its_turn = True
     if os.getpid() in _failed_at_exit:
         logging.shutdown()
         for stream in (sys.stdout, sys.stderr):
@@ -80,6 +92,14 @@ def _is_caught_for_good(error: BaseException) -> bool:
         if each.opname != "POP_EXCEPT" and not each.opname.startswith(("JUMP_FORWARD", "JUMP_BACKWARD")):
             ahead.append(position + 1)
     return True
+
+
+def _with_contexts(error: BaseException | None) -> Iterator[BaseException]:
+    seen = set()
+    while error is not None and id(error) not in seen:
+        seen.add(id(error))
+        yield error
+        error = error.__context__
 
 
 def _uncaught() -> BaseException | None:

@@ -1,8 +1,9 @@
 """A checkpoint that a launch has chosen, and that retention spares while it is read."""
 
+import contextlib
 import logging
 from bisect import bisect_left
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
 from itertools import takewhile
@@ -16,6 +17,7 @@ from shardline.plan.boxes import EMPTY_LIST, Tensor
 from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.worker.agent_client import AgentClient
+from shardline.worker.filling import Arrays, being_filled
 from shardline.worker.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore import RestoreTarget
 from shardline.worker.state import FlatState, State, gains_keys, require_saved_keys
@@ -102,11 +104,26 @@ class Pinned:
         if fitting.needs_contents:
             missing, unexpected = fitting.compare(flat, saved := fitting.renamed(self._saved))
         member = self._link.protocol.member
-        target = RestoreTarget(flat, member.rank, member.world_size, self.world_size, saved)
-        self._expect(target.layout)
-        self._read(target)
+        with self.filling(flat.arrays):
+            target = RestoreTarget(flat, member.rank, member.world_size, self.world_size, saved)
+            self._expect(target.layout)
+            self._read(target)
         self.report = RestoreReport(self.step, tuple(missing), tuple(unexpected))
         return self.report
+
+    @contextlib.contextmanager
+    def filling(self, arrays: Arrays = ()) -> Iterator[None]:
+        """Until the block ends, no Checkpointer of the process can save these arrays, or any that `fill` gets in it.
+
+        It is for an adapter that has more to put in place after `fill`.
+        """
+        is_outermost = self not in being_filled
+        try:
+            being_filled.setdefault(self, []).extend(arrays)
+            yield
+        finally:
+            if is_outermost:
+                being_filled.pop(self, None)
 
     def passed_over(self, state: State, **options: Unpack[RestoreOptions]) -> list[str]:
         """Return what was saved in the state's lists and empty dicts, and has no place in them now."""

@@ -1,6 +1,7 @@
 """What handles a failure, and how a program ends: `Outcome`, `commit` and `close`."""
 
 import contextlib
+import secrets
 import subprocess
 import sys
 import time
@@ -199,6 +200,30 @@ def test_a_job_that_closes_under_atexit_exits_with_0_only_if_its_last_save_commi
     argv = [sys.executable, "-c", _CLOSE_AT_EXIT, healthy.store, f"atexit-{code}", healthy.host("host-0"), str(length)]
     done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE, check=False)
     assert (done.returncode, done.stdout) == (code, "tidied up\n")
+
+
+_CLOSE_IN_AN_EXIT_FUNCTION = """
+import atexit, contextlib, sys, numpy
+def tidy_up():
+    with contextlib.suppress(Exception if sys.argv[4] == "caught" else ()):
+        ckpt.close()
+if sys.argv[4] != "registered early":
+    import shardline
+atexit.register(tidy_up)
+import shardline
+ckpt = shardline.Checkpointer(sys.argv[1], sys.argv[2], rank=0, world_size=1, launch="a", host=sys.argv[3])
+ckpt.save(1, {"w": shardline.Shard(numpy.ones(2), (9,), (0,))})
+"""
+
+
+@pytest.mark.parametrize(("how", "code"), [("uncaught", 1), ("registered early", 1), ("caught", 0)])
+def test_a_failed_close_in_the_program_s_own_exit_function_sets_the_exit_code(
+    healthy: Cluster, how: str, code: int
+) -> None:
+    arguments = healthy.store, secrets.token_hex(8), healthy.host("host-0"), how
+    argv = [sys.executable, "-c", _CLOSE_IN_AN_EXIT_FUNCTION, *arguments]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE, check=False)
+    assert (done.returncode, "NotSavedError" in done.stderr) == (code, bool(code))
 
 
 _CLOSE_IN_A_FINALIZER = """

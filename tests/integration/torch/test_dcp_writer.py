@@ -44,6 +44,24 @@ def test_cached_plans_keep_the_ranks_in_one_launch_after_a_save_to_another_run(h
     assert healthy.steps(run) == [2, 3, 4]
 
 
+def save_with_cached_plans_after_a_refusal(store: str, run: str) -> None:
+    def save(step: int) -> None:
+        writer = StorageWriter(store, run, step, overwrite=False)
+        dcp.save(state, storage_writer=writer, planner=dcp.DefaultSavePlanner(enable_plan_caching=True))
+
+    state = {"w": torch.ones(4)}
+    save(1)
+    state["ema"] = torch.ones(4)
+    with pytest.raises(dcp.CheckpointException, match="already exists"):
+        save(1)
+    save(2)
+    assert StorageReader(store, run, 2).read_metadata().state_dict_metadata.keys() == state.keys()
+
+
+def test_a_refused_save_leaves_no_cached_plan_that_lacks_a_new_entry(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, save_with_cached_plans_after_a_refusal, secrets.token_hex(8))
+
+
 def save_without_collectives_on_other_groups(store: str, run: str) -> None:
     everyone, some = dist.new_group(), dist.new_group([1, 2])
     broadcast: Any = dist.broadcast

@@ -109,9 +109,10 @@ class SaveBarrier:
     def require_one_try(self) -> None:
         """Raise if some ranks have staged this step before a restore through another Checkpointer, and some after."""
         marks = self._restores_by_others
-        if marks and (len(marks) < len(self._staged) or len(set(marks.values())) > 1):
-            newest = max(marks.values(), key=msgspec.structs.astuple)
-            after = {rank for rank, mark in marks.items() if mark == newest}
+        for made in sorted({(mark.epoch, mark.number) for mark in marks.values() if mark.epoch}, reverse=True):
+            after = {rank for rank, mark in marks.items() if (mark.epoch, mark.number) == made or made[0] in mark.left}
+            if not self._staged - after:
+                continue
             raise InvalidInputError(
                 f"Step {self.attempt.step} was saved by {name_ranks(self._staged - after)} before a restore through "
                 f"another Checkpointer or a StorageReader, and by {name_ranks(after)} after it. That could mix two "

@@ -73,11 +73,11 @@ class StorageWriter(dcp.StorageWriter):
         self.save_id: str | None = None
         """Once the step is committed, its name together with the launch that saved it."""
         self._rank_info: RankInfo | None = None
-        self._has_coordinator = True
+        self._has_coordinator = self._is_coordinator = True
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", 0))
-        ranks = _ranks_of_this_save()
+        self._is_coordinator, ranks = is_coordinator, _ranks_of_this_save()
         is_alone = not (dist.is_initialized() and ranks.use_dist)
         self._has_coordinator = kwargs.get("use_collectives", True) or is_alone
         if not self._has_coordinator and (not self._rank_info or self._rank_info.world_size != ranks.get_world_size()):
@@ -87,12 +87,13 @@ class StorageWriter(dcp.StorageWriter):
         return dcp.metadata.StorageMeta(checkpoint_id=f"{self._run}/{self.step}", save_id=self.save_id)
 
     def prepare_local_plan(self, plan: dcp.SavePlan) -> dcp.SavePlan:
+        """A refusal must come here. Later, DCP's coordinator would have cached a plan that the ranks never get."""
+        if self._must_be_new and (self._is_coordinator or not self._has_coordinator):
+            self._refuse_existing_step()
         return replace(plan, storage_data=self._rank_info)
 
     def prepare_global_plan(self, plans: list[dcp.SavePlan]) -> list[dcp.SavePlan]:
         """Go on with the launch if all ranks are still in it."""
-        if self._must_be_new:
-            self._refuse_existing_step()
         if not self._has_coordinator:
             return [replace(plan, storage_data=self._rank_info) for plan in plans]
         if not all(plan.usable for plan in plans):
@@ -192,15 +193,17 @@ class StorageReader(dcp.StorageReader):
                     raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
                 if (pinned.step, pinned.committed_at) != (self._planned_by.step, self._planned_by.committed_at):
                     self._refuse_unplanned({*pinned.tensors, *pinned.values}, pinned.step, planner, branches)
-                pinned.fill(state)
-                for name, branch in branches:
-                    refuse_reordered_groups(name, branch, state)
-                for item, target, filled in tensors:
-                    if filled is not target:
-                        target.copy_(filled)
-                    planner.commit_tensor(item, target)
-                for item in values:
-                    _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
+                cast_into = [data_of(item.storage_index.fqn, to) for item, to, filled in tensors if filled is not to]
+                with pinned.filling(cast_into):
+                    pinned.fill(state)
+                    for name, branch in branches:
+                        refuse_reordered_groups(name, branch, state)
+                    for item, target, filled in tensors:
+                        if filled is not target:
+                            target.copy_(filled)
+                        planner.commit_tensor(item, target)
+                    for item in values:
+                        _load_value(planner, item, from_plain(item.storage_index.fqn, state[item.storage_index.fqn]))
         self.step = pinned.step
         return _done(None)
 
