@@ -10,4 +10,4 @@ A tester of the fixes to programs found this, as `extra_state_ignores_restore_op
 
 **Test.** `tests/integration/torch/test_torch_resuming.py::test_extra_state_obeys_the_options_and_keeps_its_kind`.
 
-**Cost.** A lone array has one more small value. Older checkpoints lack it, so their lone array still comes back as a tensor if the fresh module has None.
+**Cost.** A lone array has one more small value. Older checkpoints lack it, so their lone array still comes back as a tensor if the fresh module has None. **That part is open,** since both were stored alike, and a test that is expected to fail shows it.

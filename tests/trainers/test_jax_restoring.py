@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, Cluster
 
-from shardline import InvalidInputError, Keyed, PerRank
+from shardline import InvalidInputError, Keyed, NotFoundError, PerRank
 from shardline.jax import Checkpointer
 
 
@@ -61,3 +61,18 @@ def test_a_list_of_keyed_goes_by_key(ckpt: Checkpointer, caplog: pytest.LogCaptu
     like = {"loader": [Keyed("a.b"), Keyed(1)]}
     assert ckpt.restore(like, unexpected="raise") == (1, {"loader": [saved[2], saved[1]]})
     assert like == {"loader": [Keyed("a.b"), Keyed(1)]} and not caplog.text
+
+
+@pytest.mark.parametrize("keys", [("1.5", "2.7"), ("0.5", "1.7")])
+def test_keys_that_begin_with_a_number_are_not_taken_for_positions(ckpt: Checkpointer, keys: tuple[str, str]) -> None:
+    ckpt.commit(1, saved := {"loader": [Keyed(key, 1) for key in keys]})
+    with pytest.raises(NotFoundError):
+        ckpt.restore({"loader": [Keyed("5")]})
+    assert ckpt.restore({"loader": [Keyed(key) for key in keys]}, unexpected="raise") == (1, saved)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="With no mark, these are an older list's names.")
+def test_such_keys_are_not_taken_for_positions_if_another_checkpointer_has_saved_them(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, {"loader.0.5": 1, "loader.1.7": 2})  # These names are all that it saves for "0.5" and "1.7".
+    with pytest.raises(NotFoundError):
+        ckpt.restore({"loader": [Keyed("5")]})

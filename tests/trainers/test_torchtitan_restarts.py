@@ -68,3 +68,17 @@ def test_a_restart_after_the_last_commit_writes_the_final_weights(healthy: Clust
     files = [sorted((job.checkpoint_folder / "step-2").glob("*.distcp")) for job in (first, restart)]
     assert [each.read_bytes() for each in files[1]] == [each.read_bytes() for each in files[0]]
     assert sorted(saved_in(restart.checkpoint_folder / "step-2")) == names
+
+
+def test_a_restart_of_a_finished_job_writes_its_final_weights_only_if_they_are_not_whole(
+    healthy: Cluster, tmp_path: Path
+) -> None:
+    def start(name: str) -> dict[Path, tuple[int, int]]:
+        Job(tmp_path / name, 2, (*chosen, "--checkpoint.folder", tmp_path / "weights")).finish()
+        return {each: (each.stat().st_size, each.stat().st_mtime_ns) for each in tmp_path.glob("weights/*/*.distcp")}
+
+    chosen = *TEXT, *use(healthy, secrets.token_hex(8)), "--training.steps", 2, "--checkpoint.last_save_model_only"
+    first = start("first")
+    assert start("second") == first
+    (damaged := min(first)).write_bytes(b"")
+    assert start("third")[damaged][0] == first[damaged][0]

@@ -1,12 +1,16 @@
 """The checkpoint manager that takes the place of torchtitan's own."""
 
+import contextlib
+import json
 import os
 import re
 import time
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Annotated, Any
 
 import torch
+import torch.distributed as dist
 import tyro
 from torchtitan.components import checkpointer as stock
 from torchtitan.components.checkpointer import DATALOADER, MODEL, OPTIMIZER, TRAIN_STATE
@@ -14,12 +18,14 @@ from torchtitan.components.dataloader import ParallelAwareDataloader
 from torchtitan.config.override import derive
 from torchtitan.tools.logging import logger
 
-from shardline import Description, InvalidInputError, NotFoundError
+from shardline import Admin, Description, InvalidInputError, NotFoundError, ShardlineError
 from shardline.torch import Checkpointer
 from shardline.torchtitan.loader import guard_unpickling, make_position_exact, with_keyed_loader
 from shardline.torchtitan.weights import Weights
 
 _KEEP_ALL = (1 << 63) - 1
+_RECEIPT = ".shardline-whole"
+_RECEIPT_SECONDS = 30.0
 _SET_ELSEWHERE = {"keep_last": "keep_latest_k", "read_only": "load_only"}
 """The options of `Checkpointer` for which torchtitan has its own."""
 _ADDRESS = re.compile(r"(?P<store>shardline://[^/]+)/(?P<run>[^/]+)(?:/step-(?P<step>\d+))?/?")
@@ -61,7 +67,7 @@ class CheckpointManager(stock.CheckpointManager):
             return
         store = config.store or os.environ.get("SHARDLINE_STORE", "")
         _check(config, store)
-        self._config = config
+        self._config, self._store = config, store
         self._weights = Weights(parts["model_parts"])
         self._is_prepared = False
         guard_unpickling(self.states[DATALOADER])
@@ -100,7 +106,7 @@ class CheckpointManager(stock.CheckpointManager):
         self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=rewind)
         # The job that committed the last step may have died before its final weights were whole, and no save follows.
         if saved.step == self._last_step() and not self.load_only:
-            self._write_final_weights(saved.step)
+            self._write_final_weights(saved.step, unless_whole=True)
         return True
 
     def _last_step(self) -> int | None:
@@ -182,9 +188,29 @@ class CheckpointManager(stock.CheckpointManager):
         logger.info(f"Committed step {step} of run {self._config.run!r}.")
         self._write_final_weights(step)
 
-    def _write_final_weights(self, step: int) -> None:
-        if self.last_save_in_hf or (self.last_save_model_only and step != 0):
-            self._save_last_step(step)
+    def _write_final_weights(self, step: int, unless_whole: bool = False) -> None:
+        """torchtitan writes in place, so a kill would damage weights that were whole. A receipt tells if they are."""
+        if not (self.last_save_in_hf or (self.last_save_model_only and step != 0)):
+            return
+        receipt, is_whole = Path(self._create_checkpoint_id(step), _RECEIPT), [False]
+        if unless_whole and self.checkpointer.rank == 0:
+            with contextlib.suppress(OSError, ValueError, ShardlineError):
+                is_whole = [receipt.read_text() == self._receipt_for(step, receipt.parent)]
+        if unless_whole and dist.is_initialized():
+            dist.broadcast_object_list(is_whole)
+        if is_whole[0]:
+            return
+        self._save_last_step(step)  # It returns once every rank has written.
+        if self.checkpointer.rank == 0 and receipt.parent.is_dir():
+            with contextlib.suppress(OSError, ShardlineError):  # Without a receipt, a restart only writes them again.
+                receipt.write_text(self._receipt_for(step, receipt.parent))
+
+    def _receipt_for(self, step: int, folder: Path) -> str:
+        """Tell which commit the weights are of, in which form, and which files they made."""
+        committed_at = Admin(self._store, timeout=_RECEIPT_SECONDS).find(self._config.run, step).committed_at
+        stats = {str(each.relative_to(folder)): each.stat() for each in folder.rglob("*") if each.is_file()}
+        files = sorted((name, stat.st_size, stat.st_mtime_ns) for name, stat in stats.items() if name != _RECEIPT)
+        return json.dumps([self._config.run, committed_at, str(self.export_dtype), self.last_save_in_hf, files])
 
     def _state(self) -> dict[str, Any]:
         others = {name: part for name, part in self.states.items() if name != MODEL}

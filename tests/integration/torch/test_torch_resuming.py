@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures.process import BrokenProcessPool
 from itertools import product
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -27,6 +28,7 @@ from shardline import Outcome
 from shardline.torch import Checkpointer, StorageReader
 from shardline.torch.placements import place_held
 from shardline.torch.tensors import _is_of_fsdp
+from shardline.torch.tree import Tree
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled", "ignore::DeprecationWarning")
 
@@ -169,6 +171,14 @@ def test_extra_state_obeys_the_options_and_keeps_its_kind(ckpt: Checkpointer, ca
     assert repr(module.extra) == repr(expected)
     assert ckpt.last_restore
     assert ckpt.last_restore.missing == (("m._extra_state.a.1", "m._extra_state.new") if case == "skip" else ())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An older checkpoint does not tell arrays from tensors.")
+def test_an_older_checkpoint_s_lone_array_of_extra_state_stays_an_array(ckpt: Checkpointer) -> None:
+    with mock.patch.object(Tree, "_add_outline"):
+        ckpt.commit(1, {"m": Logging(np.arange(3), copy.copy)})
+    ckpt.restore({"m": (module := Logging(None, copy.copy))})
+    assert isinstance(module.extra, np.ndarray)
 
 
 def test_groups_go_on_sharing_a_rate_that_is_a_tensor(ckpt: Checkpointer) -> None:
