@@ -12,3 +12,5 @@ A server without a gate is believed only after the search for gates among the ot
 **Tests.** `tests/integration/security/test_unproved_replies.py`.
 
 **Cost.** A reply may take 4 s in all for a probe, and 32 s for a call.
+
+**A fixture was replaced.** Two tests in `tests/integration/leader/test_catalog.py` put a fake member without a gate beside a real one with a gate. They had failed since coordinators began to shun such a member as an impostor. Their real member is now a bare etcd, and their assertions are unchanged.

@@ -13,16 +13,26 @@ from pathlib import Path
 
 import pytest
 from contract.test_catalog import commit
-from etcd_cluster import TOKEN, etcd_cluster, patiently
+from etcd_cluster import TOKEN, etcd_cluster, patiently, wait_for
 
 from shardline.catalog import Entry, EtcdCatalog, SqliteCatalog
 from shardline.errors import UnavailableError, VersionError
+from shardline.local.etcd.member import find_etcd, is_serving
+from shardline.local.ports import Ports
 
 
 @pytest.fixture(scope="module")
 def etcd_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
-    with etcd_cluster(tmp_path_factory.mktemp("etcd"), 1) as cluster:
-        yield cluster.urls["etcd-0"]
+    """An etcd without a gate. Beside one with a gate, `member_that_hangs_up` would be shunned as an impostor."""
+    with closing(Ports()) as ports:
+        url, peer_url = (f"http://127.0.0.1:{ports.claim_any()}" for _ in range(2))
+        argv = [str(find_etcd()), f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
+        with subprocess.Popen([*argv, f"--listen-peer-urls={peer_url}"], cwd=tmp_path_factory.mktemp("etcd")) as etcd:
+            try:
+                wait_for(lambda: is_serving(url, TOKEN))
+                yield url
+            finally:
+                etcd.kill()
 
 
 def test_sqlite_keeps_what_a_killed_process_wrote(tmp_path: Path) -> None:
