@@ -18,8 +18,14 @@ def fail_if_skipped(report: Report) -> Report:
 
 
 @pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
-    return fail_if_skipped((yield))
+def pytest_runtest_makereport(
+    item: pytest.Item, call: pytest.CallInfo[None]
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """pytest reports an expected failure as skipped. It counts if it is strict, and has run up to its own error."""
+    report, mark = (yield), item.get_closest_marker("xfail")
+    expected = mark.kwargs.get("raises", ()) if mark and mark.kwargs.get("strict") else ()
+    has_failed_as_expected = call.when == "call" and call.excinfo and isinstance(call.excinfo.value, expected)
+    return report if has_failed_as_expected else fail_if_skipped(report)
 
 
 @pytest.hookimpl(wrapper=True)
