@@ -382,3 +382,10 @@ Two older excuses of the history checker are wider than the store now needs, and
 A snapshot may be skipped if a later save may have taken its arena, and any lost catalog excuses a lost snapshot.
 
 Two benchmarks had to follow, with the same measurements and limits: `repair.py` reads named addresses, and `trainer_torchtitan.py` has `tests/support` on its path.
+
+## The planted bugs after these fixes
+
+| Planted bug | What had happened | Change |
+|---|---|---|
+| The simulator's `new-leader-awaits-no-hosts` | Its line had changed, and its text had come to match the start of another line. The copy did not compile. | It again removes the line in `resume` that makes a new leader wait. |
+| The simulator's `mirror-not-checked-on-arrival` | Its hunt ran for over ten minutes. The bug is still real: in a script, a restore returns garbage. But a seed showed it only if a mirror was damaged on its way and its source was lost before the next snapshot. | The bug, its pattern and the seeds are as they were. A new check, "wrong bytes in a mirror", fails as soon as a partner counts a piece that the network has damaged. It draws no random number. `test_damaged_mirrors.py` fails with the bug too. |

@@ -50,6 +50,8 @@ class Network:
         self.garbling: set[str] = set()
         """Machines that flip a bit in some of the payloads that they send."""
         self.garbled = 0
+        self.on_garbled: list[Callable[[Message, bytes], None]] = []
+        """These are given each message whose payload is damaged, and what the payload has become."""
         self.tap: Callable[[Process, str, Message], None] = lambda *_: None
         self.digest = hashlib.blake2b(digest_size=8)
         """Of every message and its time. Two runs with the same digest did the same."""
@@ -126,6 +128,8 @@ class Pipe(Connection):
             at = self._clock.random.randrange(len(data))
             data = data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
             network.garbled += 1
+            for watch in network.on_garbled:
+                watch(message, data)
         self.post((body, data))
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:

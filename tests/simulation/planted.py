@@ -123,7 +123,9 @@ _SNAPSHOT_BUGS = {
         "fifth promise|restart", "agent/save/saves.py", {" or part.layout.digest in view.fallbacks": ""}
     ),
     "new-leader-awaits-no-hosts": Bug(
-        "fifth promise", "coordinator/launch/saves.py", {"self._hosts_due = now + LOST_HOST_SECONDS": "pass"}
+        "fifth promise",
+        "coordinator/launch/saves.py",
+        {"self._hosts_due = math.inf if self.record.takes_snapshots else now + LOST_HOST_SECONDS": "pass"},
     ),
     "rescue-retires": Bug(
         "retention",

@@ -8,10 +8,11 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
 from shardline.agent.launch import HostLaunch
-from shardline.agent.save.state import StateOnHost
+from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.format.records import Attempt, Run
 from shardline.protocol.coordinator_api import HostStatus, Relay
 from shardline.protocol.messages import Message
+from shardline.protocol.peer_api import PutMirror
 from simulation.cluster import Cluster
 from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
 from simulation.loop import Process
@@ -88,7 +89,10 @@ class SnapshotChecks:
         """By run and step, until when an operator has kept it."""
         self._copies = defaultdict[tuple[str, Attempt | None, int], dict[str, float]](dict)
         """For each launch, snapshot and rank, the hosts that have had a whole copy, and since when."""
+        self._garbled = defaultdict[tuple[str, Attempt, int], list[tuple[int, bytes]]](list)
+        """For each launch, snapshot and rank, the pieces that were damaged on their way to a partner, with offsets."""
         cluster.taps += [self._check_memory, self._note_copies]
+        cluster.network.on_garbled.append(self._note_garbled)
         self._sample()
 
     def follow(self, before: Run, run: Run) -> None:
@@ -276,6 +280,18 @@ class SnapshotChecks:
             for part in (each for each in launch.saves.parts() if each.state is not StateOnHost.STAGING):
                 for rank in part.stagings:
                     self._copies[launch.id.token, part.attempt, rank].setdefault(sender.machine, self._cluster.loop.now)
+                    if part.is_mirror and self._has_garbled_piece(launch, part, rank):
+                        detail = f"{sender.name} has accepted a damaged piece of rank {rank} of {part.attempt}"
+                        self._violate("wrong bytes in a mirror", detail)
+
+    def _note_garbled(self, message: Message, payload: bytes) -> None:
+        if isinstance(message, PutMirror):
+            self._garbled[message.launch.token, message.attempt, message.rank].append((message.offset, payload))
+
+    def _has_garbled_piece(self, launch: HostLaunch, part: HostSaveState, rank: int) -> bool:
+        """A restore would show this only if the source were lost too, before the next snapshot. That is rare."""
+        pieces = self._garbled.get((launch.id.token, part.attempt, rank), ())
+        return any(part.arenas[rank].view[offset : offset + len(data)] == data for offset, data in pieces)
 
     def _check_memory(self, sender: Process, _: str, message: Message) -> None:
         if not isinstance(message, HostStatus | Relay):
