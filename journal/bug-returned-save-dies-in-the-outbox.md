@@ -8,7 +8,7 @@
 In that state a long message travels in memory of its own, so the few `Staged` messages that a rank can have in flight always fit. The worker keeps the last 4,096 refusals, and no longer hangs up beyond that.
 
 The script's own `save` is now [skipped](bug-save-overwrites-the-held-snapshot.md), since two snapshots with no outcome and the held one have all arenas. The test leaves an arena free.
-A second developer checked that. The script still reports a loss, even in its control, but its `save` returns with the outcome "skipped: all 3 arenas were still in use", so nothing was staged.
+A second reader checked that. The script still reports a loss, even in its control, but its `save` returns with the outcome "skipped: all 3 arenas were still in use", so nothing was staged.
 Two copies of the script have a free arena. In one, an earlier skipped save makes the snapshots leave an arena for the `save`. In the other, 400 saves are skipped and a snapshot follows.
 Both lose step 1000 on 9c4015d, and both now resume from it, in two runs each.
 

@@ -1,6 +1,6 @@
 # A record copy that could not be synced counted as a witness's
 
-**How it showed.** The simulator's seed 52000009 reported an "unwitnessed commit", in a developer's sweep after [the fix for read-only disks](bug-no-start-on-read-only-disk.md). 9c4015d does not have this bug.
+**How it showed.** The simulator's seed 52000009 reported an "unwitnessed commit", in a sweep after [the fix for read-only disks](bug-no-start-on-read-only-disk.md). 9c4015d does not have this bug.
 
 **The cause.** That fix lets a node start although it cannot sync its folders. It doubted the fragments that a killed node may have left unsynced, but still listed its record copies as held.
 

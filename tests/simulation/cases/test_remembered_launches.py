@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from shardline.coordinator.launch import membership
 from shardline.errors import LaunchError
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.messages import Message
@@ -78,3 +79,9 @@ def test_a_new_leader_admits_a_rank_after_the_others_have_exited_but_no_stranger
             assert [each.version and each.version.step for each in history.restores] == [1, 1]
 
     play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A launch of over 16,384 ranks gets no marks.")
+def test_a_new_leader_admits_a_late_rank_of_a_very_large_launch(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(membership, "_MARKED_RANKS_MAX", 1)
+    test_a_new_leader_admits_a_rank_after_the_others_have_exited_but_no_stranger(reuses_the_name=False)
