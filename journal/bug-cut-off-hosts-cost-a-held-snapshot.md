@@ -8,6 +8,7 @@ Found by a tester of the fixes to snapshots. In both cases no host was lost, and
   Now that time does not count while a held snapshot lacks hosts that do not reach the store. Those may be lost for good, and memory must stay bounded. So it counts after all once it exceeds an hour, or when a job of another run comes to the host.
 
 An outage of some hosts that lasts for over an hour therefore still costs the snapshot. No bound can avoid that, since a host that is cut off looks like one that is lost.
+**That part is open,** and a test that is expected to fail shows it for the shorter bound.
 
 ## Tests
 

@@ -10,4 +10,4 @@ A tester of the fixes to programs found this, as `one_rank_reading_stops_all_sav
 
 **Test.** `tests/integration/save/test_beside_a_reader.py::test_saves_go_on_after_only_one_rank_has_read_through_a_reader_of_all`.
 
-**Cost.** `RestoreMark` has a new field. Saves still fail, loudly, while the other ranks keep that reader open, since they may yet roll back through it. They also do once a rank has closed 16 later launches of that size and none has restored.
+**Cost.** `RestoreMark` has a new field. Saves still fail, loudly, while the other ranks keep that reader open, since they may yet roll back through it. They also do once a rank has closed 16 later launches of that size and none has restored. **That part is open,** and the same test shows it in a case that is expected to fail.

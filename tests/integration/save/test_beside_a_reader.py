@@ -74,12 +74,17 @@ with shardline.Checkpointer(store, run, launch="job", **options) as ckpt:
     with shardline.Checkpointer(store, run, launch="reader", read_only=True, **options) as reader:
         if rank == 0:
             reader.restore({"w": numpy.zeros(8)})
-    ckpt.commit(2, state)
+        if sys.argv[5] == "open":
+            ckpt.commit(2, state)
+    if sys.argv[5] == "closed":
+        ckpt.commit(2, state)
 """
+_MAY_YET_RESTORE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The other rank may yet roll back.")
 
 
-def test_saves_go_on_after_only_one_rank_has_read_through_a_reader_of_all(healthy: Cluster) -> None:
+@pytest.mark.parametrize("reader", ["closed", pytest.param("open", marks=_MAY_YET_RESTORE)])
+def test_saves_go_on_after_only_one_rank_has_read_through_a_reader_of_all(healthy: Cluster, reader: str) -> None:
     argv = [sys.executable, "-c", _ONE_RANK_READS, healthy.store, run := secrets.token_hex(8), healthy.host("host-0")]
-    with subprocess.Popen([*argv, "0"]) as first, subprocess.Popen([*argv, "1"]) as second:
+    with subprocess.Popen([*argv, "0", reader]) as first, subprocess.Popen([*argv, "1", reader]) as second:
         assert (first.wait(PATIENCE), second.wait(PATIENCE)) == (0, 0)
     assert healthy.steps(run) == [1, 2]

@@ -269,6 +269,25 @@ def test_a_held_snapshot_whose_other_hosts_never_return_is_freed_for_another_run
     play(script, Shape(domains=3, hosts=3))
 
 
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="Hosts that are cut off for long look like lost ones.")
+def test_a_held_snapshot_outlasts_a_long_outage_of_some_hosts_though_another_run_comes() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job, hosts = await hold_step_2(cluster, history), cluster.hosts
+        cut_off(cluster, ["host1", "host3"])
+        job.kill()
+        await asyncio.sleep(650)
+        cluster.hosts = ["host0", "host2"]
+        program = Program([Action("save", after_seconds=5)], 2, uses_all_hosts=True)
+        Job(cluster, history, Model("other"), program)
+        await asyncio.sleep(30)
+        heal(cluster)
+        cluster.hosts = hosts
+        if (step := await step_of(restart(cluster, history), history, 60)) != 2:
+            raise NotSavedError(f"The restart has resumed from step {step}.")
+
+    play(script, Shape(domains=3, hosts=4))
+
+
 async def raise_in_a_restore_unheard(cluster: Cluster, history: History) -> None:
     actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=1), FOR_GOOD]
     job = Job(cluster, history, MODEL, Program(actions, 2, timeout=4, uses_all_hosts=True))
