@@ -377,6 +377,9 @@ A second reader, who wrote none of them, read every change to a test, check or e
 | `test_snapshots_mended.py`: the stand-in for `Records.update` | It crashed on a change that is a `partial`. | Mended by the reader, with the same assertions. |
 | `test_after_trouble.py`: the memory of a snapshot that lacks a host is freed after an hour (a new test) | Ten minutes lost the snapshot of hosts that were only cut off. | Accepted, as a recorded cost. The drill's own limit is still ten minutes. |
 | `test_sick_disks.py`, `test_forgery.py` and `test_rehearsals.py`: their set-up | A command line has changed, a buffer was freed too soon, and a helper has a new option. | The same assertions. |
+| `leader/test_catalog.py`: its etcd has no gate | Beside a gate, the member that hangs up is now shunned, and would not be tried. | The same assertions. |
+| `trainers/conftest.py`: an expected failure is no skip | pytest reports it as one. | As strict. It must be strict, and must have run up to the error that it names. |
+| Simulator: a damaged piece in a mirror, and the planted `new-leader-awaits-no-hosts` | The check is an addition, and the planted line has changed. | Stricter, and the same bug. |
 | One thread for each gloo group | The race is in torch. | Accepted. No assertion has changed, but no test has torch's two threads any more. |
 | `test_sharing.py`, `test_planner.py`, `test_many_names.py`, `test_rebuild.py`, `test_placement.py`, `test_node_health.py`, the simulator's worker, network and etcd, and the planted `restart-does-not-wait` | Signatures, addresses and lines have changed. | The same assertions. |
 
