@@ -26,6 +26,7 @@ def run(seeds: int, first: int = 0, jobs: Jobs = _CORES, aftermath: Aftermath = 
     totals = Totals()
     for result in run_seeds(range(first, first + seeds), jobs, aftermath):
         if result.violations and not totals.violations:
+            print(*violations_of(result), sep="\n", flush=True)  # in case the replay does not repeat them
             print(describe(simulate(result.seed, aftermath), _TRACE_LINES))
             option = f" --aftermath '{aftermath}'" * bool(aftermath)
             print(
