@@ -12,6 +12,8 @@ Hashing every replica whole would read 26 GB on each rank at the full size. Havi
 **Tests.** `tests/unit/test_blends.py`, and `test_a_difference_that_no_sample_finds_fails_the_save`.
 That replaces `test_a_lasting_difference_is_found_by_a_later_save`, which expected a commit at the steps whose sample missed the difference. It now demands a failure at such a step.
 The helpers of `test_planner.py`, `test_many_names.py` and `test_copies.py` follow the new calls, and check what they did before.
+`tests/trainers/test_jax.py` required that each of two processes reads only half of a replica, which is what allowed the blend. It now requires that each reads the replica once, with the same slack,
+and a new test requires that three processes read one, two and three thirds.
 
 **Cost.** The job reads each such box once more during the stall. These are the CPU times of a rank's copy on the host, in ms, as the mean over the ranks and for the slowest. No accelerator was measured.
 There the checked parts must also cross to the host, into temporary memory. Fingerprints have 8 more bytes for each such box, which changes the protocol. Nothing stored has changed.

@@ -127,10 +127,18 @@ def test_a_job_killed_during_a_save_resumes_on_either_layout(
                 os.kill(cluster.agent(f"host-{rank}"), signal.SIGKILL)
             job.kill()
     assert cluster.steps("run") == [SAVED_STEP]
-    # All four devices hold the table, and each of the two processes has read half of it.
-    assert all(0.5 < first["bytes_read"] / TABLE_BYTES < 0.55 for first, _ in job.records("bytes_read"))
+    # All four devices hold the table, and each of the two processes has read its own half and checked the other's.
+    assert all(1 < first["bytes_read"] / TABLE_BYTES < 1.05 for first, _ in job.records("bytes_read"))
     for layout in (FIRST, OTHER):
         assert_resumes(store, layout, tmp_path, uninterrupted.steps)
+
+
+def test_a_process_reads_only_the_parts_of_a_replica_that_it_writes_or_checks(store: str, tmp_path: Path) -> None:
+    """Each of three writes a third. The first checks the other two thirds, and the second checks the first's."""
+    with started(store, "save", OTHER, tmp_path, tmp_path) as job:
+        job.wait_for("loss", LAST_STEP - 1)
+    shares = sorted(only["bytes_read"] / TABLE_BYTES for (only,) in job.records("bytes_read"))
+    assert all(0 < share - thirds / 3 < 0.05 for share, thirds in zip(shares, (1, 2, 3), strict=True))
 
 
 def test_a_killed_job_resumes_from_its_last_overlapped_snapshot_on_either_layout(
