@@ -22,7 +22,8 @@ NEVER: dict[str, Any] = {"save_deadline": 2 * PATIENCE, "timeout": 2 * PATIENCE}
 @contextlib.contextmanager
 def running(command: list[str], function: str, switch: Path) -> Iterator[subprocess.Popen[bytes]]:
     """`command` begins with `python -m shardline`. The function raises while `switch` exists."""
-    with subprocess.Popen([sys.executable, BUGGY, function, switch, *command[3:]]) as process:
+    words = command[command.index("shardline") + 1 :]
+    with subprocess.Popen([sys.executable, BUGGY, function, switch, *words]) as process:
         try:
             yield process
         finally:
