@@ -9,7 +9,7 @@ from typing import Literal, Self
 from shardline.local.ports import HOST
 from shardline.local.processes import Process
 
-SHARDLINE = (sys.executable, "-P", "-m", "shardline")
+SHARDLINE = (sys.executable, "-Pm", "shardline")
 """Without -P, Python would import whatever another user has left in the current folder."""
 
 
