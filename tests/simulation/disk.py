@@ -119,6 +119,9 @@ class Mount(FileSystem):
             raise _error(errno.EWOULDBLOCK)
         self._drive.holder = self
 
+    def make_private(self, folder: Path) -> None:
+        """A drive has no other users."""
+
     def usage(self, folder: Path) -> Usage:
         self._find(folder)
         return self._drive.usage()

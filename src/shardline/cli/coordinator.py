@@ -31,8 +31,11 @@ def coordinator(
     begin_logging(log_format)
     token, listener = server_token_from_environment(), server.listen(listen)
     dir.mkdir(mode=0o700, parents=True, exist_ok=True)
-    close_to_others(dir)
+    if all(path.name.startswith(("catalog.sqlite", "lost+found")) for path in dir.glob("*")):
+        close_to_others(dir)  # a folder that holds anything else may be one that other users need
     catalog: Catalog = EtcdCatalog(etcd.split(","), token) if etcd else SqliteCatalog(dir / "catalog.sqlite")
+    for path in dir.glob("catalog.sqlite*"):
+        close_to_others(path)
     where = tuple(etcd.split(",")) if etcd else (f"the SQLite file in {dir.absolute()} on {socket.gethostname()}",)
     settings = LeaderSettings(advertised(listen, advertise), nodes, pin_seconds, where, is_catalog_embedded=not etcd)
     role = Coordinator(catalog, settings)

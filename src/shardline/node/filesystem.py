@@ -62,13 +62,15 @@ class NewFile:
 class FileSystem:
     def claim(self, folder: Path) -> None:
         """Lock the folder until this process ends. Raise BlockingIOError if it is locked already."""
-        close_to_others(folder)
         descriptor = os.open(folder, os.O_RDONLY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError:
             os.close(descriptor)
             raise
+
+    def make_private(self, folder: Path) -> None:
+        close_to_others(folder)
 
     def usage(self, folder: Path) -> Usage:
         """As with `df`, blocks that are reserved for root count as neither used nor there."""

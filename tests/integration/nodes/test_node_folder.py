@@ -180,3 +180,11 @@ def test_an_older_release_s_folder_is_served_though_its_disk_is_too_full_for_an_
     put(start(tmp_path), *fragment_of(1))
     (tmp_path / IDENTITY).unlink()
     assert held(Disk(tmp_path, Full())) == {1}
+
+
+def test_a_folder_that_is_refused_keeps_its_mode(tmp_path: Path) -> None:
+    fill(tmp_path, "datasets/a")
+    tmp_path.chmod(0o755)
+    with pytest.raises(InvalidInputError, match="Nothing in it was changed"):
+        Disk(tmp_path)
+    assert tmp_path.stat().st_mode & 0o777 == 0o755
