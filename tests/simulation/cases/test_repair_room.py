@@ -87,3 +87,20 @@ def test_what_a_smaller_disk_cannot_take_back_never_takes_the_room_of_later_save
         assert await save(cluster, history, 2) == ["committed"] * 2
 
     play(script, shape)
+
+
+def test_a_disk_that_has_lost_a_little_gets_it_back_with_less_than_two_saves_free() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await fill(cluster, history)
+        for drive in cluster.drives.values():
+            drive.capacity = RESERVED_BYTES + int(1.8 * drive.root.size())
+        await asyncio.sleep(5)
+        cluster.kill("node0")
+        lost = next(path for path in fragments_on(cluster, "node0") if "/main/" in path)
+        cluster.drives["node0"].lose(lost)
+        cluster.start("node0")
+        await asyncio.sleep(40)
+        assert await ls(cluster) == [2] * (SAVES + 1)
+        assert await save(cluster, history, 2) == ["committed"] * 2
+
+    play(script, Shape(domains=8, spares=2))

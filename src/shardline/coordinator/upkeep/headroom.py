@@ -38,6 +38,18 @@ def headroom_of_new_disks(fraction: float, others: Collection[NodeState]) -> flo
     return min(fraction, _PART_KEPT_ON_A_NEW_DISK * max(statistics.median(free), 0)) if free else fraction
 
 
+def headroom_of_old_disks(fraction: float, nodes: Collection[NodeState]) -> float:
+    """The slack gives way, but never the room for one save, while each of the store's `nodes` can take its own share.
+
+    Repair then only puts back what some disk has lost.
+    """
+    lesser = max(fraction / _SAVES, headroom_of_new_disks(fraction, nodes))
+    are_able = (
+        each.up and each.is_writable and not each.is_draining and not is_short_of_room(each, lesser) for each in nodes
+    )
+    return lesser if all(are_able) else fraction
+
+
 def is_short_of_room(node: NodeState, fraction: float, unreported_bytes: int = 0) -> bool:
     """`unreported_bytes` are those that the node may have taken since it last said how much it has free."""
     if node.node_report is None:

@@ -25,7 +25,12 @@ from shardline.coordinator.nodes.manifests import ManifestStore
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.upkeep.drain import Drainer
-from shardline.coordinator.upkeep.headroom import headroom_fraction, headroom_of_new_disks, is_short_of_room
+from shardline.coordinator.upkeep.headroom import (
+    headroom_fraction,
+    headroom_of_new_disks,
+    headroom_of_old_disks,
+    is_short_of_room,
+)
 from shardline.coordinator.upkeep.level import underfilled
 from shardline.coordinator.upkeep.repair_plan import JOBS_MAX, Barred, Health, RepairJob, assess, list_jobs
 from shardline.errors import BadInodeError, ShardlineError
@@ -114,7 +119,7 @@ class Repair:
         self._no_room: set[str] = set()
         self._new_disks: set[str] = set()
         """The nodes that have been underfilled since the last time that nothing was lacking."""
-        self._headroom_of_new_disks = 0.0
+        self._headroom_of_new_disks = self._headroom_of_old_disks = 0.0
         self._underfilled: set[str] = set()
         self._underfilled_until, self._underfilled_version = 0.0, 0
         self._bytes_unreported: Counter[str] = Counter()
@@ -174,6 +179,9 @@ class Repair:
                 finding.jobs = None
         others = [node for node in self._registry.staying() if node.address not in self._new_disks]
         self._headroom_of_new_disks = headroom_of_new_disks(self._registry.headroom, others)
+        self._headroom_of_old_disks = self._registry.headroom
+        if not self._new_disks:  # until a new disk has its share, nobody knows whether that fits
+            self._headroom_of_old_disks = headroom_of_old_disks(self._registry.headroom, self._registry.nodes.values())
         if (no_room := {node.address for node in self._registry.up() if self._has_no_room(node)}) != self._no_room:
             self._no_room, self._queues = no_room, {}
             for finding in self._findings.values():
@@ -309,7 +317,7 @@ class Repair:
         return maintenance is not None and any(node.domain == maintenance.domain for node in down)
 
     def _has_no_room(self, node: NodeState) -> bool:
-        headroom = self._headroom_of_new_disks if node.address in self._new_disks else self._registry.headroom
+        headroom = self._headroom_of_new_disks if node.address in self._new_disks else self._headroom_of_old_disks
         return is_short_of_room(node, headroom, self._bytes_unreported[node.address])
 
     def _not_held(self, jobs: list[tuple[str, RepairJob]]) -> list[tuple[str, RepairJob]]:
