@@ -65,6 +65,8 @@ class Auditor:
         self._cluster, self._history = cluster, history
         self._succession = Succession(cluster, history)
         self._term = 0
+        self._without_commit: dict[str, Run] = {}
+        """For each run whose last record is unsettled, what it is without that commit."""
         self._retired: dict[bytes, set[int]] = {}
         """For every record that the catalog has had, the saves that it retires and must not delete yet."""
         self._released: set[tuple[str, int]] = set()
@@ -244,10 +246,20 @@ class Auditor:
             return
         run = msgspec.msgpack.decode(note.body, type=Run)
         before, self.runs[run.name] = self.runs.get(run.name, Run(run.name)), run
+        if (earlier := self._without_commit.pop(run.name, None)) and note.settled_body and not is_recovered:
+            # After an `rm`, a stuck commit may spare what it was to retire. That checkpoint has never left the run.
+            spared = [
+                each for each in earlier.checkpoints if each in run.checkpoints and each not in before.checkpoints
+            ]
+            abandoned = [each.serial for each in spared if each.serial in earlier.abandoned]
+            before = msgspec.structs.replace(
+                before, checkpoints=spared + before.checkpoints, abandoned=abandoned + before.abandoned
+            )
         if not (note.is_settled or is_recovered):
             # While a commit is stuck, `rm` takes a checkpoint out of both bodies. The commit has not retired that one.
             without_commit = msgspec.msgpack.decode(note.settled_body, type=Run) if note.settled_body else before
             retired |= _live(without_commit) - _live(run)
+            self._without_commit[run.name] = without_commit
         self._dead |= {SaveId(run.name, serial) for serial in range(run.next_serial)}
         self._dead -= {SaveId(run.name, serial) for serial in _live(run) | retired}
         if note.is_settled and run.checkpoints:

@@ -51,3 +51,26 @@ def test_rm_of_an_older_step_frees_its_bytes(keep_last: int, left: list[int], ch
         assert (await call(cluster, ListSteps(MODEL.run), Steps)).steps == left
 
     play_with_auditor(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_the_commit_spares_a_step_for_which_rm_has_made_room_within_keep_last(changes_leader: bool) -> None:
+    async def script(cluster: Cluster, history: History, auditor: Auditor) -> None:
+        actions = [Action("restore"), *[Action("save")] * 3, Action("save", 2)]
+        job = Job(cluster, history, MODEL, Program(actions, 1, keep_last=3))
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 3, 20)
+        await fill_disks_in_the_next_commit(cluster)
+        await asyncio.sleep(40)
+        auditor.removals[SaveId(MODEL.run, 3)] += 1
+        await call(cluster, Remove(MODEL.run, [3], False), Done)
+        if changes_leader:
+            cluster.kill("coordinator0")
+            cluster.start("coordinator0")
+        await asyncio.sleep(10)
+        set_full(cluster, False)
+        assert await job.changed.until(lambda: job.is_over, 60) and job.outcomes == ["committed"] * 4
+        await asyncio.sleep(10)
+        assert (await call(cluster, ListSteps(MODEL.run), Steps)).steps == [2, 4, 5]
+        assert serials_on_disk(cluster) == {2, 4, 5}
+
+    play_with_auditor(script, Shape(domains=3))

@@ -239,7 +239,25 @@ def beside_commit(before: Run, changed: Run, committed: Run) -> Run | None:
     if not is_confined or find_launch(changed, writer.token) != find_launch(before, writer.token):
         return None
     launches = [writer if each.epoch == writer.epoch else each for each in changed.launches]
-    return msgspec.structs.replace(committed, launches=launches, next_epoch=changed.next_epoch)
+    combined = msgspec.structs.replace(committed, launches=launches, next_epoch=changed.next_epoch)
+    return _retire_anew(before, combined) if removed else combined
+
+
+def _retire_anew(before: Run, committed: Run) -> Run:
+    """Take back what the commit has retired, if retention has room for it now that other checkpoints are removed."""
+    latest = committed.checkpoints[-1]
+    whole = msgspec.structs.replace(
+        committed,
+        checkpoints=[*(each for each in before.checkpoints if each.step != latest.step), latest],
+        abandoned=before.abandoned,
+        kept_abandoned=before.kept_abandoned,
+    )
+    staying = {each.serial for each in (*committed.checkpoints, *retention.survivors(whole))}
+    if len(staying) == len(committed.checkpoints):
+        return committed
+    whole.checkpoints = [each for each in whole.checkpoints if each.serial in staying]
+    _set_abandoned(whole, sorted(staying.intersection(before.abandoned)))
+    return whole
 
 
 def writer_of(run: Run) -> Launch:
