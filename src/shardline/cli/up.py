@@ -30,7 +30,10 @@ def up(
         if (number, signal.getsignal(number)) != (signal.SIGHUP, signal.SIG_IGN):  # as nohup leaves it
             signal.signal(number, _interrupt)
     with suppress(KeyboardInterrupt), LocalStore(dir, nodes=nodes, domains=domains, etcd=etcd) as local:
-        typer.echo(f"Serving {local.store}. The token and the processes are in {local.cluster_file}.")
+        if local.cluster_file.exists():
+            typer.echo(f"Serving {local.store}. The token and the processes are in {local.cluster_file}.")
+        else:
+            typer.echo(f"Serving {local.store}. The disk is full. The token is in {local.dir / 'identity.json'}.")
         if local.needs_recovery:
             typer.echo("The catalog knows less than the nodes. The store waits for `shardline recover`.")
         _report_deaths(local)

@@ -1,7 +1,9 @@
 """A whole store on this machine, each server a process of its own."""
 
+import errno
 import fcntl
 import json
+import logging
 import os
 import re
 import secrets
@@ -23,6 +25,8 @@ from shardline.local.processes import Children, Process
 from shardline.rpc.auth.tls import tls_environment
 from shardline.rpc.auth.tokens import job_token
 from shardline.runtime.files import close_to_others, sync_directory
+
+log = logging.getLogger(__name__)
 
 STATUS_SECONDS = 1.0
 GATE_END_SECONDS = 2.0
@@ -148,7 +152,9 @@ class LocalStore:
             if not ports.claim(port):
                 raise UnavailableError(f"Port {port} is in use. Is {name} of {self.dir} still running?")
         layout = StoreLayout(self.dir, self._nodes, self._etcd, known["ports"], scheme).with_ports(ports.claim_any)
-        _write_secret(path, known | {"nodes": self._nodes, "ports": layout.ports, "etcd_scheme": scheme})
+        settled = known | {"nodes": self._nodes, "ports": layout.ports, "etcd_scheme": scheme}
+        if settled != known:  # a store must start on a full disk too
+            _write_secret(path, settled)
         return layout, known["token"]
 
     def _is_ready(self) -> bool:
@@ -167,7 +173,14 @@ class LocalStore:
             {key: value for key, value in asdict(each).items() if value is not None} for each in self.processes
         ]
         secret = {"env": self.env, "job_token": job_token(self._token)}
-        _write_secret(self.cluster_file, {"store": self.store, **secret, "processes": processes})
+        try:
+            _write_secret(self.cluster_file, {"store": self.store, **secret, "processes": processes})
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            log.warning(
+                "There is no room for %s. The store serves, and identity.json has its token.", self.cluster_file
+            )
 
 
 def _require_trusted(folder: Path) -> None:
@@ -206,8 +219,12 @@ def _read_identity(path: Path) -> dict[str, Any]:
 def _write_secret(path: Path, content: dict[str, Any]) -> None:
     """Replace `path` atomically and durably with JSON that only its owner can read."""
     draft = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
-    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-        print(json.dumps(content, indent=2, default=str), file=file, flush=True)
-        os.fsync(file.fileno())
-    draft.replace(path)
+    descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+    try:
+        with open(descriptor, "w") as file:
+            print(json.dumps(content, indent=2, default=str), file=file, flush=True)
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
     sync_directory(path.parent)

@@ -99,6 +99,18 @@ def small_disk(tmp_path: Path) -> Iterator[Path]:
     subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
+def test_up_starts_again_on_a_full_disk(small_disk: Path) -> None:
+    subprocess.run(["mount", "-o", "remount,size=128m", small_disk], check=True)
+    with LocalStore(small_disk / "store", nodes=2):
+        pass
+    with (small_disk / "other").open("ab", buffering=0) as file, suppress(OSError):
+        while True:
+            file.write(bytes(1 << 20))
+    with LocalStore(small_disk / "store", nodes=2) as local:
+        assert Admin(local.store, local.env["SHARDLINE_TOKEN"]).checkpoints() == []
+    assert not list((small_disk / "store").glob(".*.json.*"))
+
+
 def test_the_catalog_is_written_and_opened_while_another_program_takes_every_free_byte(small_disk: Path) -> None:
     def fill() -> None:
         with (small_disk / "other").open("ab", buffering=0) as file, suppress(OSError):
