@@ -92,13 +92,14 @@ def test_what_a_smaller_disk_cannot_take_back_never_takes_the_room_of_later_save
 def test_a_disk_that_has_lost_a_little_gets_it_back_with_less_than_two_saves_free() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await fill(cluster, history)
+        mean = sum(drive.root.size() for drive in cluster.drives.values()) / len(cluster.drives)
         for drive in cluster.drives.values():
-            drive.capacity = RESERVED_BYTES + int(1.8 * drive.root.size())
+            drive.capacity = RESERVED_BYTES + drive.root.size() + int(0.7 * mean)
         await asyncio.sleep(5)
-        cluster.kill("node0")
-        lost = next(path for path in fragments_on(cluster, "node0") if "/main/" in path)
-        cluster.drives["node0"].lose(lost)
-        cluster.start("node0")
+        node = max(cluster.drives, key=lambda name: len(fragments_on(cluster, name)))  # it will not pass for a new disk
+        cluster.kill(node)
+        cluster.drives[node].lose(next(path for path in fragments_on(cluster, node) if "/main/" in path))
+        cluster.start(node)
         await asyncio.sleep(40)
         assert await ls(cluster) == [2] * (SAVES + 1)
         assert await save(cluster, history, 2) == ["committed"] * 2
