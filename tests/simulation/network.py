@@ -12,7 +12,7 @@ import msgspec
 from shardline.errors import AuthenticationError
 from shardline.format.parsing import parse
 from shardline.limits import MESSAGE_BYTES_MAX, TRANSFER_SECONDS
-from shardline.protocol.messages import Identity, Message
+from shardline.protocol.messages import Identity, Message, Payload
 from shardline.rpc.auth.handshake import require_identity
 from shardline.rpc.auth.tokens import is_job_token, job_token
 from shardline.rpc.config import parse_address, split_named
@@ -51,7 +51,7 @@ class Network:
         """Machines that flip a bit in some of the payloads that they send."""
         self.garbled = 0
         self.on_garbled: list[Callable[[Message, bytes], None]] = []
-        """These are given each message whose payload is damaged, and what the payload has become."""
+        """These are given each message whose payload is damaged, and what that payload has become."""
         self.tap: Callable[[Process, str, Message], None] = lambda *_: None
         self.digest = hashlib.blake2b(digest_size=8)
         """Of every message and its time. Two runs with the same digest did the same."""
@@ -114,6 +114,8 @@ class Pipe(Connection):
         self._network, self._clock = network, network.loop
         self._inbox: deque[_Frame] = deque()
         self._payload = b""
+        self._last_message: Message | None = None
+        """A `Payload` does not count, since it belongs to the request before it."""
         self._last_arrival = self._last_active = self._clock.now
         self._waiter: asyncio.Future[None] | None = None
         network.pipes[self] = None
@@ -124,12 +126,13 @@ class Pipe(Connection):
         body, data, network = msgspec.msgpack.encode(message), b"".join(payload), self._network
         network.digest.update(b"%a %b" % (self._clock.now, body))
         network.tap(self.process, self.there, message)
+        self._last_message = self._last_message if isinstance(message, Payload) else message
         if data and self.here in network.garbling and self._clock.random.random() < 0.3:
             at = self._clock.random.randrange(len(data))
             data = data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
             network.garbled += 1
             for watch in network.on_garbled:
-                watch(message, data)
+                watch(self._last_message or message, data)
         self.post((body, data))
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:
