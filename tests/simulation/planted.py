@@ -125,7 +125,10 @@ _SNAPSHOT_BUGS = {
     "new-leader-awaits-no-hosts": Bug(
         "fifth promise",
         "coordinator/launch/saves.py",
-        {"self._hosts_due = math.inf if self.record.takes_snapshots else now + LOST_HOST_SECONDS": "pass"},
+        {
+            "self._hosts_due = math.inf if self.record.takes_snapshots else now + LOST_HOST_SECONDS": "pass",
+            "return not (self._are_hosts_given_up or self.membership.has_some_host_told(before))": "return False",
+        },
     ),
     "rescue-retires": Bug(
         "retention",
