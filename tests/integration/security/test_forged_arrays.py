@@ -1,13 +1,15 @@
 """A pickle chooses the state of the dtypes that it makes."""
 
-import contextlib
+import io
 import pickle
 from typing import Any
 
+import ml_dtypes
 import numpy as np
 import pytest
+import torch
 
-from shardline.torch.dcp.unpickling import load_state
+from shardline.torch.dcp.unpickling import load, load_archive, load_state
 
 
 class Call:
@@ -18,10 +20,50 @@ class Call:
         return self.reduced
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A pickle can set the flags of a dtype.")
-def test_a_pickle_cannot_make_an_object_dtype_that_takes_raw_bytes() -> None:
-    """An array of this dtype would take its bytes for pointers. None is made here, since reading it would crash."""
-    forged = Call(np.dtype, ("O8", False, True), (3, "|", None, None, None, -1, -1, 0))
-    with contextlib.suppress(pickle.UnpicklingError):
-        dtype = load_state(pickle.dumps(forged))
-        assert not isinstance(dtype, np.dtype) or dtype.kind != "O" or dtype.hasobject
+def through_load(value: Any) -> Any:
+    return load(io.BytesIO(pickle.dumps(value)))
+
+
+def through_state(value: Any) -> Any:
+    return load_state(pickle.dumps(value))
+
+
+def through_archive(value: Any) -> Any:
+    torch.save(value, file := io.BytesIO())
+    return load_archive(file.getvalue())
+
+
+BLANK = np.empty(0).__reduce__()[:2]
+FORGED = {
+    "objects that deny it": Call(np.dtype, ("O8", False, True), (3, "|", None, None, None, -1, -1, 0)),
+    "numbers that claim to be objects": Call(np.dtype, ("i8", False, True), (3, "<", None, None, None, -1, -1, 63)),
+    "a field that hides an object": Call(
+        np.dtype, ("V8", False, True), (3, "|", None, ("a",), {"a": (np.dtype("O"), 0)}, 8, 1, 16)
+    ),
+    "a string of another size": Call(np.dtype, ("S4", False, True), (3, "|", None, None, None, 4096, 1, 0)),
+}
+ROADS = pytest.mark.parametrize("through", [through_load, through_state, through_archive])
+
+
+@ROADS
+@pytest.mark.parametrize("name", FORGED)
+def test_a_pickle_cannot_forge_a_dtype(through: Any, name: str) -> None:
+    """An array of such a dtype would take its bytes for pointers. None is made here, since reading it would crash."""
+    with pytest.raises(pickle.UnpicklingError):
+        through(FORGED[name])
+
+
+@ROADS
+def test_a_pickle_cannot_give_an_array_too_few_objects(through: Any) -> None:
+    with pytest.raises(pickle.UnpicklingError):
+        through(Call(*BLANK, (1, (4096,), np.dtype("O"), False, [1])))
+
+
+@ROADS
+def test_honest_arrays_come_back_as_from_python_s_own_unpickler(through: Any) -> None:
+    kinds: list[Any] = ["?", "u1", "<i8", ">f4", "c16", "S3", "U5", ">U2", "V3", "O", "M8[10ms]", "m8", ">m8[D]"]
+    kinds += [[("a", "u1"), ("b", ">f8", (2, 3))], np.dtype([("a", "u1"), ("b", "O")], align=True)]
+    arrays = [np.ones((2, 3), kind) for kind in [*kinds, ml_dtypes.bfloat16] for _ in range(2)]
+    values = [*arrays, np.float32(2), np.str_(""), np.array([""]), np.zeros(0)]
+    for found, saved in zip(through(values), pickle.loads(pickle.dumps(values)), strict=True):
+        assert repr(found) == repr(saved) and found.dtype == saved.dtype

@@ -4,9 +4,10 @@ This module has the shape that `torch.load` wants of a `pickle_module`.
 """
 
 import io
+import math
 import pickle
 import sys
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 import torch
@@ -35,6 +36,10 @@ _ALLOWED = {
     "TensorProperties TensorStorageMetadata _MEM_FORMAT_ENCODING",
 }
 """By module, the names that DCP's metadata and plain values are made with."""
+_HAS_OBJECT, _ALIGNED_STRUCT = 0x01, 0x80
+"""These are two of NumPy's flags of a dtype."""
+_STEPS: dict[int, Any] = pickle._Unpickler.dispatch
+"""What the slow unpickler does for each opcode."""
 
 
 class _Unknown:
@@ -54,7 +59,48 @@ def _blank_array(kind: type, *_: object) -> Any:
     return np.empty(0, np.int8) if kind.__name__ == "numpy.ndarray" else _Unknown()
 
 
-class Unpickler(pickle.Unpickler):
+def _dtype_with(blank: np.dtype[Any], state: tuple[Any, ...]) -> np.dtype[Any]:
+    """Make the dtype that a pickled state describes, with NumPy's constructor. That checks what it is given, whereas
+    `__setstate__` would take any flags and sizes."""
+    _, order, subarray, names, fields, size, _, flags, *extra = state
+    description: Any = blank
+    if subarray is not None:
+        description = subarray
+    elif names is not None:
+        formats, offsets = ([fields[name][column] for name in names] for column in (0, 1))
+        description = {"names": names, "formats": formats, "offsets": offsets, "itemsize": size}
+        description["aligned"] = bool(flags & _ALIGNED_STRUCT)
+    elif blank.kind in "mM":
+        unit, count, *_ = extra[0][1]
+        description = blank if unit == b"generic" else f"{blank.kind}8[{count}{unit.decode()}]"
+    dtype: np.dtype[Any] = np.dtype(description)
+    dtype = dtype.newbyteorder(">") if order == ">" else dtype
+    if dtype.__reduce__()[2][1:6] != state[1:6] or dtype.hasobject != bool(flags & _HAS_OBJECT):
+        raise pickle.UnpicklingError(f"it has a dtype like {dtype} that cannot be rebuilt safely")
+    return dtype
+
+
+class Unpickler(pickle._Unpickler):
+    """This is Python's slow unpickler, because only that lets us see a state before it is set."""
+
+    stack: list[Any]
+    memo: dict[int, Any]
+    proto: int
+
+    def load_build(self) -> None:
+        target, state = self.stack[-2:]
+        if isinstance(target, np.dtype):
+            self.stack[-2:] = [dtype := _dtype_with(target, state)]
+            self.memo.update({key: dtype for key, each in self.memo.items() if each is target})
+            return
+        if isinstance(target, np.ndarray):
+            shape, dtype, _, items = state[-4:]
+            if target.size or (dtype.hasobject and len(items) != math.prod(shape)):  # NumPy checks neither
+                raise pickle.UnpicklingError("it fills an array twice, or with the wrong number of objects")
+        _STEPS[pickle.BUILD[0]](self)
+
+    dispatch: ClassVar[dict[int, Any]] = {**_STEPS, pickle.BUILD[0]: load_build}
+
     def find_class(self, module: str, name: str) -> Any:
         if name in _ALLOWED.get(module, "").split():
             return super().find_class(module, name)
@@ -93,8 +139,26 @@ def load_state(data: bytes) -> Any:
     return _StateUnpickler(io.BytesIO(data)).load()
 
 
+class _NamesDtypeError(Exception):
+    """The pickle needs the slow unpickler."""
+
+
 def load(file: Any, **options: Any) -> Any:
-    return Unpickler(file, **options).load()
+    """DCP's metadata can hold millions of objects and seldom a dtype, so this tries the fast unpickler first."""
+
+    class Fast(pickle.Unpickler):
+        def find_class(self, module: str, name: str) -> Any:
+            if module.startswith("numpy"):
+                raise _NamesDtypeError
+            return slow.find_class(module, name)
+
+    start, slow = file.tell(), Unpickler(file, **options)
+    slow.proto = 2  # `find_class` reads this, and it allows the names of Python 2
+    try:
+        return Fast(file, **options).load()
+    except _NamesDtypeError:
+        file.seek(start)
+        return slow.load()
 
 
 def load_archive(data: bytes) -> Any:
