@@ -88,3 +88,32 @@ def test_saves_go_on_after_only_one_rank_has_read_through_a_reader_of_all(health
     with subprocess.Popen([*argv, "0", reader]) as first, subprocess.Popen([*argv, "1", reader]) as second:
         assert (first.wait(PATIENCE), second.wait(PATIENCE)) == (0, 0)
     assert healthy.steps(run) == [1, 2]
+
+
+_ONE_RANK_READS_AFTER_ALL = """
+import sys, numpy, shardline
+store, run, host, rank = *sys.argv[1:4], int(sys.argv[4])
+options = dict(rank=rank, world_size=2, host=host, timeout=60)
+state = {"w": shardline.Shard(numpy.zeros(4), (8,), (4 * rank,))}
+with shardline.Checkpointer(store, run, launch="job", **options) as ckpt:
+    ckpt.commit(1, state)
+    with shardline.Checkpointer(store, run, launch="kept", read_only=True, **options) as kept:
+        kept.restore(state)
+        ckpt.commit(2, state)
+        with shardline.Checkpointer(store, run, launch="brief", read_only=True, **options) as brief:
+            if rank == 0:
+                brief.restore({"w": numpy.zeros(8)})
+        ckpt.commit(3, state)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=NotSavedError, reason="A process remembers only its last restore by a reader.")
+def test_saves_go_on_after_one_rank_has_read_beside_an_open_reader_that_all_have_used(healthy: Cluster) -> None:
+    run = secrets.token_hex(8)
+    argv = [sys.executable, "-c", _ONE_RANK_READS_AFTER_ALL, healthy.store, run, healthy.host("host-0")]
+    with subprocess.Popen([*argv, "1"]) as second:
+        first = subprocess.run([*argv, "0"], capture_output=True, text=True, timeout=PATIENCE, check=False)
+        second.wait(PATIENCE)
+    if "could mix two tries" in first.stderr and healthy.steps(run) == [1, 2]:
+        raise NotSavedError(first.stderr)
+    assert healthy.steps(run) == [1, 2, 3]
