@@ -160,5 +160,6 @@ class Saved:
             return owners if kind is api.Owners else self.placements
 
         context: Any = SimpleNamespace(leader=SimpleNamespace(call=call), peer_address=demand.address)
+        context.peer_server = SimpleNamespace(note_located=lambda *_: None)
         fetcher = BlockFetcher(context, SaveId("run", 1), overlaps.demands, 600)
         return fetcher, asyncio.run(fetcher.plan(demand.restore, [], lambda: None))
