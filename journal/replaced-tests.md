@@ -394,3 +394,15 @@ Two benchmarks had to follow, with the same measurements and limits: `repair.py`
 |---|---|---|
 | The simulator's `new-leader-awaits-no-hosts` | Its line had changed, and its text had come to match the start of another line. The copy did not compile. | It again removes the line in `resume` that makes a new leader wait. That alone no longer loses the snapshot, since `may_hide_a_save` now waits too, so the bug is planted in both places. In a script that cuts the hosts off from a new leader for 2 to 7 s, one edit lost none of six snapshots, and both lost all six. |
 | The simulator's `mirror-not-checked-on-arrival` | Its hunt took 43 seeds, which was over ten minutes on a crowded machine. The bug is still real: in a script, a restore returns garbage. But a seed showed it only if a mirror was damaged on its way and its source was lost before the next snapshot. | The bug, its pattern and the seeds are as they were. A new check, "wrong bytes in a mirror", fails as soon as a partner counts a piece that the network has damaged. It draws no random number, and the hunt now takes 14 seeds. `test_damaged_mirrors.py` fails with the bug too. |
+
+## The last changes
+
+Another reader, who wrote none of them, checked these.
+
+| Check | Verdict |
+|---|---|
+| The auditor's allowance for a checkpoint that is spared beside a stuck commit | The change was needed. It is slightly less strict, since it does not require that an `rm` made the room, and so would miss a leader that spares too much. The checks of loss stand. |
+| The bytes that JAX's processes read | It is as strict, together with the new test of three processes. |
+| The command line in `test_unexpected_errors.py` | No assertion has changed. |
+| The simulator's check of damaged mirrors | It is stricter, and draws no random number. |
+| The planted bug `new-leader-awaits-no-hosts` | It is acceptable, but broader than it was, since it also removes the wait of `flush` and of ordinary saves. |

@@ -2,6 +2,9 @@
 
 import io
 import pickle
+import subprocess
+import sys
+from pathlib import Path
 from typing import Any
 
 import ml_dtypes
@@ -54,9 +57,30 @@ def test_a_pickle_cannot_forge_a_dtype(through: Any, name: str) -> None:
 
 
 @ROADS
-def test_a_pickle_cannot_give_an_array_too_few_objects(through: Any) -> None:
+@pytest.mark.parametrize("shape", [(4096,), (np.uint8(16), np.uint8(16))])
+def test_a_pickle_cannot_give_an_array_too_few_objects(through: Any, shape: tuple[Any, ...]) -> None:
     with pytest.raises(pickle.UnpicklingError):
-        through(Call(*BLANK, (1, (4096,), np.dtype("O"), False, [1])))
+        through(Call(*BLANK, (1, shape, np.dtype("O"), False, [])))
+
+
+@ROADS
+def test_a_pickle_cannot_read_a_scalar_from_an_empty_array(through: Any) -> None:
+    dtype = np.dtype([("a", "O", (100000,))])
+    with pytest.raises(pickle.UnpicklingError):
+        through(Call(np.int8().__reduce__()[0], (dtype, Call(*BLANK, (1, (0,), dtype, False, [])))))
+
+
+_NESTS_DEEPLY = r"""
+import threading
+from shardline.torch.dcp.unpickling import load_state
+threading.stack_size(1 << 20)
+threading.Thread(target=load_state, args=[b"\x80\x02})" + b"\x85" * 10**6 + b"K\x01s."]).start()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python hashes a nested tuple by recursion in C.")
+def test_a_deeply_nested_pickle_does_not_crash_the_process(tmp_path: Path) -> None:
+    assert subprocess.run([sys.executable, "-c", _NESTS_DEEPLY], cwd=tmp_path, check=False).returncode == 0
 
 
 @ROADS

@@ -5,6 +5,7 @@ This module has the shape that `torch.load` wants of a `pickle_module`.
 
 import io
 import math
+import operator
 import pickle
 import sys
 from typing import Any, ClassVar
@@ -22,8 +23,6 @@ _ALLOWED = {
     "__builtin__": "bool bytearray bytes complex dict float frozenset int list long set tuple unicode",
     "collections": "Counter OrderedDict defaultdict deque",
     "numpy": "dtype",
-    "numpy._core.multiarray": "scalar",
-    "numpy.core.multiarray": "scalar",
     "ml_dtypes": "bfloat16 float8_e4m3fn float8_e5m2",
     "pathlib": "PosixPath",
     "types": "SimpleNamespace",
@@ -59,6 +58,14 @@ def _blank_array(kind: type, *_: object) -> Any:
     return np.empty(0, np.int8) if kind.__name__ == "numpy.ndarray" else _Unknown()
 
 
+def _scalar(dtype: np.dtype[Any], *data: Any) -> Any:
+    """NumPy would read a scalar with objects in it from an array that may be empty."""
+    if dtype.hasobject:
+        raise pickle.UnpicklingError("it has a scalar of NumPy's with objects in it")
+    make: Any = np.int8().__reduce__()[0]
+    return make(dtype, *data)
+
+
 def _dtype_with(blank: np.dtype[Any], state: tuple[Any, ...]) -> np.dtype[Any]:
     """Make the dtype that a pickled state describes, with NumPy's constructor. That checks what it is given, whereas
     `__setstate__` would take any flags and sizes."""
@@ -91,11 +98,13 @@ class Unpickler(pickle._Unpickler):
         target, state = self.stack[-2:]
         if isinstance(target, np.dtype):
             self.stack[-2:] = [dtype := _dtype_with(target, state)]
-            self.memo.update({key: dtype for key, each in self.memo.items() if each is target})
+            if (key := next((key for key in reversed(self.memo) if self.memo[key] is target), None)) is not None:
+                self.memo[key] = dtype
             return
         if isinstance(target, np.ndarray):
             shape, dtype, _, items = state[-4:]
-            if target.size or (dtype.hasobject and len(items) != math.prod(shape)):  # NumPy checks neither
+            count = math.prod(operator.index(length) for length in shape)  # NumPy's own integers could wrap round
+            if target.size or (dtype.hasobject and not (type(items) is list and len(items) == count)):
                 raise pickle.UnpicklingError("it fills an array twice, or with the wrong number of objects")
         _STEPS[pickle.BUILD[0]](self)
 
@@ -104,8 +113,8 @@ class Unpickler(pickle._Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         if name in _ALLOWED.get(module, "").split():
             return super().find_class(module, name)
-        if module in ("numpy._core.multiarray", "numpy.core.multiarray") and name == "_reconstruct":
-            return _blank_array
+        if module in ("numpy._core.multiarray", "numpy.core.multiarray") and name in ("_reconstruct", "scalar"):
+            return _scalar if name == "scalar" else _blank_array
         if module == "torch" and isinstance(dtype := vars(torch).get(name), torch.dtype):
             return dtype
         for kind in registered_enums():  # Calling an enum only looks up one of its members.
