@@ -406,3 +406,5 @@ Another reader, who wrote none of them, checked these.
 | The command line in `test_unexpected_errors.py` | No assertion has changed. |
 | The simulator's check of damaged mirrors | It is stricter, and draws no random number. |
 | The planted bug `new-leader-awaits-no-hosts` | It is acceptable, but broader than it was, since it also removes the wait of `flush` and of ordinary saves. |
+
+Two more tests had only their set-up changed, and have had no second reader. The stand-in agent in `tests/support/true_size.py` has a peer server, and the leader that `test_failover.py` runs in its own process now hears the nodes' heartbeats.

@@ -16,9 +16,11 @@ from shardline.catalog import SqliteCatalog
 from shardline.coordinator.election.connectivity import Connectivity
 from shardline.coordinator.election.leadership import campaign
 from shardline.coordinator.leader import Leader, LeaderSettings
-from shardline.protocol.coordinator_api import HostStatus, LaunchId
+from shardline.protocol.coordinator_api import HostStatus, LaunchId, NodeHeartbeat
+from shardline.protocol.messages import Message
 from shardline.protocol.operator_api import GetStatus
 from shardline.rpc.client import Client
+from shardline.rpc.server import listen, serve
 
 killed_or_paused = pytest.mark.parametrize("fate", ["killed", "paused"])
 
@@ -145,9 +147,15 @@ def test_a_deposed_leader_that_wakes_cannot_delete_what_is_being_read(tmp_path: 
 def test_a_deposed_leader_does_not_fence_a_launch_that_only_its_successor_knows(tmp_path: Path) -> None:
     """Its hosts would report `failed` for a save that the successor may be committing."""
 
-    async def ask_just_after_it_is_deposed(catalog: SqliteCatalog, client: Client, address: str) -> None:
-        settings = LeaderSettings(address, nodes=6, pin_seconds=600)
-        leader = Leader(await campaign(catalog, client, address), client, settings, Connectivity(client))
+    async def ask_just_after_it_is_deposed(catalog: SqliteCatalog, client: Client, address: str, token: str) -> None:
+        async def hear(heartbeat: NodeHeartbeat, _: object) -> Message:
+            """A leader uses only nodes that have called its coordinator."""
+            reach.hear_node(heartbeat)
+            return await leader.handle(heartbeat)
+
+        settings, reach = LeaderSettings(address, nodes=6, pin_seconds=600), Connectivity(client)
+        leader = Leader(await campaign(catalog, client, address), client, settings, reach)
+        listening = asyncio.create_task(serve(listen(address), token, NodeHeartbeat, hear, role="coordinator"))
         leading = asyncio.create_task(leader.run())
         while isinstance((await asyncio.gather(leader.handle(GetStatus()), return_exceptions=True))[0], Exception):
             await asyncio.sleep(0.05)
@@ -155,13 +163,14 @@ def test_a_deposed_leader_does_not_fence_a_launch_that_only_its_successor_knows(
         with pytest.raises(UnavailableError):
             await leader.handle(HostStatus(LaunchId("run", "newer"), epoch=1, members=[]))
         await leading
+        listening.cancel()
 
     with Cluster(tmp_path) as cluster:
         coordinator = cluster.local.process("coordinator-0")
         cluster.local.kill(coordinator.name)
         catalog = cluster.closing(SqliteCatalog(coordinator.dir / "catalog.sqlite"))
         client = cluster.closing(Client(cluster.token))
-        asyncio.run(ask_just_after_it_is_deposed(catalog, client, f"127.0.0.1:{coordinator.port}"))
+        asyncio.run(ask_just_after_it_is_deposed(catalog, client, f"127.0.0.1:{coordinator.port}", cluster.token))
 
 
 def test_a_candidate_outlives_whatever_the_catalog_answers(tmp_path: Path) -> None:
