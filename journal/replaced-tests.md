@@ -392,5 +392,5 @@ Two benchmarks had to follow, with the same measurements and limits: `repair.py`
 
 | Planted bug | What had happened | Change |
 |---|---|---|
-| The simulator's `new-leader-awaits-no-hosts` | Its line had changed, and its text had come to match the start of another line. The copy did not compile. | It again removes the line in `resume` that makes a new leader wait. That alone no longer loses the snapshot, since `may_hide_a_save` now waits too, so the bug is planted in both places. In a script that cuts the hosts off from a new leader for 2 to 7 s, one edit lost none of six snapshots, and both lost all six. |
+| The simulator's `new-leader-awaits-no-hosts` | Its line had changed, and its text had come to match the start of another line. The copy did not compile. | It again removes the line in `resume` that makes a new leader wait. That alone no longer loses the snapshot, since `may_hide_a_save` now waits too, so the bug is planted in both places. In a script that cuts the hosts off from a new leader for 2 to 7 s, one edit lost none of six snapshots, and both lost all six. Even so, 37 seeds and 65 drills with a lost leader did not show it, since in those the old hosts find the new leader about as soon as the restart does. So this hunt now ends with one more drill, in which they are late. That ending has no weight, so no seed draws anew, and `test_late_hosts.py` runs the drill on the sound store. |
 | The simulator's `mirror-not-checked-on-arrival` | Its hunt took 43 seeds, which was over ten minutes on a crowded machine. The bug is still real: in a script, a restore returns garbage. But a seed showed it only if a mirror was damaged on its way and its source was lost before the next snapshot. | The bug, its pattern and the seeds are as they were. A new check, "wrong bytes in a mirror", fails as soon as a partner counts a piece that the network has damaged. It draws no random number, and the hunt now takes 14 seeds. `test_damaged_mirrors.py` fails with the bug too. |

@@ -5,6 +5,7 @@ not. snapshot_checks.py judges what the restart has resumed from, and this file 
 """
 
 import asyncio
+import contextlib
 import math
 from collections import Counter
 from collections.abc import Callable
@@ -145,6 +146,25 @@ class Drill:
             ):
                 detail = f"{job.launch} has had {set(job.outcomes)} and {job.errors + job.close_errors}"
                 cluster.violate("progress", "undisturbed snapshots", detail)
+
+    async def run_with_late_hosts(self) -> None:
+        """A restart on another host reaches a new leader a few seconds before the hosts that hold the snapshot do."""
+        cluster, plot = self._cluster, Plot("workers", leader_fault="restart")
+        cluster.drilled["drill: late hosts"] += 1
+        job, hosts = self._start(plot, steps=1000), cluster.hosts
+
+        def let_them_in() -> None:
+            cluster.network.cuts.clear()
+            cluster.network.retransmit()
+
+        with contextlib.suppress(_FailedError):
+            await self._until("first snapshot", CALL_SECONDS, lambda: "held" in job.outcomes)
+            cluster.note(f"the workers die, and {hosts} are cut off from the coordinators", "FAULT")
+            cluster.network.cuts += [({host}, set(cluster.coordinators)) for host in hosts]
+            cluster.loop.call_later(self._random.uniform(2, 4.5), let_them_in)
+            job.kill()
+            await self._fail_leader(plot)
+            await self._restart(plot, cluster.loop.now)
 
     async def _play(self, plot: Plot) -> None:
         cluster, random = self._cluster, self._random
@@ -404,8 +424,16 @@ async def _drill(progress: Progress, plots: int) -> None:
         await play_outage(cluster, progress._history, model._replace(run="outlasting"), Outage.draw(cluster.random))
 
 
+async def _drill_with_late_hosts(progress: Progress) -> None:
+    await _drill(progress, 1)
+    if not progress._cluster.violations:
+        await Drill(progress._cluster, progress._history, progress._model._replace(run="late")).run_with_late_hosts()
+
+
+DRILLS_WITH_LATE_HOSTS = "snapshot drills with late hosts"
 DRILLS_AFTER_A_STORM, DRILLS_ALONE = "snapshot drills", "snapshot drills with no storm"
 DRILLS = {
     DRILLS_AFTER_A_STORM: Aftermath(lambda progress: _drill(progress, 1), 0, domains=3),
     DRILLS_ALONE: Aftermath(lambda progress: _drill(progress, 3), 0, domains=3),
+    DRILLS_WITH_LATE_HOSTS: Aftermath(_drill_with_late_hosts, 0, domains=3),
 }

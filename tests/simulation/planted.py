@@ -9,7 +9,7 @@ from pathlib import Path
 from history import planted
 from history.planted import Bug
 
-from simulation.drills import DRILLS_AFTER_A_STORM
+from simulation.drills import DRILLS_AFTER_A_STORM, DRILLS_WITH_LATE_HOSTS
 
 BUGS = {
     "no-fencing": planted.BUGS["no-fencing"]._replace(breaks="^fence"),
@@ -146,6 +146,8 @@ _SNAPSHOT_BUGS = {
 }
 """These are hunted only among seeds that have snapshots and end with drills."""
 BUGS |= _SNAPSHOT_BUGS
+_LONGER_DRILLS = {"new-leader-awaits-no-hosts": DRILLS_WITH_LATE_HOSTS}
+"""In the usual drills, the old hosts find a new leader as soon as the restart does."""
 
 
 def hunt(name: str, seeds: int, jobs: int) -> subprocess.CompletedProcess[str]:
@@ -153,6 +155,6 @@ def hunt(name: str, seeds: int, jobs: int) -> subprocess.CompletedProcess[str]:
     with tempfile.TemporaryDirectory() as folder:
         planted.plant(name, Path(folder), BUGS)
         command = [sys.executable, "-m", "simulation", "find", BUGS[name].breaks, f"--seeds={seeds}", f"--jobs={jobs}"]
-        command += [f"--aftermath={DRILLS_AFTER_A_STORM}"] * (name in _SNAPSHOT_BUGS)
+        command += [f"--aftermath={_LONGER_DRILLS.get(name, DRILLS_AFTER_A_STORM)}"] * (name in _SNAPSHOT_BUGS)
         path = os.pathsep.join([folder, str(Path(__file__).parents[1])])
         return subprocess.run(command, env=os.environ | {"PYTHONPATH": path}, capture_output=True, text=True)
