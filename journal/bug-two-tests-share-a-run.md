@@ -5,3 +5,5 @@
 **The cause.** The fixture `healthy` is one store for all tests of a process. That test and one in `test_races.py` both launched `rolled-back`, so the second failed whenever one process got both.
 
 **The fix** gives the test a name of its own. **The test,** `tests/unit/test_shared_store.py`, looks for any name that two tests launch on the shared store. It failed for that pair, and for a second one, which shared `mistyped`.
+
+A third pair showed later among the trainers' tests, where Megatron's and torchtitan's both used `exported`. The test now looks there too.

@@ -401,7 +401,7 @@ Another reader, who wrote none of them, checked these.
 
 | Check | Verdict |
 |---|---|
-| The auditor's allowance for a checkpoint that is spared beside a stuck commit | The change was needed. It is slightly less strict, since it does not require that an `rm` made the room, and so would miss a leader that spares too much. The checks of loss stand. |
+| The auditor's allowance for a checkpoint that is spared beside a stuck commit | The change was needed. It did not require that an `rm` had made the room. As the reader proposed, it now holds only for a write that removes a checkpoint. The checks of loss stand. |
 | The bytes that JAX's processes read | It is as strict, together with the new test of three processes. |
 | The command line in `test_unexpected_errors.py` | No assertion has changed. |
 | The simulator's check of damaged mirrors | It is stricter, and draws no random number. |

@@ -248,9 +248,9 @@ class Auditor:
         before, self.runs[run.name] = self.runs.get(run.name, Run(run.name)), run
         if (earlier := self._without_commit.pop(run.name, None)) and note.settled_body and not is_recovered:
             # After an `rm`, a stuck commit may spare what it was to retire. That checkpoint has never left the run.
-            spared = [
-                each for each in earlier.checkpoints if each in run.checkpoints and each not in before.checkpoints
-            ]
+            left = msgspec.msgpack.decode(note.settled_body, type=Run).checkpoints
+            candidates = earlier.checkpoints if any(each not in left for each in earlier.checkpoints) else []
+            spared = [each for each in candidates if each in run.checkpoints and each not in before.checkpoints]
             abandoned = [each.serial for each in spared if each.serial in earlier.abandoned]
             before = msgspec.structs.replace(
                 before, checkpoints=spared + before.checkpoints, abandoned=abandoned + before.abandoned

@@ -110,10 +110,10 @@ def test_a_job_that_is_killed_with_one_of_its_hosts_resumes_from_its_snapshot(cl
 
 
 def test_a_run_resumes_from_its_imported_export(healthy: Cluster, four: MegatronJob, tmp_path: Path) -> None:
-    start(four, healthy, "exported", **SPLIT).train(1, 2, 3)
+    start(four, healthy, "backed-up", **SPLIT).train(1, 2, 3)
     four.call("commit", 3)
     losses = four.train(*LATER_STEPS)
-    shardline(healthy, "export", "exported", tmp_path / "backup", "--format", "dcp")
+    shardline(healthy, "export", "backed-up", tmp_path / "backup", "--format", "dcp")
     shardline(healthy, "import", tmp_path / "backup", "brought-back", "--step", 3, "--trust-pickle")
     assert resume(four, healthy, "brought-back", **SPLIT) == losses
 

@@ -59,7 +59,10 @@ class RestoreTarget:
     def begin(self, plan: RestorePlan, window: SharedMemory | None) -> None:
         """Work out the copies for the agent's next plan. A large restore has many, one after the other."""
         if window:
-            self._window = window.mapped()
+            try:
+                self._window = window.mapped()
+            except OSError as error:  # a mapping takes a descriptor of its own, and address space
+                raise UnavailableError(f"Rank {self._rank} cannot map the restore's window: {error}.") from error
         elif not plan.id.number:  # the kernel drops a descriptor for which the receiver has no room
             raise UnavailableError(f"Rank {self._rank} has too many open files to restore. Raise its `ulimit -n`.")
         pieces = load_columns(Pieces, plan.pieces, plan.dimensions)

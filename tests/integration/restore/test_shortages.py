@@ -7,6 +7,7 @@ import socket
 import time
 from collections.abc import Callable
 from typing import Any
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -115,3 +116,13 @@ def test_a_restore_times_out_if_it_loses_its_agent_after_every_plan(healthy: Clu
 
     with pytest.raises(UnavailableError, match=r"no bytes.*Too many open files"):
         restore_in_rounds(healthy, "no-headway", hang_up_after_a_plan, timeout=10)
+
+
+def test_a_window_that_cannot_be_mapped_raises_a_documented_error(healthy: Cluster) -> None:
+    with healthy.launch("window-not-mapped", 1) as job:
+        job.ranks[0].commit(1, {"w": WHOLE})
+        with (
+            mock.patch.object(SharedMemory, "mapped", side_effect=OSError(errno.EMFILE, "Too many open files")),
+            pytest.raises(UnavailableError, match="Too many open files"),
+        ):
+            job.ranks[0].restore({"w": np.zeros_like(WHOLE)})
