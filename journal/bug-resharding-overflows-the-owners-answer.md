@@ -16,3 +16,5 @@ that the messages fit and that storage is read once. It also checks that chosen 
 
 **Cost.** With the shapes of Llama 405B the leader now takes 12 s and 1 GB, and a fifth of one host's fetches go to an owner.
 The joined gaps pass through an owner, so they cross the network twice, and an agent uses its cache for peers. A host with over 65,536 sparse runs and no peers reads the bridged gaps from storage too.
+
+**The script.** It builds its own stand-in for an agent, which has no peer server, so it crashes since an agent tells its peer server where segments are. `tests/integration/restore/test_true_size.py` has its cases.
