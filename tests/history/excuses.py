@@ -16,6 +16,8 @@ CATALOG_FAULTS = ("empty catalog", "old catalog")
 NO_WITNESSES = "needs a record copy on witnesses"
 _NODES_PAUSED_SECONDS = 20.0
 """An outage of anything else begins with a pause of most nodes, of up to 11 s. The leader must then hear them again."""
+_RETURN_SECONDS = 10.0
+"""After any other fault, a server may have to start, and the leader must hear the nodes again."""
 
 
 @dataclass
@@ -36,6 +38,7 @@ class Excuses:
             (each.at, end if each.target.endswith("nodes") else min(end, each.at + _NODES_PAUSED_SECONDS))
             for each, end in zip(edges[::2], ends, strict=False)
         ]
+        self._struck = _find_struck(history)
         self._first: float = history[0].at if history else 0
         self._last: float = history[-1].at if history else 0
 
@@ -49,9 +52,14 @@ class Excuses:
         return self.allow("outage", any(each.began < ended and began < each.ended for each in self._troubles))
 
     def too_few_witnesses(self, text: str, began: float, ended: float) -> bool:
-        """Whether such a call was refused for lack of witnesses while most nodes were taken away."""
-        holds = NO_WITNESSES in text and any(a < ended and began < b for a, b in self._without_nodes)
-        return self.allow("rewind with too few witnesses", holds)
+        """Whether such a call was refused for lack of witnesses while most nodes may have been out of the leader's reach."""
+        struck = {victim for victim, a, b in self._struck if a < ended and began < b + _RETURN_SECONDS}
+        are_away = (
+            any(a < ended and began < b for a, b in self._without_nodes)
+            or any(each.startswith("coordinator") for each in struck)
+            or sum(each.startswith(("node", "domain")) for each in struck) > 1
+        )
+        return self.allow("rewind with too few witnesses", NO_WITNESSES in text and are_away)
 
     def lost_catalog(self, began: float, ended: float) -> bool:
         """Whether such a call may have been told that the catalog is lost."""
@@ -65,6 +73,19 @@ class Excuses:
         seconds["outage"] = round(sum(end - each.began for each, end in ends))
         seconds["lost catalog"] = round(sum(max(end - each.lost_catalog, 0) for each, end in ends))
         return seconds
+
+
+def _find_struck(history: Sequence[Entry]) -> list[tuple[str, float, float]]:
+    """Return each victim of a fault other than an outage, with the times at which that fault began and was lifted."""
+    struck, in_force = list[tuple[str, float, float]](), list[record.Fault]()
+    for event in history:
+        if isinstance(event, record.Fault) and event.kind != "outage":
+            in_force.append(event)
+        elif isinstance(event, record.Lifted):
+            for fault in [each for each in in_force if (each.kind, each.target) == (event.kind, event.target)][:1]:
+                in_force.remove(fault)
+                struck += [(victim, fault.at, event.at) for victim in fault.victims]
+    return struck + [(victim, fault.at, inf) for fault in in_force for victim in fault.victims]
 
 
 def _find_troubles(history: Sequence[Entry]) -> list[_Trouble]:

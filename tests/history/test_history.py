@@ -195,6 +195,12 @@ def outside(exit_code: int = 0, story: Story | None = None, overwrite: bool = Fa
     return (story or Story()).add(record.Rewinding("run", 1, overwrite), record.Rewound(exit_code))
 
 
+def refused_in_a_partition(*victims: str, is_over: bool = False) -> Story:
+    story = Story().add(record.Fault("partition", "sides", victims))
+    story = story.add(record.Lifted("partition", "sides")) if is_over else story
+    return story.add(record.Rewinding("run", 1, False), after=11).add(record.Rewound(6, NO_WITNESSES))
+
+
 def refused_in_an_outage(target: str, after: float = 1, is_over: bool = False) -> Story:
     story = Story().add(record.Fault("outage", target), *[record.Lifted("outage", target)] * is_over)
     return story.add(record.Rewinding("run", 1, False), after=after).add(record.Rewound(6, NO_WITNESSES))
@@ -315,6 +321,10 @@ STORIES |= {
     "no witnesses after the outage": ("rewind", refused_in_an_outage("most nodes", is_over=True)),
     "no witnesses as another outage begins": ("", refused_in_an_outage("network")),
     "no witnesses in an outage that spares the nodes": ("rewind", refused_in_an_outage("network", 60)),
+    "no witnesses for a leader that is cut off": ("", refused_in_a_partition("coordinator-0")),
+    "no witnesses without two domains": ("", refused_in_a_partition("domain-0", "domain-1")),
+    "no witnesses without one domain and a host": ("rewind", refused_in_a_partition("domain-0", "host-0")),
+    "no witnesses long after a partition": ("rewind", refused_in_a_partition("coordinator-0", is_over=True)),
     "an operator's rewind": ("", outside().refuse(0, 3, "LaunchError").ask().get(1)),
     "an operator's rewind that is lost": ("rewind", outside().ask().get(2)),
     "an operator's rewind that fences nobody": ("fence", outside().save(0, 3)),
