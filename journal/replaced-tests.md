@@ -407,10 +407,13 @@ Another reader, who wrote none of them, checked these.
 | The simulator's check of damaged mirrors | It is stricter, and draws no random number. |
 | The planted bug `new-leader-awaits-no-hosts` | It is acceptable, but broader than it was, since it also removes the wait of `flush` and of ordinary saves. |
 
-Two more tests had only their set-up changed, and have had no second reader. The stand-in agent in `tests/support/true_size.py` has a peer server, and the leader that `test_failover.py` runs in its own process now hears the nodes' heartbeats.
+Two more tests had only their set-up changed, and a second reader found them as strict. The stand-in agent in `tests/support/true_size.py` has a peer server, and the leader that `test_failover.py` runs in its own process now hears the nodes' heartbeats.
 
 ## A rewind that is refused in a partition
 
 `test_the_promises_hold_when_whole_domains_fail` failed on fc82770, because an operator's rewind was refused for lack of witnesses. The only coordinator had been cut off with one domain, and a second domain was down.
-So the refusal was right, and the rewind had no effect. The checker allowed it only in a fault of the kind "outage". It now also allows it while a fault strikes a coordinator or at least two nodes or domains, and for 10 s after.
-The rewind must still have no effect. Four stories show the rule, and the failed record passes with it. The test's faults, seed and workload are as they were.
+So the refusal was right. The checker allowed it only in a fault of the kind "outage". It now also allows it while a coordinator is partitioned or paused, or two nodes or domains are away together, and for 10 s after.
+Four stories show the rule, and the failed record passes with it. The test's faults, seed and workload are as they were.
+
+A second reader agreed that the check was wrong, and that the excuse can hide a needless refusal but no loss or wrong answer. It was narrowed after that reading. It is still wider than it need be, since a standby counts, and so do two nodes of one domain.
+A refused rewind is checked to have no effect only if it lacks `overwrite`, and this one had it.

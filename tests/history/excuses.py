@@ -27,6 +27,16 @@ class _Trouble:
     ended: float = inf
 
 
+@dataclass
+class _Spell:
+    """The time for which a fault, other than an outage, may keep one of its victims away."""
+
+    kind: str
+    victim: str
+    began: float
+    ended: float
+
+
 class Excuses:
     def __init__(self, history: Sequence[Entry]) -> None:
         self.used = Counter[str]()
@@ -38,7 +48,7 @@ class Excuses:
             (each.at, end if each.target.endswith("nodes") else min(end, each.at + _NODES_PAUSED_SECONDS))
             for each, end in zip(edges[::2], ends, strict=False)
         ]
-        self._struck = _find_struck(history)
+        self._spells = _find_spells(history)
         self._first: float = history[0].at if history else 0
         self._last: float = history[-1].at if history else 0
 
@@ -52,12 +62,13 @@ class Excuses:
         return self.allow("outage", any(each.began < ended and began < each.ended for each in self._troubles))
 
     def too_few_witnesses(self, text: str, began: float, ended: float) -> bool:
-        """Whether such a call was refused for lack of witnesses while most nodes may have been out of the leader's reach."""
-        struck = {victim for victim, a, b in self._struck if a < ended and began < b + _RETURN_SECONDS}
+        """Whether such a call was refused for lack of witnesses while most nodes may have been out of reach."""
+        spells = [each for each in self._spells if each.began < ended and began < each.ended]
+        of_nodes = [each for each in spells if each.victim.startswith(("node", "domain"))]
         are_away = (
             any(a < ended and began < b for a, b in self._without_nodes)
-            or any(each.startswith("coordinator") for each in struck)
-            or sum(each.startswith(("node", "domain")) for each in struck) > 1
+            or any(each.victim.startswith("coordinator") and each.kind in ("partition", "pause") for each in spells)
+            or any(a.victim != b.victim and a.began <= b.began < a.ended for a in of_nodes for b in of_nodes)
         )
         return self.allow("rewind with too few witnesses", NO_WITNESSES in text and are_away)
 
@@ -75,17 +86,16 @@ class Excuses:
         return seconds
 
 
-def _find_struck(history: Sequence[Entry]) -> list[tuple[str, float, float]]:
-    """Return each victim of a fault other than an outage, with the times at which that fault began and was lifted."""
-    struck, in_force = list[tuple[str, float, float]](), list[record.Fault]()
+def _find_spells(history: Sequence[Entry]) -> list[_Spell]:
+    spells, in_force = list[_Spell](), list[record.Fault]()
     for event in history:
         if isinstance(event, record.Fault) and event.kind != "outage":
             in_force.append(event)
         elif isinstance(event, record.Lifted):
             for fault in [each for each in in_force if (each.kind, each.target) == (event.kind, event.target)][:1]:
                 in_force.remove(fault)
-                struck += [(victim, fault.at, event.at) for victim in fault.victims]
-    return struck + [(victim, fault.at, inf) for fault in in_force for victim in fault.victims]
+                spells += [_Spell(fault.kind, each, fault.at, event.at + _RETURN_SECONDS) for each in fault.victims]
+    return spells + [_Spell(fault.kind, each, fault.at, inf) for fault in in_force for each in fault.victims]
 
 
 def _find_troubles(history: Sequence[Entry]) -> list[_Trouble]:
