@@ -317,8 +317,13 @@ class Repair:
         return maintenance is not None and any(node.domain == maintenance.domain for node in down)
 
     def _has_no_room(self, node: NodeState) -> bool:
-        headroom = self._headroom_of_new_disks if node.address in self._new_disks else self._headroom_of_old_disks
-        return is_short_of_room(node, headroom, self._bytes_unreported[node.address])
+        is_short = partial(is_short_of_room, node, unreported_bytes=self._bytes_unreported[node.address])
+        if node.address in self._new_disks:
+            return is_short(self._headroom_of_new_disks)
+        # A node may have gone down since this round began, and the slack must not take its share.
+        return is_short(self._registry.headroom) and (
+            is_short(self._headroom_of_old_disks) or not all(each.up for each in self._registry.nodes.values())
+        )
 
     def _not_held(self, jobs: list[tuple[str, RepairJob]]) -> list[tuple[str, RepairJob]]:
         return [(node, job) for node, job in jobs if (job.fragment.segment.id, node) not in self._held_until]
