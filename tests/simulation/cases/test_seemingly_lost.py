@@ -63,6 +63,29 @@ def test_a_restore_does_not_report_a_loss_while_no_leader_can_say_where_the_data
     play(script, Shape(domains=3, is_warm=False))
 
 
+def test_nor_does_it_while_the_leader_is_silent() -> None:
+    """The fetches beside the one that waited for the leader used up their tries on the old placements."""
+    model = Model("main", (512, 256))  # in a store that is scaled down, enough for eight fetches at once
+
+    async def script(cluster: Cluster, history: History) -> None:
+        await finish(Job(cluster, history, model, Program([Action("save")], 2)))
+        nodes = "node0", "node1"
+        folders = [Mount(cluster.drives[node])._folder(Path(ROOT, "saves", "main")) for node in nodes]
+        hidden = [folder.entries.pop("1") for folder in folders]
+        job = Job(cluster, history, model, Program([Action("restore")], 1, read_only=True))
+        await next_message(cluster, "Placements", 5)
+        cluster.processes["coordinator0"].pause()
+        await asyncio.sleep(8)
+        for node, folder, save in zip(nodes, folders, hidden, strict=True):
+            cluster.kill(node)
+            folder.entries["1"] = save
+            cluster.start(node)
+        cluster.processes["coordinator0"].resume()
+        await finish(job)
+
+    play(script, Shape(domains=3, is_warm=False, section_blocks=1))
+
+
 def test_an_emptied_node_is_not_drained_because_another_is_down_for_a_moment() -> None:
     """The step is 3+1, so only the draining node can take the fragment that it has lost."""
 

@@ -94,7 +94,7 @@ class BlockFetcher:
         self._sections: list[tuple[int, int]] = []
         self._segments = Segments([], [])
         self._has_warm_caches = False
-        self._located_at = 0.0
+        self._located_at, self._locating = 0.0, asyncio.Lock()
         self._locate_error: UnavailableError | None = None
         """Why the last try to renew the placements failed, if it did."""
 
@@ -265,19 +265,21 @@ class BlockFetcher:
             await self._context.reader.read(self._save, placement, blocks, out)
             self._context.traffic.bytes_in += placement.segment.plain_size(blocks)
         except ShardlineError:
-            if clock.now() - self._located_at > _RELOCATE_SECONDS:
-                await self._locate()
+            async with self._locating:  # a fetch that went on meanwhile would use up its tries on the old placements
+                if clock.now() - self._located_at > _RELOCATE_SECONDS:
+                    await self._locate()
             if self._locate_error:  # placements that the leader has not confirmed cannot show that data is lost
                 raise UnavailableError(str(self._locate_error)) from None
             raise
 
     async def _locate(self) -> None:
-        self._located_at = clock.now()
         try:
             located = await self._context.leader.call(api.Locate(self._save, self._sections), api.Placements)
         except UnavailableError as error:
             self._locate_error = error
             raise
+        finally:
+            self._located_at = clock.now()
         self._locate_error = None
         self._context.peer_server.note_located(self._save, located)
         self._segments = Segments(located.placements, located.first_sections)
