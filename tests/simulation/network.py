@@ -49,7 +49,7 @@ class Network:
         self.delays: defaultdict[str, float] = defaultdict(float)
         self.garbling: set[str] = set()
         """Machines that flip a bit in some of the payloads that they send."""
-        self.garbled = 0
+        self.garbled_share = 0.3
         self.on_garbled: list[Callable[[Message, bytes], None]] = []
         """These are given each message whose payload is damaged, and what that payload has become."""
         self.tap: Callable[[Process, str, Message], None] = lambda *_: None
@@ -127,10 +127,9 @@ class Pipe(Connection):
         network.digest.update(b"%a %b" % (self._clock.now, body))
         network.tap(self.process, self.there, message)
         self._last_message = self._last_message if isinstance(message, Payload) else message
-        if data and self.here in network.garbling and self._clock.random.random() < 0.3:
+        if data and self.here in network.garbling and self._clock.random.random() < network.garbled_share:
             at = self._clock.random.randrange(len(data))
             data = data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
-            network.garbled += 1
             for watch in network.on_garbled:
                 watch(self._last_message or message, data)
         self.post((body, data))

@@ -279,16 +279,14 @@ class Job:
         rewind = None
         if action.verb == "rewind":
             rewind = history.note_rewind(launch, restore.number, action.step or 0, cluster.loop.now)
-        state, garbled = self._state(self._axes[1], rank, 0), cluster.network.garbled
+        state = self._state(self._axes[1], rank, 0)
         cluster.note(f"{action.verb} {action.step or 'latest'}")
         try:
             step = await worker.restore(state, action.step, action.verb == "rewind")
         except errors.ShardlineError as error:
             restore.has_found_nothing = isinstance(error, errors.NotFoundError)
             detail = f"restore {restore.number} of {launch} raised {error!r}"
-            if isinstance(error, errors.DataLossError) and not cluster.excuses(
-                "bits flipped during the restore", cluster.network.garbled > garbled
-            ):
+            if isinstance(error, errors.DataLossError):
                 cluster.violate("safety", "survives", detail)
             if isinstance(error, errors.PinExpiredError) and not self._may_have_expired(restore):
                 cluster.violate("safety", "pin", detail)

@@ -86,26 +86,34 @@ class SegmentReader:
             others = [holder for holder in placement.holders if holder not in replaceable]
             return await self.read(save, msgspec.structs.replace(placement, holders=others), blocks, out)
         has_hope = not placement.is_complete or not all(isinstance(each, _LOSSES) for each in fetch.errors)
+        causes = [str(each) for each in fetch.errors[:3]]
+        for index, node in damaged:
+            if not has_hope and await self._may_be_intact(fetch, index, node):
+                has_hope = True
+                causes.append(f"the fragment from {node} may have been damaged only on its way here")
         raise (UnavailableError if has_hope else DataLossError)(
             f"A part of run {save.run!r} cannot be read: it needs {segment.k} intact fragments of {segment.width}, "
-            f"and {len(fetch.records)} came, intact or not{''.join(f'; {each}' for each in fetch.errors[:3])}"
+            f"and {len(fetch.records)} came, intact or not{''.join(f'; {each}' for each in causes)}"
         )
 
     def _report_damage(self, fetch: "_Fetch") -> list[tuple[int, str]]:
         """Return the holders of the damaged fragments, and have each of them check its file."""
-
-        async def report(node: str, fragment: Fragment) -> None:
-            with contextlib.suppress(ShardlineError):
-                await self._client.call(node, Inspect(fragment, fetch.blocks[0] // SECTION_BLOCKS), Inspected)
-
         damaged = [
             (index, fetch.sources[index])
             for index, records in fetch.records.items()
             if not check(fetch.segment, index, fetch.blocks, records).all()
         ]
         for index, node in damaged:
-            self._background.spawn(report(node, Fragment(fetch.save, fetch.segment, index)))
+            self._background.spawn(self._may_be_intact(fetch, index, node))
         return damaged
+
+    async def _may_be_intact(self, fetch: "_Fetch", index: int, node: str) -> bool:
+        """Have the node check its file. Bytes that arrive damaged do not show that the disk has lost them."""
+        request = Inspect(Fragment(fetch.save, fetch.segment, index), fetch.blocks[0] // SECTION_BLOCKS)
+        try:
+            return (await self._client.call(node, request, Inspected)).is_intact
+        except ShardlineError as error:
+            return not isinstance(error, _LOSSES)
 
 
 class _Fetch:

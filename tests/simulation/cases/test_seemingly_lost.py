@@ -86,6 +86,20 @@ def test_nor_does_it_while_the_leader_is_silent() -> None:
     play(script, Shape(domains=3, is_warm=False, section_blocks=1))
 
 
+def test_fragments_that_are_damaged_only_on_their_way_are_not_lost() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        model = Model("main", (128, 128))  # one full stripe, so that no flipped bit lands in padding
+        await finish(Job(cluster, history, model, Program([Action("save")], 1)))
+        cluster.network.garbling, cluster.network.garbled_share = set(cluster.nodes.values()), 1
+        job = Job(cluster, history, model, Program([Action("restore")], 1, read_only=True))
+        await asyncio.sleep(8)
+        assert not job.is_over
+        cluster.network.garbling.clear()
+        await finish(job)
+
+    play(script, Shape(domains=3, is_warm=False))
+
+
 def test_an_emptied_node_is_not_drained_because_another_is_down_for_a_moment() -> None:
     """The step is 3+1, so only the draining node can take the fragment that it has lost."""
 
