@@ -8,13 +8,15 @@ import typer
 
 from simulation.lines import describe_coverage, lines_run
 from simulation.planted import BUGS, hunt
-from simulation.report import Totals, describe, map_seeds, run_seeds, violations_of
+from simulation.report import Totals, compare, describe, map_seeds, run_seeds, violations_of
 from simulation.scenario import ENDINGS, simulate
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_is_help=True)
 
 _CORES = len(os.sched_getaffinity(0))
 _TRACE_LINES = 60
+_REPLAYS_MAX = 20
+"""Replays run one at a time, and a broken store can fail thousands of seeds."""
 
 Jobs = Annotated[int, typer.Option(help="How many processes to use.")]
 Aftermath = Annotated[str, typer.Option(help=f"In place of each seed's own. One of: {', '.join(ENDINGS)}.")]
@@ -23,17 +25,16 @@ Aftermath = Annotated[str, typer.Option(help=f"In place of each seed's own. One 
 @app.command()
 def run(seeds: int, first: int = 0, jobs: Jobs = _CORES, aftermath: Aftermath = "") -> None:
     """Run that many seeds, and end with the line `F faults, C commits, V violations`."""
-    totals = Totals()
+    totals, failures = Totals(), 0
     for result in run_seeds(range(first, first + seeds), jobs, aftermath):
-        if result.violations and not totals.violations:
-            print(*violations_of(result), sep="\n", flush=True)  # in case the replay does not repeat them
-            print(describe(simulate(result.seed, aftermath), _TRACE_LINES))
-            option = f" --aftermath '{aftermath}'" * bool(aftermath)
-            print(
-                f"For the whole trace: PYTHONPATH=tests python -m simulation replay {result.seed}{option}", flush=True
-            )
-        elif result.violations:
-            print(*violations_of(result), sep="\n", flush=True)
+        if result.violations:
+            failures += 1
+            print(describe(result, _TRACE_LINES) if failures == 1 else "\n".join(violations_of(result)), flush=True)
+            if failures <= _REPLAYS_MAX:
+                print(compare(result, simulate(result.seed, aftermath)))
+                option = f" --aftermath '{aftermath}'" * bool(aftermath)
+                replay = f"PYTHONPATH=tests python -m simulation replay {result.seed}{option}"
+                print(f"For the whole trace: {replay}", flush=True)
         totals.add(result)
     print(totals.summary())
     raise typer.Exit(bool(totals.violations))

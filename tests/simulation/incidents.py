@@ -112,14 +112,16 @@ class Incidents(Progress):
         cluster, model = self._cluster, Model("large", (1024, 1024))
         hosts = len(cluster.hosts)
         program = Program([Action("save")], 2, axes=(0, 1))
-        await self._until_over("commit", Job(cluster, self._history, model, program), CALL_SECONDS)
+        await self._until_over("commit", job := Job(cluster, self._history, model, program), CALL_SECONDS)
+        if set(job.outcomes) != {"committed"}:
+            self._fail("commit", f"the save before the hiccup has {job.outcomes or job.errors}")
         program = Program([Action("restore")], hosts, read_only=True, axes=(0, 1), uses_all_hosts=True)
         before, job = self._auditor.blocks_read, Job(cluster, self._history, model, program)
         await next_message(cluster, "GetBlocks", CALL_SECONDS)
         self._pause(name := f"agent@{self._random.choice(cluster.hosts)}")
         await asyncio.sleep(3)
         cluster.processes[name].resume()
-        await self._until_over("restore", job, CALL_SECONDS)
+        await self._until_restored("restore", job, CALL_SECONDS)
         self._check_reads(before, model, 1, READS_MAX)
 
     async def power_cut_in_a_restore(self) -> None:
@@ -137,7 +139,7 @@ class Incidents(Progress):
         await asyncio.sleep(2)
         for machine in machines:
             cluster.power_on(machine)
-        await self._until_over("restore after a power cut", job, _RETURN_SECONDS)
+        await self._until_restored("restore after a power cut", job, _RETURN_SECONDS)
 
     async def restart_during_a_change_of_leader(self) -> None:
         """A job stages a save and dies while the leader, or every coordinator, is silent.
@@ -174,6 +176,12 @@ class Incidents(Progress):
         if job.errors or (must_commit and "committed" not in job.outcomes):
             self._fail("commit", [*job.outcomes, *job.errors][-1])
         return job
+
+    async def _until_restored(self, what: str, job: Job, seconds: float) -> None:
+        """A job that has exited with an error is over too."""
+        await self._until_over(what, job, seconds)
+        if job.errors:
+            self._fail(what, job.errors[0])
 
     async def _be_away(self, nodes: list[str], seconds: float) -> None:
         self._cluster.note(f"away for {seconds} s: {' '.join(nodes)}", "FAULT")

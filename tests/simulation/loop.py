@@ -7,19 +7,23 @@ import asyncio
 import contextvars
 import heapq
 import itertools
+import math
 import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Coroutine
 from random import Random
 from typing import Any, TypeVar
+from unittest.mock import patch
 
-from shardline.runtime import clock
+from shardline.runtime import clock, memory
 
 T = TypeVar("T")
 
 _STUCK_THREAD_SECONDS = 300
 _CALLS_AT_ONE_INSTANT_MAX = 1_000_000
+_AVAILABLE_KIB = 64 << 20
+"""Workers and agents look at their host's free memory. The real machine's would change the story of a seed."""
 
 
 class Killed(BaseException):
@@ -80,8 +84,9 @@ class Loop:
         sys.set_asyncgen_hooks(finalizer=lambda _: None)  # what a killed process has left behind must not run
         try:
             task = self.outside.spawn(main)
-            while not task.done():
-                self._turn()
+            with patch.multiple(memory, _sum_of=lambda *_: _AVAILABLE_KIB, _free_in_cgroups=lambda _: math.inf):
+                while not task.done():
+                    self._turn()
             return task.result()
         finally:
             self._shut_down()

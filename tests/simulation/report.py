@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
+from itertools import zip_longest
 from typing import TypeVar
 
 from simulation.cluster import format_trace
@@ -19,7 +20,7 @@ _SEEDS_PER_PROCESS = 200
 
 
 def run_seeds(seeds: Iterable[int], jobs: int, aftermath: str = "") -> Iterator[Result]:
-    """Yield the results in the order of the seeds, without their traces."""
+    """Yield the results in the order of the seeds. Only those with a violation have their traces."""
     return map_seeds(partial(_run_briefly, aftermath=aftermath), seeds, jobs)
 
 
@@ -32,9 +33,23 @@ def map_seeds(run: Callable[[int], T], seeds: Iterable[int], jobs: int) -> Itera
 
 def _run_briefly(seed: int, aftermath: str) -> Result:
     try:
-        return replace(simulate(seed, aftermath), trace=[])
+        result = simulate(seed, aftermath)
     except (Exception, SystemExit) as error:
         raise RuntimeError(f"The simulator itself has failed on seed {seed}.") from error
+    return result if result.violations else replace(result, trace=[])
+
+
+def compare(result: Result, replay: Result) -> str:
+    """Say whether a seed's replay has told the same story."""
+    if (replay.digest, replay.violations) == (result.digest, result.violations):
+        return f"seed {result.seed} replays"
+    pairs = zip_longest(result.trace, replay.trace, fillvalue=(0.0, "", "(the end)"))
+    first = next((pair for pair in pairs if pair[0] != pair[1]), None)
+    where = f"The run and the replay first differ in these lines:\n{format_trace(first)}" if first else ""
+    return (
+        f"seed {result.seed} DOES NOT REPLAY, so something outside the seed has changed the run. Its violations count. "
+        f"The replay has {[each.name for each in replay.violations] or 'none'}. {where}"
+    )
 
 
 def describe(result: Result, lines: int | None = None) -> str:
