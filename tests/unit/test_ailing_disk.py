@@ -159,3 +159,22 @@ def test_a_record_copy_that_could_not_be_synced_at_the_start_makes_no_witness(
     monkeypatch.setattr(files, "sync_folder", synced.append)
     disk.keep(record_copy)
     assert disk.record_versions() == {record_copy.key: record_copy.version} and tmp_path / "notes" in synced
+
+
+@pytest.mark.parametrize("is_mount_point", [False, True])
+def test_a_folder_whose_name_could_not_be_synced_at_the_start_is_synced_before_a_write_counts(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_mount_point: bool
+) -> None:
+    """The parent of a mount point may be read-only for good, and the node must then work all the same."""
+    files, is_read_only, synced = Files(), True, list[Path]()
+
+    def sync(folder: Path) -> None:
+        if is_read_only or (is_mount_point and folder == tmp_path.parent):
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+        synced.append(folder)
+
+    monkeypatch.setattr(files, "sync_folder", sync)
+    disk, is_read_only = Disk(tmp_path, files), False
+    disk.keep(record_copy := committed(GOOD))
+    assert disk.record_versions() == {record_copy.key: record_copy.version}
+    assert is_mount_point or tmp_path.parent in synced
