@@ -206,12 +206,12 @@ class _Judge(Model):
         promise, launch = "errors", self.launches[event.launch]
         began = launch.at if event.restore is None else self.restores[event.launch, event.restore].began
         match event.error:
-            case "UnavailableError" if self.excuses.outage(began, event.at):
+            case "UnavailableError" if self.excuses.outage(began, event.at, launch, is_patient=True):
                 return
             case "LaunchError" if (event.launch, event.rank) not in self.members:
                 if FENCED in event.text and check_slips.may_be_fenced(self, launch, event.at):
                     return  # a newer launch was quicker
-                if FENCED not in event.text and self.excuses.outage(began, event.at):
+                if FENCED not in event.text and self.excuses.outage(began, event.at, launch, is_patient=True):
                     return  # ranks are missing
             case error if error in (*REFUSALS, "LaunchError") and self.is_of_rewind(event):
                 return  # `check_slips` asks whether it had cause

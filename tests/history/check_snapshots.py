@@ -11,7 +11,6 @@ from math import inf
 from typing import NamedTuple
 
 from history import check_slips, record
-from history.excuses import CATALOG_FAULTS
 from history.model import EXIT_CATALOG_LOST, Model, Restore, Save, Violation
 from history.record import SNAP, Launch
 
@@ -134,9 +133,8 @@ class _Snapshots:
                 return allow("snapshot of which every copy was out of reach", True)
         seconds = (snapshot.began + n for n in range(int(at - snapshot.began)))
         full = (self._victims(each, each, "full disk") for each in seconds)
-        if sum(sum(name.startswith("node") for name in each) > 1 for each in full) >= _PATIENCE_SECONDS:
-            return allow("snapshot that met full disks for five minutes", True)
-        return allow("snapshot that met a lost catalog", bool(self._victims(snapshot.began, at, *CATALOG_FAULTS)))
+        full_seconds = sum(sum(name.startswith(("node", "domain")) for name in each) > 1 for each in full)
+        return allow("snapshot that met full disks for five minutes", full_seconds >= _PATIENCE_SECONDS)
 
     def _ailing_at(self, moment: float) -> set[str]:
         restarting = self._victims(moment - _RESTART_SECONDS, moment, "kill", "kill all", "empty disk", "old disk")
@@ -163,9 +161,10 @@ class _Snapshots:
         own, allow = self.of_launch[snapshot.launch.number], self.model.excuses.allow
         if any(call.busy for call in snapshot.calls.values()):
             return True
-        later = (each for each in own if not each.is_snapshot and each.order > snapshot.order)
-        if any(each.began < snapshot.answered for each in later):  # a save may take its arena
-            return True
+        newer = [each for each in own if each.order > snapshot.order and each.began < snapshot.answered]
+        replaced = min((each.order for each in newer if each.promised < inf), default=None)
+        if replaced and any(not each.is_snapshot and each.order > replaced for each in newer):
+            return allow("skip of a replaced snapshot whose arena a save took", True)
         earlier = [each for each in own if each.order < snapshot.order and each.whole < inf]
         if earlier and snapshot.launch.mirror and "staged" in earlier[-1].statuses:
             return allow("skip beside a held snapshot and a staged one", True)
@@ -230,7 +229,7 @@ class _Snapshots:
         return event.error in ("UnavailableError", "LaunchError") and self._may_fail(launch, event.at)
 
     def _may_fail(self, launch: Launch, at: float) -> bool:
-        if check_slips.may_be_fenced(self.model, launch, at) or self.model.excuses.outage(launch.at, at):
+        if check_slips.may_be_fenced(self.model, launch, at) or self.model.excuses.outage(launch.at, at, launch):
             return True
         return self.model.excuses.allow("commit that met a lost host", bool(self._victims(launch.at, at, "kill")))
 

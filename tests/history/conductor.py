@@ -1,6 +1,7 @@
 """Keeps the record and starts launches. It injects no faults, and must itself be spared them."""
 
 import contextlib
+import hashlib
 import random
 import socket
 import threading
@@ -20,6 +21,8 @@ PATIENCE = 120.0
 _DECODER: msgspec.json.Decoder[Entry | record.Poll] = msgspec.json.Decoder(Entry | record.Poll)
 _OVERLAPPING_MAX = 4
 _SILENT_HOST_SECONDS = 2.0
+_PROBE_BYTES, _STARVED_RATIO = 16 << 20, 1.3
+"""Hashing that much takes about 25 ms. With a processor to spare, it takes hardly more by the clock on the wall."""
 
 
 def happens(condition: Callable[[], object]) -> bool:
@@ -63,6 +66,7 @@ class Conductor:
         self._lanes.append(threading.Thread(target=self._keep_rewinding, daemon=True))
         listener = socket.create_server(roles.conductor, backlog=256)
         threading.Thread(target=self._accept, args=(listener,), daemon=True).start()
+        threading.Thread(target=self._watch_load, daemon=True).start()
 
     def note(self, event: Entry) -> None:
         with self._lock:
@@ -187,6 +191,16 @@ class Conductor:
                 self.note(record.Rewinding(REWOUND, step, overwrite))
                 result = self._roles.attempt("rewind", REWOUND, str(step), *["--overwrite"] * overwrite)
                 self.note(record.Rewound(result.returncode, result.stderr))
+
+    def _watch_load(self) -> None:
+        """An overloaded machine makes calls time out too. That is a fault like any other, so it must be on record."""
+        data = bytes(_PROBE_BYTES)
+        while True:
+            time.sleep(1)
+            began, used = time.monotonic(), time.thread_time()
+            hashlib.md5(data, usedforsecurity=False)
+            if time.monotonic() - began > _STARVED_RATIO * (time.thread_time() - used):
+                self.note(record.Starved())
 
     def _linger(self, launch: int, seconds: float, or_until_in: set[int]) -> None:
         deadline = time.monotonic() + seconds

@@ -1,7 +1,8 @@
 """Says when a fault may explain an error, and counts how often the checker lets something pass. Pure.
 
-An excuse that outlasts its cause blinds the checker for the rest of the run. So trouble begins with a fault, and ends
-as soon as all faults are lifted and a save that began after that has committed.
+An excuse that outlasts its cause blinds the checker for the rest of the run. So an error needs a fault that can cause
+it, and that was in force shortly before. Even that explains nothing once all faults are lifted and a save that began
+after that has committed.
 """
 
 from collections import Counter
@@ -10,14 +11,25 @@ from dataclasses import dataclass
 from math import inf
 
 from history import record
-from history.record import Entry
+from history.record import Entry, Launch
 
 CATALOG_FAULTS = ("empty catalog", "old catalog")
 NO_WITNESSES = "needs a record copy on witnesses"
+_ROT = ("flipped bits", "swapped fragments", "truncated fragments")
+_DAMAGE = ("empty disk", "old disk", *_ROT)
+"""These last until repair has mended them, which the record does not show."""
 _NODES_PAUSED_SECONDS = 20.0
 """An outage of anything else begins with a pause of most nodes, of up to 11 s. The leader must then hear them again."""
 _RETURN_SECONDS = 10.0
 """After any other fault, a server may have to start, and the leader must hear the nodes again."""
+_HEALING_SECONDS = 20.0
+"""The store gets over a fault in 5 to 15 s, and a command that was waiting may give up 5 s after it began."""
+_HEALING_SECONDS_AFTER_A_CUT = 35.0
+"""A transfer that a cut has silenced is given up after 30 s."""
+_LAUNCHING_SECONDS = 5.0
+"""The conductor may give ranks to a host that has just been killed."""
+_STARVED_SECONDS_MIN = 3
+_TIMEOUT_SECONDS = 15.0
 
 
 @dataclass
@@ -27,28 +39,33 @@ class _Trouble:
     ended: float = inf
 
 
-@dataclass
+@dataclass(eq=False)
 class _Spell:
-    """The time for which a fault, other than an outage, may keep one of its victims away."""
+    """The time for which a fault was in force. A lost catalog is so until `recover` has succeeded."""
 
-    kind: str
-    victim: str
-    began: float
-    ended: float
+    fault: record.Fault
+    ended: float = inf
+
+    @property
+    def domains(self) -> set[str]:
+        return _domains_among(self.fault.victims)
+
+    @property
+    def spares_all_but_nodes(self) -> bool:
+        return self.domains == set(self.fault.victims or [""])
+
+    def is_felt_at(self, moment: float) -> bool:
+        is_cut = "partition" in self.fault.kind or self.fault.target == "network"
+        return self.fault.at < moment < self.ended + (_HEALING_SECONDS_AFTER_A_CUT if is_cut else _HEALING_SECONDS)
 
 
 class Excuses:
     def __init__(self, history: Sequence[Entry]) -> None:
         self.used = Counter[str]()
         self._troubles = _find_troubles(history)
-        faults = (each for each in history if isinstance(each, record.Fault | record.Lifted))
-        edges = [each for each in faults if each.kind == "outage"]  # they never overlap, so they begin and end in turn
-        ends = [*(each.at for each in edges[1::2]), inf]
-        self._without_nodes = [
-            (each.at, end if each.target.endswith("nodes") else min(end, each.at + _NODES_PAUSED_SECONDS))
-            for each, end in zip(edges[::2], ends, strict=False)
-        ]
         self._spells = _find_spells(history)
+        self._starved = [each.at for each in history if isinstance(each, record.Starved)]
+        self._first_exits = _find_exits(history)
         self._first: float = history[0].at if history else 0
         self._last: float = history[-1].at if history else 0
 
@@ -57,45 +74,130 @@ class Excuses:
         self.used[name] += holds
         return holds
 
-    def outage(self, began: float, ended: float) -> bool:
-        """Whether a call that lasted from `began` to `ended` may have got no answer."""
-        return self.allow("outage", any(each.began < ended and began < each.ended for each in self._troubles))
+    def outage(self, began: float, ended: float, launch: Launch | None = None, is_patient: bool = False) -> bool:
+        """Whether a call that lasted from `began` to `ended` may have got no answer.
+
+        A patient call, such as a join or a restore, waits for long enough to go around any one failure domain.
+        """
+        if not self._is_in_trouble(began, ended):
+            return False
+        return (
+            self.allow("outage", self._is_disturbed(began, ended, is_patient))
+            or self.allow("launch that has lost a rank", launch is not None and self._lacks_a_rank(launch, ended))
+            or self.allow("overloaded machine", self._is_overloaded(ended))
+        )
 
     def too_few_witnesses(self, text: str, began: float, ended: float) -> bool:
         """Whether such a call was refused for lack of witnesses while most nodes may have been out of reach."""
-        spells = [each for each in self._spells if each.began < ended and began < each.ended]
-        of_nodes = [each for each in spells if each.victim.startswith(("node", "domain"))]
-        are_away = (
-            any(a < ended and began < b for a, b in self._without_nodes)
-            or any(each.victim.startswith("coordinator") and each.kind in ("partition", "pause") for each in spells)
-            or any(a.victim != b.victim and a.began <= b.began < a.ended for a in of_nodes for b in of_nodes)
+
+        def end_of(spell: _Spell) -> float:
+            if spell.fault.kind != "outage":
+                return spell.ended + _RETURN_SECONDS
+            is_of_nodes = spell.fault.target.endswith("nodes")
+            return spell.ended if is_of_nodes else min(spell.ended, spell.fault.at + _NODES_PAUSED_SECONDS)
+
+        spells = [each for each in self._spells if each.fault.at < ended and began < end_of(each)]
+        away = [(each, domain) for each in spells for domain in _domains_away(each.fault)]
+        are_away = any(each.fault.kind == "outage" or _pauses_a_coordinator(each.fault) for each in spells) or any(
+            one != other and a.fault.at <= b.fault.at < end_of(a) for a, one in away for b, other in away
         )
         return self.allow("rewind with too few witnesses", NO_WITNESSES in text and are_away)
 
     def lost_catalog(self, began: float, ended: float) -> bool:
         """Whether such a call may have been told that the catalog is lost."""
-        holds = any(each.lost_catalog < ended and began < each.ended for each in self._troubles)
-        return self.allow("lost catalog", holds)
+        return self.allow("lost catalog", self._is_catalog_lost(began, ended))
 
     def seconds(self) -> Counter[str]:
-        """How long the run was, and for how much of it each of these two excuses held."""
-        seconds = Counter({"run": round(self._last - self._first)})
-        ends = [(each, min(each.ended, self._last)) for each in self._troubles]
-        seconds["outage"] = round(sum(end - each.began for each, end in ends))
-        seconds["lost catalog"] = round(sum(max(end - each.lost_catalog, 0) for each, end in ends))
+        """How long the run was, and in how many of its seconds each excuse would let a restore raise."""
+        seconds = Counter[str]()
+        for at in range(round(self._first), round(self._last)):
+            is_in_trouble = self._is_in_trouble(began := at - _TIMEOUT_SECONDS, at)
+            is_disturbed = is_in_trouble and self._is_disturbed(began, at, is_patient=True)
+            seconds["run"] += 1
+            seconds["outage"] += is_disturbed
+            seconds["overloaded machine"] += is_in_trouble and not is_disturbed and self._is_overloaded(at)
+            seconds["lost catalog"] += self._is_catalog_lost(at, at)
         return seconds
+
+    def _is_in_trouble(self, began: float, ended: float) -> bool:
+        return any(each.began < ended and began < each.ended for each in self._troubles)
+
+    def _is_disturbed(self, began: float, ended: float, is_patient: bool) -> bool:
+        felt = [each for each in self._spells if each.is_felt_at(ended)]
+        if any(not each.spares_all_but_nodes or not (is_patient or each.fault.kind in _ROT) for each in felt):
+            return True
+        since = min(each.began for each in self._troubles if began < each.ended)
+        damage = [each for each in self._spells if each.fault.kind in _DAMAGE and since <= each.fault.at < ended]
+        are_some_away = any(each.fault.kind not in _ROT for each in felt)
+        return are_some_away and len({domain for each in felt + damage for domain in each.domains}) > 1
+
+    def _lacks_a_rank(self, launch: Launch, at: float) -> bool:
+        """A rank that was killed, or has exited with an error of its own, stays away however well the store is."""
+        kills = (each for each in self._spells if each.fault.kind.startswith("kill") and each.fault.at < at)
+        kills = (each for each in kills if launch.at - _LAUNCHING_SECONDS < each.ended)
+        if any(set(each.fault.victims) & set(launch.hosts) and "agent" not in each.fault.target for each in kills):
+            return True
+        return self._first_exits.get(launch.number, inf) < at
+
+    def _is_overloaded(self, at: float) -> bool:
+        return sum(at - _HEALING_SECONDS < each < at for each in self._starved) >= _STARVED_SECONDS_MIN
+
+    def _is_catalog_lost(self, began: float, ended: float) -> bool:
+        losses = (each for each in self._spells if each.fault.kind in CATALOG_FAULTS)
+        return any(each.fault.at < ended and began < each.ended + _RETURN_SECONDS for each in losses) and any(
+            each.lost_catalog < ended and began < each.ended for each in self._troubles
+        )
+
+
+def _domains_among(names: Sequence[str]) -> set[str]:
+    return {each for each in names if each.startswith(("node", "domain"))}
+
+
+def _domains_away(fault: record.Fault) -> set[str]:
+    """Those of which a coordinator may not get a record copy stored."""
+    if "partition" not in fault.kind:
+        return set() if fault.kind in _ROT else _domains_among(fault.victims)
+    sides = (fault.victims, fault.others), (fault.others, fault.victims)
+    cut_off = (there for here, there in sides if any(each.startswith("coordinator") for each in here))
+    return _domains_among([name for side in cut_off for name in side])
+
+
+def _pauses_a_coordinator(fault: record.Fault) -> bool:
+    """It takes all nodes for silent when it wakes."""
+    return fault.kind == "pause" and fault.target.startswith("coordinator")
+
+
+def _find_exits(history: Sequence[Entry]) -> dict[int, float]:
+    """For each launch, when a rank first died or left after an error."""
+    exits, have_failed = dict[int, float](), set[tuple[int, int]]()
+    for event in (each for each in history if isinstance(each, record.OfRank)):
+        if isinstance(event, record.Raised | record.Refused):
+            have_failed.add((event.launch, event.rank))
+        has_given_up = isinstance(event, record.Left) and (event.launch, event.rank) in have_failed
+        if has_given_up or isinstance(event, record.HostLost | record.Gone):
+            exits.setdefault(event.launch, event.at)
+    return exits
 
 
 def _find_spells(history: Sequence[Entry]) -> list[_Spell]:
-    spells, in_force = list[_Spell](), list[record.Fault]()
+    spells, in_force = list[_Spell](), list[_Spell]()
     for event in history:
-        if isinstance(event, record.Fault) and event.kind != "outage":
-            in_force.append(event)
-        elif isinstance(event, record.Lifted):
-            for fault in [each for each in in_force if (each.kind, each.target) == (event.kind, event.target)][:1]:
-                in_force.remove(fault)
-                spells += [_Spell(fault.kind, each, fault.at, event.at + _RETURN_SECONDS) for each in fault.victims]
-    return spells + [_Spell(fault.kind, each, fault.at, inf) for fault in in_force for each in fault.victims]
+        match event:
+            case record.Fault():
+                spells.append(_Spell(event))
+                in_force.append(spells[-1])
+                continue
+            case record.Lifted() if event.kind not in CATALOG_FAULTS:
+                over = [each for each in in_force if (each.fault.kind, each.fault.target) == (event.kind, event.target)]
+                del over[1:]
+            case record.Recovered():
+                over = [each for each in in_force if each.fault.kind in CATALOG_FAULTS]
+            case _:
+                continue
+        for spell in over:
+            spell.ended = event.at
+            in_force.remove(spell)
+    return spells
 
 
 def _find_troubles(history: Sequence[Entry]) -> list[_Trouble]:

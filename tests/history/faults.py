@@ -135,7 +135,7 @@ class Faults:
             case "full disk":
                 assert self._isolation
                 name = self._pick(draw, self._servers)
-                with self._fault(kind, name, [name]), self._isolation.full(name):
+                with self._fault(kind, name, [name], self._roles.domain(name)[:1]), self._isolation.full(name):
                     time.sleep(seconds)
             case "empty disk" | "old disk":
                 together = [each for each in nodes if len(self._roles.domain(each)[1]) > 1]
@@ -191,8 +191,8 @@ class Faults:
             others = [each for each in others if role_of(each) == role]
         ways = [list(itertools.product(side, others)), list(itertools.product(others, side))]
         links = draw.choice(ways) if kind == "one-way partition" else ways[0] + ways[1]
-        victims = {self._roles.domain(each)[0] for each in min(sorted(side), others, key=len)}
-        with self._fault(kind, f"{name} {sorted(side)} | {others}", [], victims), self._isolation.cut(links):
+        sides = ({self._roles.domain(each)[0] for each in names} for names in sorted([[*side], others], key=len))
+        with self._fault(kind, f"{name} {sorted(side)} | {others}", [], *sides), self._isolation.cut(links):
             time.sleep(seconds)
 
     def _replace_disks(self, names: Sequence[str], age: float | None) -> None:
@@ -276,16 +276,25 @@ class Faults:
         self._catalog_is_lost = result.returncode != 0
         with (self._disks.parent / "logs" / "recover.log").open("a") as log:
             print(time.strftime("%F %T"), result.returncode, result.stderr.strip(), file=log)
+        if not self._catalog_is_lost:
+            self._conductor.note(record.Recovered())
         return not self._catalog_is_lost
 
     @contextlib.contextmanager
-    def _fault(self, kind: str, target: str, taking: Collection[str], victims: Collection[str] = ()) -> Iterator[None]:
+    def _fault(
+        self,
+        kind: str,
+        target: str,
+        taking: Collection[str],
+        victims: Collection[str] = (),
+        others: Collection[str] = (),
+    ) -> Iterator[None]:
         with self._lock:
             if self._taken.intersection(taking):
                 raise NotNowError
             self._taken.update(taking)
             self.count += 1
-        self._conductor.note(record.Fault(kind, target, tuple(sorted(victims or [target]))))
+        self._conductor.note(record.Fault(kind, target, tuple(sorted(victims or [target])), tuple(sorted(others))))
         yield
         self._conductor.note(record.Lifted(kind, target))
         self._taken.difference_update(taking)

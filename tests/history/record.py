@@ -311,11 +311,21 @@ class Fault(Event):
     target: str
     victims: tuple[str, ...] = ()
     """The hosts, servers or domain that it strikes. For a partition, they are those of the smaller side."""
+    others: tuple[str, ...] = ()
+    """The other side of a partition."""
 
 
 class Lifted(Event):
     kind: str
     target: str
+
+
+class Recovered(Event):
+    """`shardline recover` has succeeded."""
+
+
+class Starved(Event):
+    """The conductor has had to wait for a processor. It looks once a second."""
 
 
 class Stuck(Event):
@@ -334,7 +344,7 @@ class Poll(Event):
 _Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
 _Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone | Looking | Looked
 _Calls = Joined | _Saves | _Snapshots | Restoring | Described | Restored | Raised | Closed | Left
-Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | Fault | Lifted | Stuck
+Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | Fault | Lifted | Recovered | Starved | Stuck
 
 
 class Line:

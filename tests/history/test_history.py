@@ -195,8 +195,10 @@ def outside(exit_code: int = 0, story: Story | None = None, overwrite: bool = Fa
     return (story or Story()).add(record.Rewinding("run", 1, overwrite), record.Rewound(exit_code))
 
 
-def refused_in_a_partition(*victims: str, is_over: bool = False) -> Story:
-    story = Story().add(record.Fault("partition", "sides", victims))
+def refused_in_a_partition(
+    *victims: str, is_over: bool = False, others: tuple[str, ...] = ("coordinator-1", "domain-2", "domain-3")
+) -> Story:
+    story = Story().add(record.Fault("partition", "sides", victims, others))
     story = story.add(record.Lifted("partition", "sides")) if is_over else story
     return story.add(record.Rewinding("run", 1, False), after=11).add(record.Rewound(6, NO_WITNESSES))
 
@@ -324,6 +326,11 @@ STORIES |= {
     "no witnesses for a leader that is cut off": ("", refused_in_a_partition("coordinator-0")),
     "no witnesses without two domains": ("", refused_in_a_partition("domain-0", "domain-1")),
     "no witnesses without one domain and a host": ("rewind", refused_in_a_partition("domain-0", "host-0")),
+    "no witnesses for a leader without hosts": ("rewind", refused_in_a_partition("coordinator-0", others=("host-0",))),
+    "no witnesses for two domains without hosts": (
+        "rewind",
+        refused_in_a_partition("domain-0", "domain-1", others=("host-0",)),
+    ),
     "no witnesses long after a partition": ("rewind", refused_in_a_partition("coordinator-0", is_over=True)),
     "an operator's rewind": ("", outside().refuse(0, 3, "LaunchError").ask().get(1)),
     "an operator's rewind that is lost": ("rewind", outside().ask().get(2)),

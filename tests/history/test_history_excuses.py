@@ -1,0 +1,96 @@
+"""Each excuse of the history checker rests on a fault that can cause the error, and ends with that fault."""
+
+import pytest
+
+from history import record
+from history.check import check, check_and_count_excuses
+from history.excuses import NO_WITNESSES
+from history.test_history import RANKS, Story
+from history.test_history_snapshots import Snapshots
+
+
+def fault(kind: str, victim: str, target: str = "") -> record.Fault:
+    return record.Fault(kind, target or victim, (victim,))
+
+
+def passed(kind: str, victim: str, target: str = "") -> list[record.Entry]:
+    return [fault(kind, victim, target), record.Lifted(kind, target or victim)]
+
+
+def silent(*events: record.Entry, after: float = 1) -> Story:
+    """These happen during a restore, which raises so long after the last of them. Nothing commits meanwhile."""
+    return Story().ask().add(*events).fail("UnavailableError", after)
+
+
+def lost(*events: record.Entry, after: float = 1) -> Story:
+    """Another fault stays in force, so no commit shows that the store has healed."""
+    story = Story().add(fault("pause", "node-0"), *passed("old catalog", "catalog"), *events)
+    return story.add(record.Passed("a", 0), after=after).ask().fail("CatalogLostError")
+
+
+def starved(seconds: int) -> list[record.Entry]:
+    return [record.Passed("a", 0) for _ in range(30)] + [record.Starved() for _ in range(seconds)]
+
+
+def overwriting(*faults: record.Fault, commits: bool = False) -> Story:
+    """An operator's rewind to step 1 with `overwrite` is refused for lack of witnesses."""
+    story = Story().add(*faults, record.Rewinding("run", 1, overwrite=True))
+    story = story.launch().save(1, 3, ()) if commits else story
+    return story.add(record.Rewound(6, NO_WITNESSES))
+
+
+def taken(status: str) -> Snapshots:
+    """Step 3 is skipped only after step 4 has got this outcome, and a save of step 5 has begun."""
+    story = Snapshots().add(*(record.Saving(1, rank, 3, False, is_snapshot=True) for rank in RANKS))
+    return story.snapshot(1, 4, status).save(1, 5, ()).add(record.Decided(1, 0, 3, "skipped"))
+
+
+def away(kind: str, *victims: str) -> list[record.Fault]:
+    return [fault(kind, each) for each in victims]
+
+
+STORIES = {
+    "a leader that was just restarted": ("", silent(*passed("kill", "coordinator-0"), after=15)),
+    "a leader that was restarted long ago": ("errors", silent(*passed("kill", "coordinator-0"), after=21)),
+    "a transfer that a cut has silenced": ("", silent(*passed("partition", "a"), after=30)),
+    "a cut long ago": ("errors", silent(*passed("partition", "a"), after=36)),
+    "one domain that is away": ("errors", silent(fault("pause", "domain-0"), fault("full disk", "domain-0"))),
+    "two domains that are away": ("", silent(*away("pause", "domain-0", "domain-1"))),
+    "rot alone": ("errors", silent(*away("flipped bits", "node-0"))),
+    "old rot and another node that is away": (
+        "",
+        silent(*passed("flipped bits", "node-0"), *starved(0), fault("kill", "node-1")),
+    ),
+    "a rank that was killed long ago": ("", silent(*passed("kill", "a", "worker-of-a"), after=60)),
+    "a rank of another host that was killed": ("errors", silent(*passed("kill", "c", "worker-of-c"), after=60)),
+    "an agent that was killed long ago": ("errors", silent(*passed("kill", "a", "agent-of-a"), after=60)),
+    "an overloaded machine": ("", silent(*passed("kill", "node-0"), *starved(3))),
+    "a moment of load": ("errors", silent(*passed("kill", "node-0"), *starved(2))),
+    "load long ago": ("errors", silent(*passed("kill", "node-0"), *starved(9), after=21)),
+    "load alone": ("errors", silent(*starved(9))),
+    "a catalog that nobody has recovered": ("", lost(after=60)),
+    "a catalog that was just recovered": ("", lost(record.Recovered())),
+    "a catalog that was recovered long ago": ("errors", lost(record.Recovered(), after=11)),
+    "a refused rewind with overwrite": ("", overwriting(*away("kill", "node-0", "node-1")).ask().get(2)),
+    "one that happens": ("latest", overwriting(*away("kill", "node-0", "node-1")).ask().get(1)),
+    "one whose first try may have succeeded": (
+        "",
+        overwriting(*away("kill", "node-0", "node-1"), commits=True).ask().get(1),
+    ),
+    "no witnesses for rot": ("rewind", overwriting(fault("kill", "node-0"), fault("flipped bits", "node-1"))),
+    "no witnesses for a leader that wakes": ("", overwriting(fault("pause", "coordinator-0"))),
+    "no rescue after a lost catalog": ("rescue", Snapshots().die().suffer("old catalog", "catalog").restart(1)),
+    "a save that takes the arena of a replaced snapshot": ("", taken("held")),
+    "a save that takes the arena of one that is needed": ("skip", taken("failed")),
+}
+
+
+@pytest.mark.parametrize("name", STORIES)
+def test_a_history_with_an_excuse_is_judged_rightly(name: str) -> None:
+    broken, story = STORIES[name]
+    assert {violation.promise for violation in check(story.history)} == ({broken} if broken else set())
+
+
+def test_the_share_of_a_run_that_is_excused_counts_the_time_after_a_fault() -> None:
+    story = Story().add(*passed("kill", "coordinator-0")).add(record.Passed("a", 0), after=100)
+    assert check_and_count_excuses(story.history)[1].seconds()["outage"] == 20
